@@ -1,0 +1,41 @@
+"""Exceptions of the public interface."""
+
+
+class EpochfenceError(Exception):
+    """Base class of the errors that epochfence raises."""
+
+
+class ConfigurationError(EpochfenceError, ValueError):
+    """A setting, file or argument of the caller is invalid."""
+
+
+class ProtocolError(EpochfenceError, ConnectionError):
+    """The remote side sent bytes that violate the protocol."""
+
+
+class RefusedError(EpochfenceError):
+    """The remote side refused this process: wrong token, version, job, layout or identity."""
+
+
+class StorageError(EpochfenceError):
+    """A data directory is locked, corrupt or has an unsupported format version."""
+
+
+class ReplayMismatchError(EpochfenceError):
+    """Replaying saved updates repeatedly gave another checksum than the job recorded."""
+
+
+class StepRefusedError(EpochfenceError):
+    """The job stalled for longer than `stall_timeout`. Calling again resumes the wait."""
+
+    def __init__(self, reason: str) -> None:
+        super().__init__(reason)
+        self.reason = reason
+
+
+class MemberReleased(SystemExit):
+    """The group was drained, or the job ended before it could heal. The exit code is 0."""
+
+    def __init__(self, reason: str) -> None:
+        super().__init__(0)
+        self.reason = reason

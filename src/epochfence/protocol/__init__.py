@@ -1,0 +1,1 @@
+"""Records, messages, framing and authentication. Imports no other epochfence package."""

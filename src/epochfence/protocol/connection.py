@@ -1,0 +1,102 @@
+"""Control connections and listeners on an asyncio event loop."""
+
+import asyncio
+import logging
+import socket
+from collections.abc import Awaitable, Callable
+from typing import Any, Generic, cast
+
+from epochfence.errors import ProtocolError, RefusedError
+from epochfence.protocol.framing import FrameParser, MessageT, encode_frame
+from epochfence.protocol.sockets import authenticate_client, register_socket
+
+logger = logging.getLogger(__name__)
+MAX_WRITE_BUFFER_BYTES = 64 << 20
+ACCEPT_RETRY_SECONDS = 0.1
+
+
+class Connection(asyncio.Protocol, Generic[MessageT]):
+    """A framed connection. `on_close` is called once, whichever side closes it."""
+
+    def __init__(
+        self,
+        message_type: Any,
+        on_message: Callable[[MessageT], None],
+        on_close: Callable[[], None],
+    ) -> None:
+        self._parser: FrameParser[MessageT] = FrameParser(message_type)
+        self._on_message = on_message
+        self._on_close = on_close
+        self._transport: asyncio.Transport | None = None
+        self._socket: socket.socket | None = None
+
+    async def attach_socket(self, authenticated: socket.socket) -> None:
+        # The reference keeps the socket registered for closing in forked children.
+        self._socket = authenticated
+        await asyncio.get_running_loop().create_connection(lambda: self, sock=authenticated)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._transport.set_write_buffer_limits(MAX_WRITE_BUFFER_BYTES)
+
+    def data_received(self, data: bytes) -> None:
+        try:
+            for message in self._parser.parse_messages(data):
+                if self._transport is None:
+                    return
+                self._on_message(message)
+        except ProtocolError as error:
+            logger.warning("closing a control connection: %s", error)
+            self.close()
+
+    def pause_writing(self) -> None:
+        if self._transport is not None:
+            self._transport.abort()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._transport = None
+        self._on_close()
+
+    def send_frame(self, frame: bytes) -> None:
+        if self._transport is not None and not self._transport.is_closing():
+            self._transport.write(frame)
+
+    def send_message(self, message: object) -> None:
+        self.send_frame(encode_frame(message))
+
+    def close(self) -> None:
+        """Close after the buffered frames are written."""
+        transport, self._transport = self._transport, None
+        if transport is not None:
+            transport.close()
+
+
+async def accept_clients(
+    listener: socket.socket,
+    token: str,
+    on_client: Callable[[socket.socket, int], Awaitable[None]],
+    on_rejection: Callable[[], None] = lambda: None,
+) -> None:
+    """Pass each authenticated socket and its channel to `on_client`, until cancelled."""
+
+    async def admit_client(client: socket.socket) -> None:
+        try:
+            await on_client(client, await authenticate_client(register_socket(client), token))
+        except (OSError, RefusedError) as error:
+            logger.debug("rejected a connection: %r", error)
+            client.close()
+            on_rejection()
+        except asyncio.CancelledError:
+            client.close()
+            raise
+
+    loop = asyncio.get_running_loop()
+    async with asyncio.TaskGroup() as tasks:
+        while True:
+            try:
+                client, _ = await loop.sock_accept(listener)
+            except OSError as error:
+                logger.warning("cannot accept a connection: %s", error)
+                await asyncio.sleep(ACCEPT_RETRY_SECONDS)
+            else:
+                tasks.create_task(admit_client(client))

@@ -1,0 +1,97 @@
+"""Mutual challenge authentication, which precedes all other bytes of every connection.
+
+The server sends a challenge, the client a response and the server a verdict. All three have a
+fixed size, so an unauthenticated peer cannot cause an allocation. No token is the empty key.
+"""
+
+import hmac
+import ipaddress
+import os
+import struct
+from enum import IntEnum
+from pathlib import Path
+
+from epochfence.errors import ConfigurationError, ProtocolError, RefusedError
+
+MAGIC = b"EPOCHFNC"
+PROTOCOL_VERSION = 1
+HANDSHAKE_TIMEOUT_SECONDS = 5.0
+CHALLENGE = struct.Struct("<8sH16s")
+RESPONSE = struct.Struct("<8sHB16s32s")
+VERDICT = struct.Struct("<B32s")
+_ACCEPTED, _WRONG_TOKEN = 0xA5, 0x5A
+
+
+class Channel(IntEnum):
+    SERVICE = 1
+    GROUP = 2
+    COLLECTIVE = 3
+    CHUNKS = 4
+
+
+def _sign(token: str, role: bytes, challenge: bytes, channel: int, nonce: bytes) -> bytes:
+    return hmac.digest(token.encode(), role + challenge + bytes([channel]) + nonce, "sha256")
+
+
+def _check_preamble(magic: bytes, version: int) -> None:
+    if magic != MAGIC:
+        raise ProtocolError("the remote side does not use the epochfence protocol")
+    if version != PROTOCOL_VERSION:
+        raise RefusedError(
+            f"the remote side uses protocol version {version}, expected {PROTOCOL_VERSION}"
+        )
+
+
+def create_challenge() -> bytes:
+    return CHALLENGE.pack(MAGIC, PROTOCOL_VERSION, os.urandom(16))
+
+
+def create_response(token: str, challenge: bytes, channel: Channel) -> bytes:
+    magic, version, _ = CHALLENGE.unpack(challenge)
+    _check_preamble(magic, version)
+    nonce = os.urandom(16)
+    signature = _sign(token, b"client", challenge, channel, nonce)
+    return RESPONSE.pack(MAGIC, PROTOCOL_VERSION, channel, nonce, signature)
+
+
+def create_verdict(token: str, challenge: bytes, response: bytes) -> tuple[bytes, int | None]:
+    """Return the verdict and the requested channel, which is None if the token is wrong."""
+    magic, version, channel, nonce, signature = RESPONSE.unpack(response)
+    _check_preamble(magic, version)
+    if not hmac.compare_digest(signature, _sign(token, b"client", challenge, channel, nonce)):
+        return VERDICT.pack(_WRONG_TOKEN, b""), None
+    return VERDICT.pack(_ACCEPTED, _sign(token, b"server", challenge, channel, nonce)), channel
+
+
+def check_verdict(token: str, challenge: bytes, response: bytes, verdict: bytes) -> None:
+    _, _, channel, nonce, _ = RESPONSE.unpack(response)
+    code, signature = VERDICT.unpack(verdict)
+    if code == _WRONG_TOKEN:
+        raise RefusedError("the remote side rejected the token; check EPOCHFENCE_TOKEN")
+    if not hmac.compare_digest(signature, _sign(token, b"server", challenge, channel, nonce)):
+        raise ProtocolError("the remote side did not prove that it has the token")
+
+
+def load_token(token: str | None = None, token_file: str | Path | None = None) -> str:
+    """Return the token from the arguments, EPOCHFENCE_TOKEN or EPOCHFENCE_TOKEN_FILE."""
+    if token is None and token_file is None:
+        token = os.environ.get("EPOCHFENCE_TOKEN") or None
+        token_file = os.environ.get("EPOCHFENCE_TOKEN_FILE") or None
+    if token is not None or token_file is None:
+        return token or ""
+    try:
+        token = Path(token_file).read_text(encoding="utf-8-sig").strip()
+    except (OSError, UnicodeDecodeError) as error:
+        raise ConfigurationError(f"cannot read token file {token_file}: {error}") from error
+    if not token:
+        raise ConfigurationError(f"token file {token_file} is empty")
+    return token
+
+
+def require_token(ip_address: str, token: str) -> None:
+    """Refuse to listen on a non-loopback `ip_address` without a token."""
+    if not token and not ipaddress.ip_address(ip_address).is_loopback:
+        raise ConfigurationError(
+            f"listening on the non-loopback address {ip_address} requires a token; "
+            "set EPOCHFENCE_TOKEN or EPOCHFENCE_TOKEN_FILE"
+        )

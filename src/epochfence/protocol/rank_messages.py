@@ -1,0 +1,207 @@
+"""Messages between a group's leader and its ranks, rank 0 included.
+
+Every rank gets the same sequence of Compute, Apply, Rollback, Promote and Finish commands and
+executes them in order on its training thread. A reply repeats the `request_id` of its command;
+the leader ignores replies to commands that it has superseded.
+"""
+
+from epochfence.protocol.records import (
+    Address,
+    HealProgress,
+    Message,
+    Schedule,
+    Snapshot,
+    StepValue,
+    Stripe,
+)
+from epochfence.protocol.service_messages import (
+    AbortTransfers,
+    CheckpointWritten,
+    DescribeState,
+    Follow,
+    KeepAlive,
+    Leave,
+    Ping,
+    Refusal,
+    Release,
+    Retain,
+    StorageFailed,
+    TensorDigests,
+    TransferFailed,
+)
+
+# Leader to rank.
+
+
+class EnterEpoch(Message, frozen=True):
+    """Ends any heal. The training state equals saved step `value`, or becomes it as step 0."""
+
+    job_id: str
+    epoch: int
+    peers: dict[int, Address]
+    """The member of this rank in each group of the epoch, this group included."""
+    schedule: Schedule
+    value: StepValue
+
+
+class Compute(Message, frozen=True):
+    """Answered with Computed. A speculative step runs on an applied but unsaved step."""
+
+    request_id: int
+    step: int
+    batch_index: int
+    is_warmup: bool = False
+    is_speculative: bool = False
+
+
+class Reduce(Message, frozen=True):
+    """Answered with Reduced or ReduceError. Supersedes a running all-reduce."""
+
+    request_id: int
+    epoch: int
+    step: int
+    attempt: int
+    is_contributor: bool
+
+
+class FetchUpdate(Message, frozen=True):
+    """Obtains the update of a carried step from `sources`. Answered with Reduced."""
+
+    request_id: int
+    value: StepValue
+    sources: dict[int, Address]
+
+
+class CancelReduce(Message, frozen=True):
+    """Aborts a running Reduce or FetchUpdate."""
+
+
+class Apply(Message, frozen=True):
+    """Applies the update, checksums the state and syncs `stripe`. Answered with Applied."""
+
+    request_id: int
+    step: int
+    stripe: Stripe | None
+    group_sum: float | None = None
+
+
+class Reaffirm(Message, frozen=True):
+    """Syncs `stripe` of the applied update, or of the state at step 0. Answered with Applied."""
+
+    request_id: int
+    step: int
+    stripe: Stripe | None
+
+
+class Promote(Message, frozen=True):
+    """The applied step is saved."""
+
+    value: StepValue
+    epoch: int
+
+
+class Rollback(Message, frozen=True):
+    """Restores the last saved state if a later step is applied. Answered with RankPosition."""
+
+    request_id: int
+
+
+class Heal(Message, frozen=True):
+    """Starts or resumes a heal towards `target`. Answered with a RankPosition per progress."""
+
+    transfer_id: str
+    job_id: str
+    epoch: int
+    sources: dict[int, Address]
+    snapshot: Snapshot
+    target: StepValue
+    checkpoint: Snapshot | None
+    environment: dict[str, str]
+
+
+class WriteStripe(Message, frozen=True):
+    """Pins and writes `stripe` of the saved copy. Answered with CheckpointWritten."""
+
+    checkpoint_id: int
+    snapshot: Snapshot
+    stripe: Stripe
+
+
+class Finish(Message, frozen=True):
+    """The training state equals saved step `step`, which is at least the final step."""
+
+    step: int
+
+
+# Rank to leader.
+
+
+class Join(Message, frozen=True):
+    group: int
+    rank: int
+    group_size: int
+    process_id: int
+    address: Address
+    job_id: str | None
+    layout: str
+    shard_bytes: int
+    final_step: int
+    has_computed: bool
+
+
+class RankHeartbeat(Message, frozen=True):
+    extension_seconds: float = 0.0
+    unreachable: tuple[int, ...] = ()
+    heal_progress: HealProgress | None = None
+
+
+class SetFinalStep(Message, frozen=True):
+    final_step: int
+
+
+class Computed(Message, frozen=True):
+    request_id: int
+    is_finite: bool = True
+    compute_seconds: float = 0.0
+
+
+class Reduced(Message, frozen=True):
+    request_id: int
+    summand: float | None = None
+    """This rank's part of `Apply.group_sum`."""
+
+
+class ReduceError(Message, frozen=True):
+    request_id: int
+    peers: tuple[int, ...]
+    reason: str
+
+
+class Applied(Message, frozen=True):
+    request_id: int
+    checksum: str
+    update_checksum: str
+    update_bytes: int = 0
+    sync_seconds: float = 0.0
+
+
+class RankPosition(Message, frozen=True):
+    """The training state is `step`. `checksum` is empty if the state is invalid."""
+
+    step: int
+    checksum: str
+    request_id: int | None = None
+    """None for the progress of a heal."""
+    replay_seconds: float = 0.0
+    """The time to fetch, apply and checksum one update."""
+
+
+RankCommand = (
+    EnterEpoch | Compute | Reduce | FetchUpdate | CancelReduce | Apply | Reaffirm | Promote
+    | Rollback | Heal | Follow | AbortTransfers | WriteStripe | Retain | DescribeState | Finish
+    | Release | Refusal | Ping
+)  # fmt: skip
+RankReply = (
+    Join | RankHeartbeat | KeepAlive | SetFinalStep | Computed | Reduced | ReduceError | Applied
+    | RankPosition | StorageFailed | CheckpointWritten | TensorDigests | TransferFailed | Leave
+)  # fmt: skip

@@ -1,0 +1,184 @@
+"""Immutable records that messages carry and that the service and the groups store.
+
+A checksum is the hex XXH3-128 of a manifest. A `Checksums` tuple has one entry per rank.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from epochfence.errors import ConfigurationError
+
+Checksums = tuple[str, ...]
+NO_STEP = -1
+STRIPE_COPY_COUNT = 3
+
+
+class Record(msgspec.Struct, frozen=True, gc=False):
+    """Base class of all records."""
+
+
+class Message(Record, frozen=True, tag=True, omit_defaults=True):
+    """Base class of the records that are decoded by their class name."""
+
+
+class Address(Record, frozen=True, array_like=True):
+    host: str
+    port: int
+
+    def __str__(self) -> str:
+        return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
+
+
+Directory = dict[int, tuple[Address, ...]]
+"""The listening address of each rank, by group."""
+
+
+def parse_address(text: str) -> Address:
+    """Parse `HOST:PORT` or `[IPV6]:PORT`."""
+    host, _, port = text.strip().rpartition(":")
+    if not host or not port.isdecimal() or int(port) > 65535:
+        raise ConfigurationError(f"address {text!r} is not HOST:PORT with a port in 0..65535")
+    return Address(host.strip("[]"), int(port))
+
+
+def parse_addresses(text: str) -> tuple[Address, ...]:
+    """Parse a comma-separated list of addresses."""
+    return tuple(dict.fromkeys(parse_address(part) for part in text.split(",")))
+
+
+class Term(Record, frozen=True, order=True, array_like=True):
+    """One incarnation of the quorum service."""
+
+    counter: int = 0
+    service_id: int = 0
+
+
+class JobRecord(Record, frozen=True):
+    job_id: str
+    group_count: int
+    min_replicas: int
+    layouts: tuple[str, ...]
+    """The digest of the tensor names, shapes and dtypes of each rank."""
+
+
+class Snapshot(Record, frozen=True):
+    """The state after `step` updates."""
+
+    step: int
+    checksums: Checksums
+
+
+class StepValue(Record, frozen=True):
+    """The result of a step. `update_checksums` holds empty strings at step 0."""
+
+    step: int
+    checksums: Checksums
+    update_checksums: Checksums
+
+
+class CommitRecord(Message, frozen=True):
+    """A saved step. `checkpoint` is the newest checkpoint that is complete on the disks."""
+
+    value: StepValue
+    epoch: int
+    attempt: int
+    checkpoint: Snapshot
+
+
+class Acknowledgement(Record, frozen=True):
+    """A group's statement that all its ranks hold `value` and have synced their stripes."""
+
+    value: StepValue
+    epoch: int
+    attempt: int
+    batch_index: int | None
+
+
+class Schedule(Record, frozen=True):
+    """The batch of each group in every step from `first_step` on; see `protocol.schedule`."""
+
+    first_step: int = 1
+    rows: tuple[dict[int, int], ...] = ()
+    contributors: tuple[int, ...] = ()
+    returned: tuple[int, ...] = ()
+    next_index: int = 0
+
+
+class EpochRecord(Message, frozen=True):
+    job: JobRecord
+    number: int
+    term: Term
+    groups: tuple[int, ...]
+    holders: tuple[int, ...]
+    """The groups that store stripes, in stripe order."""
+    schedule: Schedule
+    cause: str
+    carried: StepValue | None = None
+    """A fixed result that the epoch acknowledges before any other step: step 0, or a step
+    that an earlier term may have saved."""
+    is_carried_required: bool = False
+    """False for an initial state that no earlier term can have saved."""
+
+
+class Stripe(Record, frozen=True):
+    """Position `index` among `count` holders. Each chunk is on min(3, count) holders."""
+
+    index: int
+    count: int
+
+
+def find_stripe(holders: tuple[int, ...], group: int) -> Stripe | None:
+    return Stripe(holders.index(group), len(holders)) if group in holders else None
+
+
+class TransferRecord(Message, frozen=True):
+    transfer_id: str
+    epoch: int
+    group: int
+    snapshot: Snapshot
+    sources: tuple[int, ...]
+    state: Literal["open", "completed", "aborted"] = "open"
+    reason: str = ""
+
+
+class TermRecord(Message, frozen=True):
+    term: Term
+
+
+LogRecord = TermRecord | EpochRecord | CommitRecord | TransferRecord
+
+
+class MembershipMemory(Message, frozen=True):
+    """What a group has synced about terms and epochs."""
+
+    term: Term = Term()
+    epoch: EpochRecord | None = None
+    """The newest epoch that is known to have started."""
+    proposals: tuple[EpochRecord, ...] = ()
+    """Synced proposals that are newer than `epoch`."""
+    has_participated: bool = False
+    """False on a blank disk, until the group is a member of a started epoch."""
+
+
+class ProgressMemory(Message, frozen=True):
+    """What a group has synced about steps."""
+
+    commit: CommitRecord | None = None
+    acknowledgement: Acknowledgement | None = None
+
+
+class HealProgress(Record, frozen=True):
+    """Counters of one heal. They continue across the transfers of that heal."""
+
+    step: int = NO_STEP
+    """The saved step that the training state equals."""
+    total_bytes: int = 0
+    """Snapshot bytes that the heal needs; 0 if it only replays."""
+    verified_bytes: int = 0
+    received_bytes: int = 0
+    """Snapshot bytes received, including discarded chunks."""
+    update_bytes: int = 0
+    rejected_chunk_count: int = 0
+    missing: str = ""
+    """Names the data that no source offers; empty while the heal can proceed."""

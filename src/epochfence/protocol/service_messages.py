@@ -1,0 +1,308 @@
+"""Messages between the quorum service and its clients: group leaders and operators.
+
+A leader's session is Hello, Welcome, Report and then any other message. The session belongs to
+the term in its Welcome and to one formation of the group; it ends when either changes.
+"""
+
+from epochfence.protocol.records import (
+    NO_STEP,
+    Acknowledgement,
+    Address,
+    Checksums,
+    CommitRecord,
+    Directory,
+    EpochRecord,
+    HealProgress,
+    MembershipMemory,
+    Message,
+    ProgressMemory,
+    Snapshot,
+    StepValue,
+    Term,
+    TransferRecord,
+)
+from epochfence.protocol.status import Status
+
+# Member to service.
+
+
+class Hello(Message, frozen=True):
+    """Rank 0 is answered with Welcome, other ranks with Redirect."""
+
+    group: int
+    rank: int
+    group_size: int
+    process_id: int
+    address: Address
+    term: Term = Term()
+    is_probe: bool = False
+    """The sender has a responsive session with the service of `term`."""
+
+
+class Report(Message, frozen=True):
+    """A formed group's promise to reject lower terms, with what it remembers."""
+
+    membership: MembershipMemory
+    """`membership.epoch` is omitted if the Welcome named that epoch."""
+    progress: ProgressMemory
+    epoch_number: int
+    job_id: str | None
+    addresses: tuple[Address, ...]
+    layouts: tuple[str, ...]
+    shard_bytes: int
+    """The size of the largest shard."""
+    environment: dict[str, str]
+    has_single_service_address: bool
+    final_step: int
+    attempt: int | None = None
+    """The current attempt, if these processes are a member of epoch `epoch_number`."""
+    transfer: TransferRecord | None = None
+
+
+class Heartbeat(Message, frozen=True):
+    final_step: int = NO_STEP
+    waiting_step: int | None = None
+    """The unsaved step for which the group has finished its own work and waits for others."""
+    silent_rank: int | None = None
+    is_service_silent: bool = False
+    extension_seconds: float = 0.0
+    unreachable: tuple[int, ...] = ()
+    """Groups from which the current all-reduce receives nothing."""
+    heal_progress: HealProgress | None = None
+
+
+class KeepAlive(Message, frozen=True):
+    """From a member's watchdog process: the member runs, but its interpreter is busy."""
+
+    group: int
+    rank: int
+    process_id: int
+
+
+class ProposalSynced(Message, frozen=True):
+    epoch: int
+
+
+class Acknowledge(Message, frozen=True):
+    acknowledgement: Acknowledgement
+    update_bytes: int = 0
+    compute_seconds: float = 0.0
+    slowest_rank: int = 0
+    sync_seconds: float = 0.0
+
+
+class ReduceFailed(Message, frozen=True):
+    epoch: int
+    step: int
+    attempt: int
+    peers: tuple[int, ...]
+    reason: str
+
+
+class GradientRejected(Message, frozen=True):
+    """The group's gradient is not finite."""
+
+    epoch: int
+    step: int
+    attempt: int
+
+
+class StorageFailed(Message, frozen=True):
+    """A rank could not write a stripe."""
+
+    reason: str
+
+
+class CheckpointWritten(Message, frozen=True):
+    checkpoint_id: int
+
+
+class TensorDigests(Message, frozen=True):
+    digests: dict[str, str]
+
+
+class Position(Message, frozen=True):
+    """The state of a group outside the epoch. `checksums` is empty if its ranks disagree."""
+
+    step: int
+    checksums: Checksums
+    is_warm: bool
+    """No warm-up step is running."""
+    replay_seconds: float = 0.0
+
+
+class TransferFailed(Message, frozen=True):
+    transfer_id: str
+    reason: str
+
+
+class Leave(Message, frozen=True):
+    """A request for Release. With `can_step`, the group keeps stepping until a boundary."""
+
+    can_step: bool
+
+
+class GroupBroken(Message, frozen=True):
+    """The last message of a session whose group lost a rank or cannot sync its memory."""
+
+    reason: str
+
+
+class Superseded(Message, frozen=True):
+    """The last message of a session whose group moved to a live service with a higher term."""
+
+    term: Term
+
+
+# Service to member.
+
+
+class Welcome(Message, frozen=True):
+    term: Term
+    known_epoch: int
+    job_id: str | None
+    heartbeat_timeout: float
+
+
+class Redirect(Message, frozen=True):
+    leader: Address
+    process_id: int
+
+
+class Refusal(Message, frozen=True):
+    reason: str
+    is_retryable: bool = False
+
+
+class Ping(Message, frozen=True):
+    """Sent periodically by the service to leaders, and by leaders to ranks."""
+
+    stall_reason: str | None = None
+
+
+class Propose(Message, frozen=True):
+    """A request to sync `proposal`. `base` is omitted if the group is a member of it."""
+
+    proposal: EpochRecord
+    base: EpochRecord | None = None
+
+
+class Directive(Message, frozen=True):
+    """The state that a member of the epoch must adopt. Applying it twice changes nothing."""
+
+    epoch: int
+    attempt: int
+    commit: CommitRecord | None
+    is_held: bool = False
+    """No all-reduce may start until another directive arrives."""
+    discards_gradients: bool = False
+    record: EpochRecord | None = None
+    """Omitted if the group has the record, or was sent it as a proposal in this session."""
+    addresses: Directory | None = None
+    """Entries that the group does not have yet."""
+
+
+class Exclude(Message, frozen=True):
+    """The group is outside the epoch. `commit` is the last one that it may have been part of."""
+
+    reason: str
+    commit: CommitRecord | None
+    is_hung: bool = False
+
+
+class OpenTransfer(Message, frozen=True):
+    """Starts a transfer, or replaces the sources of an open one."""
+
+    transfer: TransferRecord
+    job_id: str
+    sources: Directory
+    target: StepValue
+    checkpoint: Snapshot | None
+    environment: dict[str, str]
+    """Library versions and settings of a source, for the diagnosis of a replay mismatch."""
+
+
+class Follow(Message, frozen=True):
+    """The newest saved step, for a learner."""
+
+    target: StepValue
+
+
+class AbortTransfers(Message, frozen=True):
+    """Sent to learners and sources, and relayed to their ranks."""
+
+    transfer_ids: tuple[str, ...]
+    reason: str
+
+
+class WriteCheckpoint(Message, frozen=True):
+    checkpoint_id: int
+    snapshot: Snapshot
+    holders: tuple[int, ...]
+
+
+class Retain(Message, frozen=True):
+    """Permits deleting all checkpoints but `checkpoint_steps`, and updates up to `log_floor`."""
+
+    checkpoint_steps: tuple[int, ...]
+    log_floor: int
+
+
+class DescribeState(Message, frozen=True):
+    """A request for a digest of each tensor."""
+
+
+class Release(Message, frozen=True):
+    """The group's processes may exit."""
+
+    reason: str
+
+
+# Operator commands. Each is the first message of its connection.
+
+
+class GetStatus(Message, frozen=True):
+    pass
+
+
+class Drain(Message, frozen=True):
+    """Answered once the group is released."""
+
+    group: int
+    force: bool = False
+
+
+class Recover(Message, frozen=True):
+    """Without `force`, only reports what the recovery waits for."""
+
+    force: bool = False
+
+
+class RequestSnapshot(Message, frozen=True):
+    """Leases a snapshot until the connection closes. The grant is repeated in each epoch."""
+
+
+class CommandResult(Message, frozen=True):
+    is_successful: bool
+    text: str
+
+
+class SnapshotGrant(Message, frozen=True):
+    job_id: str
+    epoch: int
+    snapshot: Snapshot
+    batch_count: int
+    sources: Directory
+
+
+ToService = (
+    Hello | Report | Heartbeat | KeepAlive | ProposalSynced | Acknowledge | ReduceFailed
+    | GradientRejected | StorageFailed | CheckpointWritten | TensorDigests | Position
+    | TransferFailed | Leave | GroupBroken | Superseded | GetStatus | Drain | Recover
+    | RequestSnapshot
+)  # fmt: skip
+FromService = (
+    Welcome | Redirect | Refusal | Ping | Propose | Directive | Exclude | OpenTransfer | Follow
+    | AbortTransfers | WriteCheckpoint | Retain | DescribeState | Release | Status
+    | CommandResult | SnapshotGrant
+)  # fmt: skip

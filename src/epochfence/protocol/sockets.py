@@ -1,0 +1,151 @@
+"""Authenticated TCP sockets, for blocking and for asyncio callers."""
+
+import asyncio
+import errno
+import os
+import socket
+import weakref
+from collections.abc import Iterable
+
+from epochfence.errors import ConfigurationError, RefusedError
+from epochfence.protocol import handshake
+from epochfence.protocol.handshake import HANDSHAKE_TIMEOUT_SECONDS, Channel
+from epochfence.protocol.records import Address
+
+LISTEN_BACKLOG = 16384
+_open_sockets: weakref.WeakSet[socket.socket] = weakref.WeakSet()
+
+
+def _close_sockets_in_child() -> None:
+    # A forked data loader worker would keep the connections of a killed trainer open.
+    with open(os.devnull, "rb") as null_file:
+        for inherited in list(_open_sockets):
+            if inherited.fileno() >= 0:
+                os.dup2(null_file.fileno(), inherited.fileno(), inheritable=False)
+
+
+os.register_at_fork(after_in_child=_close_sockets_in_child)
+
+
+def register_socket(connection: socket.socket) -> socket.socket:
+    """Disable Nagle's algorithm on `connection` and close it in forked children."""
+    _open_sockets.add(connection)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return connection
+
+
+def resolve_address(address: Address) -> Address:
+    """Return `address` with an IP address as its host, IPv4 if there is one."""
+    entries = socket.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)
+    return Address(str(min(entries, key=lambda entry: entry[0])[4][0]), address.port)
+
+
+def get_family(ip_address: str) -> socket.AddressFamily:
+    return socket.AF_INET6 if ":" in ip_address else socket.AF_INET
+
+
+def get_route(address: Address) -> Address:
+    """Return the IP address and port to connect to. Every outgoing connection calls this."""
+    return resolve_address(address)
+
+
+def create_listener(host: str, ports: Iterable[int], token: str) -> socket.socket:
+    """Return a non-blocking socket that listens on the first free port of `ports`."""
+    try:
+        ip_address = resolve_address(Address(host, 0)).host
+        handshake.require_token(ip_address, token)
+        port = None
+        for port in ports:
+            try:
+                listener = socket.create_server(
+                    (ip_address, port), family=get_family(ip_address), backlog=LISTEN_BACKLOG
+                )
+            except OSError as error:
+                if error.errno != errno.EADDRINUSE:
+                    raise
+            else:
+                listener.setblocking(False)
+                return register_socket(listener)
+    except OSError as error:
+        raise ConfigurationError(f"cannot listen on {host}: {error}") from error
+    raise ConfigurationError(f"cannot listen on {host}: every port up to {port} is in use")
+
+
+def receive_into(connection: socket.socket, buffer: memoryview) -> None:
+    """Fill `buffer` from a blocking socket."""
+    while buffer:
+        byte_count = connection.recv_into(buffer, 0, socket.MSG_WAITALL)
+        if not byte_count:
+            raise ConnectionResetError("the remote side closed the connection")
+        buffer = buffer[byte_count:]
+
+
+def receive_exactly(connection: socket.socket, byte_count: int) -> bytes:
+    buffer = bytearray(byte_count)
+    receive_into(connection, memoryview(buffer))
+    return bytes(buffer)
+
+
+def connect_blocking(
+    address: Address, channel: Channel, token: str, timeout: float = HANDSHAKE_TIMEOUT_SECONDS
+) -> socket.socket:
+    """Return an authenticated socket with `timeout` set. Raises OSError or RefusedError."""
+    route = get_route(address)
+    connection = register_socket(socket.socket(get_family(route.host)))
+    try:
+        connection.settimeout(timeout)
+        connection.connect((route.host, route.port))
+        challenge = receive_exactly(connection, handshake.CHALLENGE.size)
+        response = handshake.create_response(token, challenge, channel)
+        connection.sendall(response)
+        verdict = receive_exactly(connection, handshake.VERDICT.size)
+        handshake.check_verdict(token, challenge, response, verdict)
+    except BaseException:
+        connection.close()
+        raise
+    return connection
+
+
+async def _receive_exactly_async(connection: socket.socket, byte_count: int) -> bytes:
+    data = b""
+    while len(data) < byte_count:
+        part = await asyncio.get_running_loop().sock_recv(connection, byte_count - len(data))
+        if not part:
+            raise ConnectionResetError("the remote side closed the connection")
+        data += part
+    return data
+
+
+async def connect_async(address: Address, channel: Channel, token: str) -> socket.socket:
+    """Return an authenticated non-blocking socket. Raises OSError or RefusedError."""
+    loop = asyncio.get_running_loop()
+    is_numeric = ":" in address.host or address.host.replace(".", "").isdecimal()
+    route = get_route(address) if is_numeric else await asyncio.to_thread(get_route, address)
+    connection = register_socket(socket.socket(get_family(route.host)))
+    try:
+        connection.setblocking(False)
+        async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+            await loop.sock_connect(connection, (route.host, route.port))
+            challenge = await _receive_exactly_async(connection, handshake.CHALLENGE.size)
+            response = handshake.create_response(token, challenge, channel)
+            await loop.sock_sendall(connection, response)
+            verdict = await _receive_exactly_async(connection, handshake.VERDICT.size)
+        handshake.check_verdict(token, challenge, response, verdict)
+    except BaseException:
+        connection.close()
+        raise
+    return connection
+
+
+async def authenticate_client(connection: socket.socket, token: str) -> int:
+    """Return the channel that an accepted client requests. Raises OSError or RefusedError."""
+    loop = asyncio.get_running_loop()
+    challenge = handshake.create_challenge()
+    async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+        await loop.sock_sendall(connection, challenge)
+        response = await _receive_exactly_async(connection, handshake.RESPONSE.size)
+        verdict, channel = handshake.create_verdict(token, challenge, response)
+        await loop.sock_sendall(connection, verdict)
+    if channel is None:
+        raise RefusedError("the client has a wrong token")
+    return channel

@@ -1,0 +1,76 @@
+"""The job's status, as `epochfence status --json` and the dashboard show it."""
+
+from typing import Literal
+
+from epochfence.protocol.records import HealProgress, Message, Record
+
+GroupState = Literal[
+    "absent", "starting", "training", "spare", "silent", "healing", "ready", "backoff", "hung",
+    "draining", "finished",
+]  # fmt: skip
+StallKind = Literal[
+    "recovering", "below_minimum", "missing_data", "unconfirmed_epoch", "checksum_mismatch",
+    "non_finite_gradients", "no_storage", "blocked",
+]  # fmt: skip
+
+
+class GroupStatus(Record, frozen=True):
+    group: int
+    state: GroupState
+    host: str
+    detail: str
+    """The cause of the group's last removal."""
+    failure_count: int
+    compute_seconds: float
+    """The duration of the last gradient computation on `slowest_rank`."""
+    slowest_rank: int
+    sync_seconds: float
+
+
+class TransferStatus(Record, frozen=True):
+    transfer_id: str
+    epoch: int
+    group: int
+    snapshot_step: int
+    sources: tuple[int, ...]
+    progress: HealProgress
+    bytes_per_second: float
+    eta_seconds: float | None
+    is_falling_behind: bool
+    """The learner replays more slowly than the job saves steps."""
+
+
+class EpochStatus(Record, frozen=True):
+    number: int
+    first_step: int
+    group_count: int
+    cause: str
+    age_seconds: float
+
+
+class Status(Message, frozen=True, omit_defaults=False):
+    job_id: str | None
+    term: int
+    epoch: int
+    """0 before the first epoch."""
+    saved_step: int | None
+    groups: tuple[int, ...]
+    """The groups of the epoch."""
+    transfers: tuple[TransferStatus, ...]
+    """The open transfers."""
+    stall_reason: str | None
+    stall_kind: StallKind | None
+    is_finished: bool
+    group_count: int
+    group_size: int
+    min_replicas: int
+    contributor_count: int
+    batch_count: int
+    """The batches in all saved steps."""
+    checkpoint_step: int | None
+    step_seconds: float | None
+    """The median of the recent intervals between saved steps."""
+    group_details: tuple[GroupStatus, ...]
+    recent_epochs: tuple[EpochStatus, ...]
+    counters: dict[str, int]
+    """Event counts since the service started, by the names in `quorum.model.Counter`."""
