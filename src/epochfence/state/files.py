@@ -1,0 +1,136 @@
+"""The versioned, checksummed envelope of all disk formats, and durable file operations."""
+
+import fcntl
+import os
+import struct
+import time
+import zlib
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+
+import xxhash
+
+from epochfence.errors import StorageError
+
+FORMAT_VERSION = 1
+MAX_PAYLOAD_BYTES = 256 << 20
+MAX_VECTOR_LENGTH = 1024
+LOCK_TIMEOUT_SECONDS = 3.0
+LOCK_RETRY_SECONDS = 0.02
+_PREAMBLE = struct.Struct("<8sII16s")
+ENVELOPE_BYTES = _PREAMBLE.size + 4
+
+sync_data = getattr(os, "fdatasync", os.fsync)
+
+
+def encode_envelope(magic: bytes, payload: bytes) -> bytes:
+    preamble = _PREAMBLE.pack(magic, FORMAT_VERSION, len(payload), xxhash.xxh3_128_digest(payload))
+    return preamble + zlib.crc32(preamble).to_bytes(4, "little") + payload
+
+
+def read_envelope(descriptor: int, offset: int, magic: bytes, path: Path) -> bytes | None:
+    """Return the payload at `offset`, or None if it is absent, torn, corrupt or unreadable."""
+    try:
+        header = os.pread(descriptor, ENVELOPE_BYTES, offset)
+        preamble, crc = header[: _PREAMBLE.size], int.from_bytes(header[_PREAMBLE.size :], "little")
+        # The preamble has its own CRC, so that a flipped bit is not taken for a newer version.
+        if len(header) < ENVELOPE_BYTES or preamble[:8] != magic or zlib.crc32(preamble) != crc:
+            return None
+        _, version, length, digest = _PREAMBLE.unpack(preamble)
+        if version != FORMAT_VERSION:
+            raise StorageError(f"{path} has format version {version}, expected {FORMAT_VERSION}")
+        payload = os.pread(descriptor, min(length, MAX_PAYLOAD_BYTES), offset + ENVELOPE_BYTES)
+    except OSError:
+        return None
+    return payload if xxhash.xxh3_128_digest(payload) == digest else None
+
+
+@contextmanager
+def open_descriptor(path: Path, flags: int = os.O_RDONLY) -> Iterator[int]:
+    descriptor = os.open(path, flags, 0o600)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def transfer_vector(
+    transfer: Callable[[list[memoryview]], int], views: Sequence[memoryview]
+) -> None:
+    """Repeat the vectored call `transfer`, which returns a byte count, until `views` are done."""
+    remaining = [view for view in views if view]
+    index = 0
+    while index < len(remaining):
+        byte_count = transfer(remaining[index : index + MAX_VECTOR_LENGTH])
+        if not byte_count:
+            raise OSError(f"the stream ended {sum(map(len, remaining[index:]))} bytes early")
+        while index < len(remaining) and byte_count >= len(remaining[index]):
+            byte_count -= len(remaining[index])
+            index += 1
+        if byte_count:
+            remaining[index] = remaining[index][byte_count:]
+
+
+def write_at(descriptor: int, offset: int, views: Sequence[memoryview | bytes]) -> None:
+    def write_part(part: list[memoryview]) -> int:
+        nonlocal offset
+        byte_count = os.pwritev(descriptor, part, offset)
+        offset += byte_count
+        return byte_count
+
+    transfer_vector(write_part, [memoryview(view) for view in views])
+
+
+def sync_directory(directory: Path) -> None:
+    with open_descriptor(directory) as descriptor:
+        os.fsync(descriptor)
+
+
+def create_directory(directory: Path) -> None:
+    """Create `directory` and its parents durably."""
+    if not directory.is_dir():
+        create_directory(directory.parent)
+        directory.mkdir(exist_ok=True)
+    # Also if it exists: the process that created it may have crashed before its own sync.
+    if os.access(directory.parent, os.R_OK):
+        sync_directory(directory.parent)
+
+
+class DirectoryLock:
+    """An flock on a directory, which forked children do not keep."""
+
+    def __init__(self, directory: Path, *, is_shared: bool) -> None:
+        self._descriptor: int | None = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+        _held_locks.add(self)
+        operation = (fcntl.LOCK_SH if is_shared else fcntl.LOCK_EX) | fcntl.LOCK_NB
+        deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
+        while True:
+            try:
+                fcntl.flock(self._descriptor, operation)
+                return
+            except OSError as error:
+                if not isinstance(error, BlockingIOError):
+                    self.release()
+                    raise
+            if time.monotonic() >= deadline:
+                self.release()
+                raise StorageError(f"data directory {directory} is locked by another process")
+            time.sleep(LOCK_RETRY_SECONDS)
+
+    def release(self) -> None:
+        descriptor, self._descriptor = self._descriptor, None
+        _held_locks.discard(self)
+        if descriptor is not None:
+            os.close(descriptor)
+
+
+_held_locks: set[DirectoryLock] = set()
+
+
+def _release_locks_in_child() -> None:
+    for lock in list(_held_locks):
+        lock.release()
+
+
+os.register_at_fork(after_in_child=_release_locks_in_child)

@@ -1,0 +1,181 @@
+"""Maps the arrays of a state onto one byte sequence, in the order of their names."""
+
+from bisect import bisect_right
+from collections.abc import Iterator, Mapping
+from itertools import accumulate
+from typing import Any
+
+import numpy as np
+from numpy.lib.recfunctions import repack_fields
+
+from epochfence.errors import ConfigurationError
+from epochfence.state.manifest import (
+    Manifest,
+    TensorSpec,
+    choose_chunk_bytes,
+    compute_digest,
+    compute_layout_digest,
+)
+from epochfence.state.memory import Array, count_threads, map_parallel
+
+# Each release of the GIL can cost a switch interval (5 ms) while the trainer runs Python code.
+# Copies below this size keep the GIL, and a chunk of more pieces is joined and hashed once.
+MIN_UNLOCKED_COPY_BYTES = 128 << 10
+MAX_HASHED_PIECE_COUNT = 4
+_X87_MANTISSA_BITS = 63
+
+
+def iterate_blocks(array: Array, start: int, stop: int) -> Iterator[Array]:
+    """Yield views that cover elements `start` to `stop` of `array` in C order."""
+    if start >= stop:
+        return
+    if array.ndim <= 1 or array.flags.c_contiguous:
+        yield (array if array.ndim == 1 else array.reshape(-1))[start:stop]
+        return
+    row_size = array.size // len(array)
+    first_row, last_row = -(-start // row_size), stop // row_size
+    if first_row > last_row:
+        offset = last_row * row_size
+        yield from iterate_blocks(array[last_row], start - offset, stop - offset)
+        return
+    if start % row_size:
+        yield from iterate_blocks(array[first_row - 1], start % row_size, row_size)
+    if first_row < last_row:
+        yield array[first_row:last_row]
+    if stop % row_size:
+        yield from iterate_blocks(array[last_row], 0, stop % row_size)
+
+
+def copy_elements(array: Array, start: int, flat: Array, *, to_flat: bool) -> None:
+    """Copy between `flat` and as many elements of `array`, from index `start` in C order."""
+    offset = 0
+    for block in iterate_blocks(array, start, start + len(flat)):
+        part = flat[offset : offset + block.size].reshape(block.shape)
+        if to_flat:
+            part[...] = block
+        else:
+            block[...] = part
+        offset += block.size
+
+
+def _validate_tensor(name: object, array: object) -> None:
+    if not isinstance(name, str):
+        raise ConfigurationError(f"state key {name!r} is a {type(name).__name__}, expected str")
+    if not isinstance(array, np.ndarray):
+        problem = f"is a {type(array).__name__}, expected numpy.ndarray"
+    elif array.dtype.hasobject:
+        problem = f"has dtype {array.dtype}, which holds references instead of bytes"
+    elif array.dtype.char in "gG" and np.finfo(array.dtype).nmant == _X87_MANTISSA_BITS:
+        problem = f"has dtype {array.dtype}, whose padding bytes are not deterministic"
+    elif not array.flags.writeable:
+        problem = "is read-only"
+    else:
+        return
+    raise ConfigurationError(f"state tensor {name!r} {problem}")
+
+
+class _Tensor:
+    """A live array. `data` is its memory, or None if it has gaps or padded fields."""
+
+    def __init__(self, name: str, array: Array) -> None:
+        self.dtype: np.dtype[Any] = array.dtype
+        if array.dtype.names is not None:
+            self.dtype = repack_fields(array.dtype, recurse=True)
+        axes: tuple[int, ...] = ()
+        if not array.flags.c_contiguous:
+            by_stride = sorted(range(array.ndim), key=lambda axis: -array.strides[axis])
+            if array.transpose(by_stride).flags.c_contiguous:
+                axes = tuple(by_stride)
+        self.spec = TensorSpec(name, str(self.dtype), array.shape, self.dtype.itemsize, axes)
+        self.array = array.transpose(axes) if axes else array.view()
+        self.byte_count = array.size * self.dtype.itemsize
+        self.data: memoryview | None = None
+        if self.byte_count and self.array.flags.c_contiguous and self.dtype == array.dtype:
+            self.data = self.array.reshape(-1).view(np.uint8).data
+
+    def read_bytes(self, start: int, stop: int) -> memoryview:
+        if self.data is not None:
+            return self.data[start:stop]
+        first, skipped = divmod(start, self.dtype.itemsize)
+        flat = np.empty(-(-stop // self.dtype.itemsize) - first, self.dtype)
+        copy_elements(self.array, first, flat, to_flat=True)
+        return flat.view(np.uint8).data[skipped : skipped + stop - start]
+
+    def copy_bytes(self, start: int, stop: int, flat: memoryview, *, to_flat: bool) -> None:
+        """Copy between this tensor and `flat`, which starts at the tensor's first byte."""
+        if self.data is None:
+            # Rounding both ends down assigns an element that spans two ranges to one of them.
+            size = self.dtype.itemsize
+            elements = np.frombuffer(flat[start - start % size : stop - stop % size], self.dtype)
+            copy_elements(self.array, start // size, elements, to_flat=to_flat)
+        elif to_flat:
+            copy_memory(flat[start:stop], self.data[start:stop])
+        else:
+            copy_memory(self.data[start:stop], flat[start:stop])
+
+
+def copy_memory(destination: memoryview, source: memoryview) -> None:
+    if len(source) < MIN_UNLOCKED_COPY_BYTES:
+        destination[:] = source
+    else:
+        np.copyto(np.asarray(destination), np.asarray(source))
+
+
+class Layout:
+    """Hashes and copies the arrays that `state` holds at construction."""
+
+    def __init__(self, state: Mapping[str, Array]) -> None:
+        for name, array in state.items():
+            _validate_tensor(name, array)
+        self._tensors = [_Tensor(name, np.asarray(state[name])) for name in sorted(state)]
+        self._offsets = [0, *accumulate(tensor.byte_count for tensor in self._tensors)]
+        self.specs = tuple(tensor.spec for tensor in self._tensors)
+        self.digest = compute_layout_digest(self.specs)
+        self.byte_count = self._offsets[-1]
+        self.chunk_bytes = choose_chunk_bytes(self.byte_count, is_update=False)
+        self._chunk_pieces = self._split_pieces(self.chunk_bytes)
+        # Few large ranges per thread: few GIL acquisitions, and memcpy bypasses the cache.
+        range_count = 2 * count_threads(self.byte_count) - 1
+        self._copy_pieces = self._split_pieces(self.byte_count // range_count + 1)
+
+    def _split_pieces(self, range_bytes: int) -> list[list[tuple[int, int, int]]]:
+        """Return (tensor index, start, stop) of the pieces of each range of `range_bytes`."""
+        ranges = []
+        for position in range(0, self.byte_count, range_bytes):
+            end = min(position + range_bytes, self.byte_count)
+            pieces = []
+            while position < end:
+                index = bisect_right(self._offsets, position) - 1
+                offset, stop = self._offsets[index], min(end, self._offsets[index + 1])
+                pieces.append((index, position - offset, stop - offset))
+                position = stop
+            ranges.append(pieces)
+        return ranges
+
+    def _hash_chunk(self, pieces: list[tuple[int, int, int]]) -> bytes:
+        views = [self._tensors[index].read_bytes(start, stop) for index, start, stop in pieces]
+        return compute_digest(views if len(views) <= MAX_HASHED_PIECE_COUNT else [b"".join(views)])
+
+    def compute_manifest(self) -> Manifest:
+        digests = map_parallel(self._hash_chunk, self._chunk_pieces, self.byte_count)
+        return Manifest(self.specs, self.byte_count, self.chunk_bytes, b"".join(digests))
+
+    def compute_tensor_digests(self) -> dict[str, str]:
+        def hash_tensor(tensor: _Tensor) -> tuple[str, str]:
+            pieces = (
+                tensor.read_bytes(start, min(start + self.chunk_bytes, tensor.byte_count))
+                for start in range(0, tensor.byte_count, self.chunk_bytes)
+            )
+            return tensor.spec.name, compute_digest(pieces).hex()
+
+        return dict(map_parallel(hash_tensor, self._tensors, self.byte_count))
+
+    def copy_bytes(self, flat: memoryview, *, to_flat: bool) -> None:
+        """Copy all arrays to `flat`, or from it."""
+
+        def copy_range(pieces: list[tuple[int, int, int]]) -> None:
+            for index, start, stop in pieces:
+                tensor_flat = flat[self._offsets[index] :]
+                self._tensors[index].copy_bytes(start, stop, tensor_flat, to_flat=to_flat)
+
+        map_parallel(copy_range, self._copy_pieces, self.byte_count)

@@ -1,0 +1,140 @@
+"""Manifests, chunk digests and the placement of chunks on stripes."""
+
+from collections.abc import Iterable, Sequence
+from functools import cached_property
+
+import msgspec
+import xxhash
+
+from epochfence.protocol.records import STRIPE_COPY_COUNT, Record, Stripe
+from epochfence.state.memory import map_parallel
+
+DIGEST_BYTES = 16
+MAX_CHUNK_BYTES = 8 << 20
+MIN_CHUNK_BYTES = 16 << 10
+STATE_CHUNK_COUNT = 128
+UPDATE_CHUNK_COUNT = 256
+
+
+class TensorSpec(Record, frozen=True, array_like=True):
+    name: str
+    dtype: str
+    shape: tuple[int, ...]
+    item_bytes: int
+    axes: tuple[int, ...] = ()
+    """The bytes are those of `tensor.transpose(axes)` in C order. Empty for the identity."""
+
+
+class UpdateLink(Record, frozen=True, array_like=True):
+    """The position of an update in the history, and what else `apply_update` reads."""
+
+    step: int
+    base_checksum: str
+    """The checksum of the state at `step - 1`."""
+    previous_checksum: str
+    """The checksum of the update of `step - 1`; empty at step 1."""
+    contributor_count: int
+    group_sum: float | None = None
+
+
+class Manifest(msgspec.Struct, frozen=True, dict=True, array_like=True):
+    """Describes an object: the concatenated bytes of `tensors`, split into chunks."""
+
+    tensors: tuple[TensorSpec, ...]
+    byte_count: int
+    chunk_bytes: int
+    digests: bytes
+    """The concatenated XXH3-128 digests of the chunks."""
+    link: UpdateLink | None = None
+
+    @cached_property
+    def encoding(self) -> bytes:
+        return msgspec.msgpack.encode(self)
+
+    @cached_property
+    def checksum(self) -> str:
+        return xxhash.xxh3_128_hexdigest(self.encoding)
+
+    @property
+    def chunk_count(self) -> int:
+        return len(self.digests) // DIGEST_BYTES
+
+    def get_digest(self, index: int) -> bytes:
+        return self.digests[index * DIGEST_BYTES : (index + 1) * DIGEST_BYTES]
+
+    def get_chunk_bytes(self, index: int) -> int:
+        return min(self.chunk_bytes, self.byte_count - index * self.chunk_bytes)
+
+    def verify_chunk(self, index: int, chunk: memoryview) -> bool:
+        return compute_digest((chunk,)) == self.get_digest(index)
+
+
+_decoder = msgspec.msgpack.Decoder(Manifest)
+
+
+def decode_manifest(encoding: bytes, checksum: str) -> Manifest | None:
+    """Return None unless `encoding` is the manifest that `checksum` identifies."""
+    if xxhash.xxh3_128_hexdigest(encoding) != checksum:
+        return None
+    manifest = _decoder.decode(encoding)
+    manifest.__dict__.update(encoding=encoding, checksum=checksum)
+    return manifest
+
+
+class ChunkSet:
+    """The chunks of an object that are in memory.
+
+    The owner removes or replaces an entry of `chunks` before it overwrites that memory. A
+    reader takes no lock: what it read is valid if the entry is still the same object afterwards.
+    """
+
+    def __init__(self, manifest: Manifest, chunks: dict[int, memoryview]) -> None:
+        self.manifest = manifest
+        self.chunks = chunks
+
+
+def compute_digest(pieces: Iterable[memoryview | bytes]) -> bytes:
+    hasher = xxhash.xxh3_128()
+    for piece in pieces:
+        hasher.update(piece)
+    return hasher.digest()
+
+
+def compute_digests(chunks: Sequence[memoryview]) -> bytes:
+    byte_count = sum(map(len, chunks))
+    return b"".join(map_parallel(lambda chunk: compute_digest((chunk,)), chunks, byte_count))
+
+
+def compute_layout_digest(tensors: Sequence[TensorSpec]) -> str:
+    return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(tensors))
+
+
+def choose_chunk_bytes(byte_count: int, *, is_update: bool) -> int:
+    """Return the smallest power of two that gives at most the chunk count of that kind."""
+    chunk_count = UPDATE_CHUNK_COUNT if is_update else STATE_CHUNK_COUNT
+    power_of_two = 1 << (max(0, byte_count - 1) // chunk_count).bit_length()
+    return min(MAX_CHUNK_BYTES, max(MIN_CHUNK_BYTES, power_of_two))
+
+
+def split_chunks(data: memoryview, chunk_bytes: int) -> list[memoryview]:
+    return [data[start : start + chunk_bytes] for start in range(0, len(data), chunk_bytes)]
+
+
+def get_stripe_chunks(chunk_count: int, stripe: Stripe) -> list[int]:
+    """Return the ascending chunk indexes of `stripe`: its own range and the two before it."""
+    return [
+        index
+        for index in range(chunk_count)
+        if (stripe.index - index * stripe.count // chunk_count) % stripe.count < STRIPE_COPY_COUNT
+    ]
+
+
+def group_ranges(indexes: Iterable[int]) -> list[tuple[int, int]]:
+    """Return `indexes` as ascending half-open ranges."""
+    ranges: list[tuple[int, int]] = []
+    for index in sorted(indexes):
+        if ranges and ranges[-1][1] == index:
+            ranges[-1] = (ranges[-1][0], index + 1)
+        else:
+            ranges.append((index, index + 1))
+    return ranges

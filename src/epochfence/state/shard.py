@@ -1,0 +1,165 @@
+"""One rank's training state and the saved step that it rolls back to."""
+
+import threading
+from collections.abc import Callable, MutableMapping
+
+import numpy as np
+
+from epochfence.errors import ConfigurationError
+from epochfence.protocol.records import NO_STEP, Stripe
+from epochfence.state.layout import Layout
+from epochfence.state.manifest import ChunkSet, Manifest
+from epochfence.state.memory import Array
+from epochfence.state.saved_copy import Pin, SavedCopy, Staging
+
+
+class Shard:
+    """The live arrays of `state`, and one host copy of them.
+
+    During a heal the host copy is the staging buffer, and the live arrays alone hold `position`.
+    """
+
+    def __init__(self, state: MutableMapping[str, Array]) -> None:
+        self._state = state
+        self._arrays = dict(state)
+        self._layout = Layout(self._arrays)
+        self._saved = SavedCopy(self._layout)
+        self._lock = threading.RLock()
+        self._manifest: Manifest | None = None
+        self._is_saved = False
+        self.layout_digest = self._layout.digest
+        self.byte_count = self._layout.byte_count
+        self.position: tuple[int, str] = (NO_STEP, "")
+        self.update_checksum = ""
+
+    def compute_manifest(self) -> Manifest:
+        """Hash the live arrays."""
+        return self._layout.compute_manifest()
+
+    def compute_tensor_digests(self) -> dict[str, str]:
+        return self._layout.compute_tensor_digests()
+
+    def set_position(self, manifest: Manifest, step: int, update_checksum: str) -> None:
+        """Record that the live arrays, which `manifest` describes, equal saved step `step`."""
+        with self._lock:
+            self._manifest, self._is_saved = manifest, False
+            self.update_checksum = update_checksum
+            self.position = (step, manifest.checksum)
+
+    def invalidate_position(self) -> None:
+        with self._lock:
+            self._manifest, self._is_saved = None, False
+            self.position = (self.position[0], "")
+
+    def save(self, manifest: Manifest, step: int, update_checksum: str) -> None:
+        """Set the position and copy the live arrays to the saved copy."""
+        with self._lock:
+            self.set_position(manifest, step, update_checksum)
+            self.ensure_saved()
+
+    def ensure_saved(self) -> None:
+        """Bring the saved copy up to the position. Call this before a step follows a heal."""
+        with self._lock:
+            if not self._is_saved and self._manifest is not None:
+                self._saved.store_state(self._manifest)
+                self._is_saved = True
+
+    def restore(self) -> bool:
+        """Make the live arrays equal the position. On failure the position becomes invalid."""
+        with self._lock:
+            if self._manifest is None:
+                return False
+            if self._is_saved:
+                self._layout.copy_bytes(self._saved.data, to_flat=False)
+            if self.compute_manifest().checksum == self._manifest.checksum:
+                return True
+            self.invalidate_position()
+            return False
+
+    def check_bindings(self) -> None:
+        """Copy the arrays that `apply_update` rebound into the original ones."""
+        if self._state.keys() != self._arrays.keys():
+            added = sorted(map(repr, self._state.keys() - self._arrays.keys()))
+            removed = sorted(map(repr, self._arrays.keys() - self._state.keys()))
+            raise ConfigurationError(
+                "the keys of state must not change; "
+                f"added: {', '.join(added) or 'none'}; removed: {', '.join(removed) or 'none'}"
+            )
+        rebound = {
+            name: np.asarray(value)
+            for name, original in self._arrays.items()
+            if (value := self._state[name]) is not original
+        }
+        if not rebound:
+            return
+        original_ids = set(map(id, self._arrays.values()))
+        for name, array in rebound.items():
+            original = self._arrays[name]
+            if (array.shape, array.dtype) != (original.shape, original.dtype):
+                raise ConfigurationError(
+                    f"state tensor {name!r} was rebound to {array.dtype}{list(array.shape)}, "
+                    f"expected {original.dtype}{list(original.shape)}"
+                )
+            # It may alias an original that is overwritten first, as in a swap of two entries.
+            if id(array) in original_ids or not array.flags.owndata:
+                rebound[name] = array.copy()
+        for name, array in rebound.items():
+            self._arrays[name][...] = array
+            self._state[name] = self._arrays[name]
+
+    def pin(self, checksum: str, stripe: Stripe) -> Pin | None:
+        """Return `stripe` of the saved copy, or None if `checksum` is not the position."""
+        with self._lock:
+            if not checksum or checksum != self.position[1]:
+                return None
+            self.ensure_saved()
+            return self._saved.create_pin(stripe)
+
+    def find_chunk_sets(self, checksum: str) -> list[ChunkSet]:
+        """Return the pins and the saved or staged chunks of `checksum`. Never blocks."""
+        return self._saved.find_chunk_sets(checksum)
+
+    def find_reusable_chunks(self, manifest: Manifest) -> set[int]:
+        return self._saved.find_reusable_chunks(manifest)
+
+    def begin_staging(self, manifest: Manifest, is_cancelled: Callable[[], bool]) -> Staging | None:
+        """Turn the saved copy into a staging buffer. The live arrays must equal the position.
+
+        `is_cancelled` is evaluated under the lock of `save`, so a heal that was stopped cannot
+        overwrite a later saved copy.
+        """
+        if manifest.tensors != self._layout.specs:
+            raise ConfigurationError(
+                f"state {manifest.checksum} has other tensor names, shapes, dtypes or memory "
+                "orders than the state of this member"
+            )
+        with self._lock:
+            if is_cancelled():
+                return None
+            self._is_saved = False
+            return self._saved.begin_staging(manifest)
+
+    def install(self, staging: Staging, step: int, update_checksum: str) -> bool:
+        """Verify `staging` and copy it to the live arrays. Returns False if it is incomplete."""
+        with self._lock:
+            if self._saved.content is not staging:
+                return False
+            staging.revoke()
+            if staging.discard_corrupt_chunks() or not staging.is_complete:
+                return False
+            self.invalidate_position()
+            self._layout.copy_bytes(self._saved.data, to_flat=False)
+            if self.compute_manifest().checksum != staging.manifest.checksum:
+                raise ConfigurationError(
+                    f"the state arrays differ from state {staging.manifest.checksum} after a copy "
+                    "of it; they overlap differently than its source's, or a thread writes them"
+                )
+            self.set_position(staging.manifest, step, update_checksum)
+            self._is_saved = True
+            return True
+
+    def close(self) -> None:
+        """Free the saved copy and all pins."""
+        with self._lock:
+            self._manifest, self._is_saved = None, False
+            self._saved.close()

@@ -1,0 +1,246 @@
+"""A member's data directory: its stripes of the update log and of the checkpoints."""
+
+import errno
+import logging
+import os
+import threading
+import uuid
+from collections.abc import Collection
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+from epochfence.errors import StorageError
+from epochfence.protocol.records import Stripe
+from epochfence.state import files
+from epochfence.state.gradients import Update
+from epochfence.state.manifest import Manifest, get_stripe_chunks
+from epochfence.state.record_file import RecordFile
+from epochfence.state.saved_copy import Pin, PinEvictedError
+from epochfence.state.stripe_file import StripeFile, encode_header
+
+logger = logging.getLogger(__name__)
+SLOT_BATCH_COUNT = 32
+CHECKPOINT_SYNC_BYTES = 4 << 20
+"""Bounds the dirty checkpoint data that a concurrent sync of an update can wait for."""
+
+
+class DiskStore:
+    """Thread-safe. With `is_read_only`, it opens the directory of a stopped member."""
+
+    def __init__(self, directory: Path, *, is_read_only: bool = False) -> None:
+        self.directory = Path(directory)
+        self._update_directory = self.directory / "updates"
+        self._checkpoint_directory = self.directory / "checkpoints"
+        self._lock = threading.Lock()
+        self._stripe_files: dict[str, list[StripeFile]] = {}
+        self._free_slots: list[Path] = []
+        self._is_closed = False
+        self._cleaner = ThreadPoolExecutor(1, "epochfence-retain")
+        try:
+            if not is_read_only:
+                files.create_directory(self.directory)
+            self._directory_lock = files.DirectoryLock(self.directory, is_shared=is_read_only)
+            try:
+                self._job_file = RecordFile(self.directory / "job", str, is_read_only=is_read_only)
+                self.job_id = self._job_file.load()
+                self._scan_directories(is_read_only)
+            except BaseException:
+                self._directory_lock.release()
+                raise
+        except OSError as error:
+            raise StorageError(f"cannot open data directory {self.directory}: {error}") from error
+
+    def _scan_directories(self, is_read_only: bool) -> None:
+        for directory in (self._update_directory, self._checkpoint_directory):
+            for path in directory.glob("*.stripe"):
+                entry = StripeFile.load(path, is_update=directory is self._update_directory)
+                if entry is not None:
+                    self._add_entry(entry)
+                elif not is_read_only:
+                    path.unlink()
+
+    def bind_job(self, job_id: str) -> None:
+        """Record durably that the directory belongs to `job_id`."""
+        if self.job_id not in (None, job_id):
+            raise StorageError(
+                f"data directory {self.directory} belongs to job {self.job_id}, not to {job_id}"
+            )
+        if self.job_id is None:
+            self._job_file.write(job_id)
+            self.job_id = job_id
+
+    def _add_entry(self, entry: StripeFile) -> None:
+        with self._lock:
+            self._stripe_files.setdefault(entry.checksum, []).append(entry)
+
+    def _remove_entry(self, entry: StripeFile) -> bool:
+        with self._lock:
+            entries = self._stripe_files.get(entry.checksum, [])
+            if entry not in entries:
+                return False
+            entries.remove(entry)
+            if not entries:
+                del self._stripe_files[entry.checksum]
+            return True
+
+    def find_stripe_files(self, checksum: str) -> list[StripeFile]:
+        """Return the files of an object, newest first."""
+        with self._lock:
+            return self._stripe_files.get(checksum, [])[::-1]
+
+    def read_manifest(self, checksum: str) -> Manifest | None:
+        manifests = (entry.read_manifest() for entry in self.find_stripe_files(checksum))
+        return next((manifest for manifest in manifests if manifest is not None), None)
+
+    def _prepare_write(self, checksum: str, step: int, stripe: Stripe) -> bool:
+        """Return False if this process has already synced that stripe."""
+        if self._is_closed:
+            raise OSError(errno.EBADF, f"the store of {self.directory} is closed")
+        return not any(
+            entry.is_synced and (entry.step, entry.stripe) == (step, stripe)
+            for entry in self.find_stripe_files(checksum)
+        )
+
+    @staticmethod
+    def _create_files(directory: Path, prefix: str, count: int) -> list[Path]:
+        """Create empty files with durable directory entries."""
+        if not directory.is_dir():
+            directory.mkdir(exist_ok=True)
+        paths = [directory / f"{prefix}-{uuid.uuid4().hex[:16]}.stripe" for _ in range(count)]
+        try:
+            for path in paths:
+                path.touch(0o600, exist_ok=False)
+            files.sync_directory(directory)
+            files.sync_directory(directory.parent)
+        except OSError:
+            for path in paths:
+                path.unlink(missing_ok=True)
+            raise
+        return paths
+
+    def _acquire_slot(self) -> Path:
+        with self._lock:
+            if self._free_slots:
+                return self._free_slots.pop()
+        path, *others = self._create_files(self._update_directory, "slot", SLOT_BATCH_COUNT)
+        with self._lock:
+            self._free_slots[:0] = others
+        return path
+
+    def _delete_free_slots(self) -> None:
+        with self._lock:
+            paths, self._free_slots = self._free_slots, []
+        for path in paths:
+            path.unlink(missing_ok=True)
+
+    def write_update(self, update: Update, stripe: Stripe) -> None:
+        """Write the manifest and `stripe` of a sealed update with one sync. Raises OSError."""
+        manifest, step = update.manifest, update.link.step
+        if not self._prepare_write(manifest.checksum, step, stripe):
+            return
+        header = encode_header(manifest, step, stripe)
+        chunks = [update.chunks[index] for index in get_stripe_chunks(manifest.chunk_count, stripe)]
+        path = self._acquire_slot()
+        try:
+            with files.open_descriptor(path, os.O_WRONLY) as descriptor:
+                files.write_at(descriptor, 0, [header, *chunks])
+                files.sync_data(descriptor)
+        except OSError:
+            path.unlink(missing_ok=True)
+            self._delete_free_slots()
+            raise
+        end = len(header) + sum(map(len, chunks))
+        self._add_entry(
+            StripeFile(path, manifest.checksum, step, stripe, len(header), end, True, True)
+        )
+
+    def write_checkpoint(self, pin: Pin, step: int) -> None:
+        """Write `pin` durably and release it. Raises OSError, or its subclass PinEvictedError."""
+        checksum = pin.manifest.checksum
+        try:
+            if not self._prepare_write(checksum, step, pin.stripe):
+                return
+            header = encode_header(pin.manifest, step, pin.stripe)
+            (path,) = self._create_files(self._checkpoint_directory, f"step-{step}", 1)
+            entry = StripeFile(path, checksum, step, pin.stripe, len(header), len(header), False)
+            try:
+                with files.open_descriptor(path, os.O_WRONLY) as descriptor:
+                    files.write_at(descriptor, 0, [header])
+                    self._add_entry(entry)
+                    self._write_pinned_chunks(descriptor, pin, entry)
+            except OSError as error:
+                self._remove_entry(entry)
+                path.unlink(missing_ok=True)
+                if error.errno == errno.ENOSPC:
+                    self._delete_free_slots()
+                raise
+            entry.is_synced = True
+        finally:
+            pin.release()
+
+    def _write_pinned_chunks(self, descriptor: int, pin: Pin, entry: StripeFile) -> None:
+        synced_offset = 0
+        for index in get_stripe_chunks(pin.manifest.chunk_count, pin.stripe):
+            chunk, is_valid = None, False
+            # A save that detaches the pin during the write replaces the entry; write it again.
+            while (current := pin.chunks.get(index)) is not chunk and current is not None:
+                chunk = current
+                files.write_at(descriptor, entry.end_offset, [chunk])
+                is_valid = pin.manifest.verify_chunk(index, chunk)
+            if current is None or self._is_closed:
+                raise PinEvictedError(
+                    errno.ECANCELED, f"the checkpoint of step {entry.step} was superseded"
+                )
+            if not is_valid:
+                raise OSError(
+                    errno.EBADMSG,
+                    f"chunk {index} of the saved copy of step {entry.step} is corrupt",
+                )
+            entry.end_offset += len(current)
+            pin.release_chunk(index)
+            if entry.end_offset - synced_offset >= CHECKPOINT_SYNC_BYTES:
+                files.sync_data(descriptor)
+                synced_offset = entry.end_offset
+        files.sync_data(descriptor)
+
+    def retain(self, checkpoint_steps: Collection[int], log_floor: int) -> Future[None]:
+        """Delete, in the background, updates up to `log_floor` and superseded checkpoints."""
+        try:
+            return self._cleaner.submit(self._delete_obsolete, set(checkpoint_steps), log_floor)
+        except RuntimeError:  # The store is closed.
+            skipped: Future[None] = Future()
+            skipped.set_result(None)
+            return skipped
+
+    def _delete_obsolete(self, checkpoint_steps: set[int], log_floor: int) -> None:
+        with self._lock:
+            entries = [entry for group in self._stripe_files.values() for entry in group]
+        newest_step = max(checkpoint_steps, default=-1)
+        slots, deleted = [], []
+        for entry in entries:
+            if entry.is_update:
+                if entry.step <= log_floor and self._remove_entry(entry):
+                    # The directory entry of another process's file may not be durable.
+                    (slots if entry.is_synced else deleted).append(entry.path)
+            elif entry.step < newest_step and entry.step not in checkpoint_steps:
+                self._remove_entry(entry)
+                deleted.append(entry.path)
+        if slots:
+            # Overwriting allocated blocks needs no journal commit. Slots that stayed unused for
+            # a whole truncation interval are surplus.
+            with self._lock:
+                deleted += self._free_slots[:-SLOT_BATCH_COUNT]
+                self._free_slots = self._free_slots[-SLOT_BATCH_COUNT:] + slots
+        for path in deleted:
+            try:
+                path.unlink(missing_ok=True)
+            except OSError as error:
+                logger.warning("cannot delete %s: %s", path, error)
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._cleaner.shutdown()
+        with suppress(OSError):
+            self._delete_free_slots()
+        self._directory_lock.release()
