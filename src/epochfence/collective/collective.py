@@ -1,0 +1,182 @@
+"""The all-reduce of one member. Splits each operation into blocks and deals them to lanes."""
+
+import socket
+import threading
+from concurrent.futures import Future
+from functools import partial
+
+import numpy as np
+
+from epochfence.collective.frames import BEFORE_FIRST_STEP, Header, OperationKey, hash_text
+from epochfence.collective.lane import Lane
+from epochfence.collective.reduction import Array, Block, CollectiveError, Reduction
+from epochfence.collective.topology import Topology, Tuning, get_plan
+from epochfence.protocol.records import Address
+
+
+class Collective:
+    """Averages arrays over the groups of an epoch. No method waits for the network.
+
+    `accept` and `get_unreachable` may be called from any thread, the other methods from one
+    thread at a time. Callbacks of the futures run in an I/O thread and must not block.
+    """
+
+    def __init__(self, group: int, token: str, tuning: Tuning | None = None) -> None:
+        self._group = group
+        self._token = token
+        self._tuning = tuning or Tuning()
+        self._lanes = [Lane(0, group, token, self._route_socket)]
+        self._job_id: str | None = None
+        self._groups: tuple[int, ...] = ()
+        self._key: OperationKey = (0, BEFORE_FIRST_STEP, 0)
+        self._reduction: Reduction | None = None
+
+    @property
+    def rejected_count(self) -> int:
+        """The discarded frames: duplicates, and those of another job or an ended operation."""
+        return sum(lane.rejected_count for lane in self._lanes)
+
+    def accept(self, accepted: socket.socket) -> None:
+        """Take ownership of an authenticated socket of Channel.COLLECTIVE."""
+        self._route_socket(accepted, None)
+
+    def set_epoch(self, job_id: str, epoch: int, peers: dict[int, Address]) -> None:
+        """Abort the running operation and connect to `peers`, which includes this group."""
+        if self._group not in peers:
+            raise ValueError(f"peers {sorted(peers)} do not include group {self._group}")
+        self.abort()
+        if (job_id, epoch) != (self._job_id, self._key[0]):
+            self._job_id, self._key = job_id, (epoch, BEFORE_FIRST_STEP, 0)
+        self._groups = tuple(sorted(peers))
+        neighbor_groups = self._tuning.find_neighbors(self._groups, self._group)
+        neighbors = {peer: peers[peer] for peer in neighbor_groups}
+        lane_count = self._tuning.get_lane_count(len(peers))
+        for index in range(len(self._lanes), lane_count):
+            self._lanes.append(Lane(index, self._group, self._token, self._route_socket))
+        # Lane 0 is last, since it passes the epoch's accepted sockets to the other lanes.
+        for index, lane in reversed(list(enumerate(self._lanes))):
+            addresses = neighbors if index < lane_count else {}
+            lane.poller.post_call(partial(lane.set_epoch, hash_text(job_id), epoch, addresses))
+
+    def start_reduce(
+        self,
+        step: int,
+        attempt: int,
+        inputs: list[Array] | None,
+        outputs: list[Array],
+        contributors: frozenset[int],
+        layout_digest: str,
+    ) -> Future[None]:
+        """Start writing the mean of the `inputs` of `contributors` to `outputs`.
+
+        The future is cancelled by an abort, or fails with CollectiveError. Once it is done, the
+        arrays are no longer accessed.
+        """
+        self._check_arguments(inputs, outputs, contributors)
+        self.abort()
+        key = (self._key[0], step, attempt)
+        if key <= self._key:
+            refused: Future[None] = Future()
+            reason = f"epoch, step and attempt {key} do not follow {self._key}"
+            refused.set_exception(CollectiveError((), reason))
+            return refused
+        self._key = key
+        tuning, byte_count = self._tuning, sum(output.nbytes for output in outputs)
+        topology = tuning.select_topology(len(self._groups), byte_count)
+        lane_limit = tuning.get_lane_count(len(self._groups))
+        lane_count = max(1, min(lane_limit, byte_count // tuning.min_lane_bytes))
+        blocks = self._split_blocks(topology, lane_count, inputs, outputs, contributors)
+        shapes = [(output.itemsize, output.size) for output in outputs]
+        layout = hash_text(f"{layout_digest} {shapes} {sorted(contributors)} {tuning}")
+        reduction = Reduction(key, layout, len(contributors), lane_count, self._abort_lanes)
+        self._reduction = reduction
+        for index, lane in enumerate(self._lanes[:lane_count]):
+            share = blocks[index::lane_count]
+            call = partial(lane.start_operation, reduction, share, tuning.window_blocks)
+            if not lane.poller.post_call(call):
+                reduction.release_lane(False)
+        return reduction.future
+
+    def abort(self) -> None:
+        """Cancel the running operation. On return, its arrays are no longer accessed."""
+        reduction = self._reduction
+        if reduction is None or reduction.released.is_set():
+            return
+        self._abort_lanes(reduction)
+        # Without this wait, a lane could checksum and send inputs that the caller has already
+        # overwritten, and a peer would complete with a wrong result. It lasts one poll iteration.
+        if not self._is_lane_thread():
+            reduction.released.wait()
+
+    def get_unreachable(self) -> tuple[int, ...]:
+        """Return the groups that the running operation needs and that are silent for a second."""
+        return tuple(sorted({peer for lane in self._lanes for peer in lane.unreachable}))
+
+    def close(self) -> None:
+        for lane in self._lanes:
+            lane.poller.post_call(lane.stop)
+        if not self._is_lane_thread():
+            for lane in self._lanes:
+                lane.thread.join()
+
+    def _is_lane_thread(self) -> bool:
+        return any(lane.thread is threading.current_thread() for lane in self._lanes)
+
+    def _abort_lanes(self, reduction: Reduction) -> None:
+        reduction.is_aborted = True
+        for lane in self._lanes:
+            lane.poller.post_call(partial(lane.abort_operation, reduction))
+
+    def _route_socket(self, accepted: socket.socket, hello: Header | None) -> None:
+        index = 0 if hello is None else hello.lane
+        if index < len(self._lanes):
+            lane = self._lanes[index]
+            if lane.poller.post_call(partial(lane.accept_socket, accepted, hello)):
+                return
+        accepted.close()
+
+    def _check_arguments(
+        self, inputs: list[Array] | None, outputs: list[Array], contributors: frozenset[int]
+    ) -> None:
+        if not contributors or not contributors.issubset(self._groups):
+            raise ValueError(
+                f"contributors {sorted(contributors)} must be a non-empty subset of the epoch's "
+                f"groups {list(self._groups)}"
+            )
+        if inputs is None and self._group in contributors:
+            raise ValueError(f"inputs is None, but group {self._group} is a contributor")
+        for source, output in zip(outputs if inputs is None else inputs, outputs, strict=True):
+            if (
+                output.dtype not in (np.float32, np.float64)
+                or (source.dtype, source.shape) != (output.dtype, (output.size,))
+                or output.ndim != 1
+                or not (source.flags.c_contiguous and output.flags.carray)
+            ):
+                raise ValueError(
+                    f"input {source.dtype}{source.shape} and output {output.dtype}{output.shape} "
+                    "must be equal flat contiguous float32 or float64 arrays, the output writable"
+                )
+            if inputs is not None and np.may_share_memory(source, output):
+                raise ValueError("inputs and outputs must not overlap")
+
+    def _split_blocks(
+        self,
+        topology: Topology,
+        lane_count: int,
+        inputs: list[Array] | None,
+        outputs: list[Array],
+        contributors: frozenset[int],
+    ) -> list[Block]:
+        blocks = []
+        block_bytes = self._tuning.get_block_bytes(topology, self._groups)
+        for index, output in enumerate(outputs):
+            if not output.size:
+                continue
+            block_count = -(-output.nbytes // (block_bytes * lane_count)) * lane_count
+            block_size = -(-output.size // block_count)
+            for start in range(0, output.size, block_size):
+                part = output[start : start + block_size]
+                source = None if inputs is None else inputs[index][start : start + block_size]
+                plan = get_plan(topology, self._groups, self._group, contributors, part.size)
+                blocks.append(Block(plan, source, part))
+        return blocks

@@ -1,0 +1,364 @@
+"""A lane: one thread that moves the frames of its share of the blocks over its own connections."""
+
+import logging
+import selectors
+import socket
+import threading
+import time
+from collections.abc import Callable
+
+import numpy as np
+
+from epochfence.collective.connection import Connection
+from epochfence.collective.frames import (
+    BEFORE_FIRST_STEP,
+    Header,
+    Kind,
+    OperationKey,
+    encode_header,
+)
+from epochfence.collective.link import Link
+from epochfence.collective.mesh import UNREACHABLE_TICKS, Mesh
+from epochfence.collective.operation import Operation, Scratch
+from epochfence.collective.poller import Poller
+from epochfence.collective.reduction import Block, CollectiveError, Reduction
+from epochfence.errors import ProtocolError
+from epochfence.protocol.records import Address
+
+logger = logging.getLogger(__name__)
+TICK_SECONDS = 0.2
+HELLO_TIMEOUT_TICKS = 50
+
+
+class Lane:
+    """Other threads read `unreachable` and `rejected_count`, and call through `poller`."""
+
+    def __init__(
+        self, index: int, group: int, token: str, hand_over: Callable[[socket.socket, Header], None]
+    ) -> None:
+        self.poller = Poller()
+        self.unreachable: tuple[int, ...] = ()
+        self.rejected_count = 0
+        self._index = index
+        self._group = group
+        self._hand_over = hand_over
+        self._mesh = Mesh(group, token, self.poller, self._send_hello)
+        self._job: int | None = None
+        # The key and layout of the latest operation, whether or not it still runs.
+        self._key: OperationKey = (0, BEFORE_FIRST_STEP, 0)
+        self._layout = 0
+        self._operation: Operation | None = None
+        self._scratch = Scratch()
+        self._sendable: dict[Link, None] = {}
+        self._next_tick: float | None = None
+        self._is_running = True
+        self.thread = threading.Thread(target=self._run, name="epochfence-reduce", daemon=True)
+        self.thread.start()
+
+    def accept_socket(self, accepted: socket.socket, hello: Header | None = None) -> None:
+        connection = Connection(accepted)
+        self._mesh.add_connection(connection)
+        self._schedule_tick()
+        if hello is not None:
+            self._dispatch_header(connection, hello)
+
+    def set_epoch(self, job: int, epoch: int, neighbors: dict[int, Address]) -> None:
+        self._end_operation()
+        if job != self._job:
+            self._mesh.set_neighbors(epoch, {})
+        if (job, epoch) != (self._job, self._key[0]):
+            self._job = job
+            self._set_key((epoch, BEFORE_FIRST_STEP, 0), 0)
+        self._mesh.set_neighbors(epoch, neighbors)
+        self._resume_parked()
+        # A connection to a host that has restarted is reset only when it is written to.
+        for connection in list(self._mesh.connections):
+            self._send_control(connection, Kind.KEEPALIVE)
+
+    def start_operation(self, reduction: Reduction, blocks: list[Block], window: int) -> None:
+        self._end_operation()
+        self._set_key(reduction.key, reduction.layout)
+        if reduction.is_aborted:
+            reduction.release_lane(False)
+            self._resume_parked()
+            return
+        try:
+            self._operation = Operation(reduction, blocks, window, self._scratch)
+        except MemoryError as error:
+            reduction.release_lane(False, CollectiveError((), f"no scratch memory: {error}"))
+            return
+        self._next_tick = time.monotonic() + TICK_SECONDS
+        self._queue_frames(self._operation)
+        self._send_frames()
+        self._resume_parked()
+
+    def abort_operation(self, reduction: Reduction) -> None:
+        if self._operation is not None and self._operation.reduction is reduction:
+            self._end_operation()
+
+    def stop(self) -> None:
+        self._is_running = False
+        self.poller.refuse_calls()
+
+    def _run(self) -> None:
+        np.seterr(all="ignore")
+        while self._is_running or self.poller.calls:
+            try:
+                self._poll_once()
+            except Exception as error:
+                logger.exception("the all-reduce thread failed")
+                self._end_operation(CollectiveError((), f"internal error: {error!r}"))
+                for connection in list(self._mesh.connections):
+                    self._mesh.close_connection(connection)
+        self._end_operation()
+        self._mesh.set_neighbors(0, {})
+        for connection in list(self._mesh.connections):
+            self._mesh.close_connection(connection)
+        self.poller.close()
+
+    def _poll_once(self) -> None:
+        timeout = None if self._next_tick is None else self._next_tick - time.monotonic()
+        calls = self.poller.calls
+        ready = self.poller.wait_for_events(0 if self._sendable or calls else timeout)
+        for connection, events in ready:
+            if events & selectors.EVENT_WRITE and not connection.is_closed:
+                self._write_unsent(connection)
+            if events & selectors.EVENT_READ and not connection.is_closed:
+                self._receive_frame(connection)
+        while calls:
+            calls.popleft()()
+        self._send_frames()
+        if timeout is not None and timeout <= 0:
+            self._run_tick()
+
+    def _set_key(self, key: OperationKey, layout: int) -> None:
+        self._key, self._layout = key, layout
+        for link in self._mesh.links.values():
+            link.sent_count = link.received_count = link.disconnected_ticks = 0
+            link.is_connection_used = False
+
+    def _end_operation(self, error: CollectiveError | None = None) -> None:
+        operation, self._operation = self._operation, None
+        if operation is None:
+            return
+        self.unreachable = ()
+        self._sendable.clear()
+        is_complete = error is None and operation.is_complete()
+        if not is_complete:
+            for link in self._mesh.links.values():
+                link.queue.clear()
+                if link.connection is not None:
+                    link.connection.release_arrays()
+        operation.reduction.release_lane(is_complete, error)
+
+    def _fail_operation(self, peer: int, reason: str) -> None:
+        self._end_operation(CollectiveError((peer,), f"all-reduce with group {peer}: {reason}"))
+
+    def _is_needed(self, link: Link) -> bool:
+        operation = self._operation
+        return operation is not None and (
+            link.received_count < operation.receive_counts[link.peer]
+            or link.sent_count < operation.send_counts[link.peer]
+            or (link.connection is not None and link.connection.has_unsent_payload)
+        )
+
+    def _drop_connection(self, connection: Connection, reason: object) -> None:
+        # Any other loss is found by the receiver, from the next frame's sequence number.
+        link = self._mesh.get_link(connection)
+        if link is not None and link.is_connection_used and self._is_needed(link):
+            self._fail_operation(link.peer, str(reason))
+        self._mesh.close_connection(connection)
+
+    def _receive_frame(self, connection: Connection) -> None:
+        try:
+            if connection.header is None and (header := connection.read_header()):
+                self._dispatch_header(connection, header)
+            header = connection.header
+            if header is None or connection.is_parked or connection.is_closed:
+                return
+            is_complete = connection.read_payload(header)
+            if connection.destination is None:
+                self._schedule_tick()
+                connection.is_keepalive_due = True
+            if not is_complete:
+                return
+            is_accepted = connection.destination is not None
+            connection.header = connection.destination = None
+            if is_accepted and self._operation is not None:
+                self._mesh.links[header.sender].received_count += 1
+                self._operation.complete_receive(header)
+                self._queue_frames(self._operation)
+            if header := connection.read_header(may_read_socket=False):
+                self._dispatch_header(connection, header)
+        except OSError as error:
+            self._drop_connection(connection, error)
+
+    def _dispatch_header(self, connection: Connection, header: Header) -> None:
+        """Apply the fence: park, discard or accept the frame. Raises ProtocolError."""
+        link = self._mesh.get_link(connection)
+        if link is None:
+            self._dispatch_hello(connection, header)
+            return
+        if header.sender != link.peer or header.kind == Kind.HELLO:
+            raise ProtocolError(f"unexpected frame of kind {header.kind} from {header.sender}")
+        link.retry_seconds = 0.0
+        connection.header = header if header.payload_bytes else None
+        key, operation = (header.epoch, header.step, header.attempt), self._operation
+        is_rejected = False
+        if header.job != self._job or key < self._key or (key == self._key and not operation):
+            is_rejected = True
+        elif key > self._key:
+            is_same_attempt = (header.epoch, header.attempt) == (self._key[0], self._key[2])
+            if (
+                is_same_attempt
+                and operation
+                and link.received_count < operation.receive_counts[link.peer]
+            ):
+                self._fail_operation(link.peer, f"it is at step {header.step}, frames were lost")
+            if header.payload_bytes or header.sequence:
+                self._park_connection(connection, header)
+                return
+        elif header.layout != self._layout:
+            self._fail_operation(link.peer, "it has another gradient layout or contributor set")
+        elif header.sequence > link.received_count:
+            self._fail_operation(link.peer, "frames were lost on a connection")
+        elif header.sequence < link.received_count:
+            is_rejected = True
+        elif header.payload_bytes and operation is not None:
+            link.is_connection_used = True
+            connection.destination = operation.get_destination(header)
+        if is_rejected and header.payload_bytes:
+            self.rejected_count += 1
+        if header.kind == Kind.PING:
+            self._send_control(connection, Kind.KEEPALIVE)
+
+    def _dispatch_hello(self, connection: Connection, hello: Header) -> None:
+        is_hello = hello.kind == Kind.HELLO
+        if is_hello and (
+            self._job is None or (hello.job == self._job and hello.epoch > self._key[0])
+        ):
+            self._park_connection(connection, hello)
+        elif is_hello and hello.lane != self._index:
+            self._mesh.remove_connection(connection)
+            self._hand_over(connection.socket, hello)
+        elif is_hello and hello.job == self._job and (link := self._mesh.find_link(hello)):
+            if link.connection is not None:
+                self._drop_connection(link.connection, "it replaced its connection")
+            self._mesh.add_connection(connection, link)
+            self._send_control(connection, Kind.KEEPALIVE)
+        else:
+            self.rejected_count += 1
+            self._mesh.close_connection(connection)
+
+    def _park_connection(self, connection: Connection, header: Header) -> None:
+        """Leave the rest of the stream in the kernel's buffers, whose size is bounded."""
+        connection.header, connection.is_parked = header, True
+        self.poller.update_events(connection)
+        self._schedule_tick()
+
+    def _resume_parked(self) -> None:
+        for connection in [item for item in self._mesh.connections if item.is_parked]:
+            header, connection.header, connection.is_parked = connection.header, None, False
+            if header is not None and not connection.is_closed:
+                try:
+                    self._dispatch_header(connection, header)
+                except OSError as error:
+                    self._drop_connection(connection, error)
+                self.poller.update_events(connection)
+
+    def _queue_frames(self, operation: Operation) -> None:
+        for peer, payload in operation.outbox:
+            link = self._mesh.links[peer]
+            link.queue.append(payload)
+            self._sendable[link] = None
+        operation.outbox.clear()
+        if operation.is_complete():
+            self._end_operation()
+
+    def _send_frames(self) -> None:
+        """Send one frame on each link, so that receives and aborts are not delayed."""
+        links, self._sendable = self._sendable, {}
+        for link in links:
+            connection = link.connection
+            if link.queue and connection is not None and not connection.unsent:
+                payload = link.queue.popleft()
+                header = self._encode_header(
+                    payload.kind, link.sent_count, payload.block, payload.start,
+                    len(payload.data), payload.get_checksum(),
+                )  # fmt: skip
+                link.sent_count += 1
+                link.is_connection_used = connection.has_unsent_payload = True
+                connection.unsent = [header, payload.data]
+                self._write_unsent(connection)
+
+    def _send_hello(self, link: Link, connection: Connection) -> None:
+        connection.unsent = [
+            self._encode_header(Kind.HELLO, 0, link.peer),
+            self._encode_header(Kind.KEEPALIVE, link.sent_count),
+        ]
+        self._write_unsent(connection)
+
+    def _send_control(self, connection: Connection, kind: Kind) -> None:
+        if not connection.unsent and not connection.is_closed:
+            link = self._mesh.get_link(connection)
+            connection.unsent = [self._encode_header(kind, link.sent_count if link else 0)]
+            self._write_unsent(connection)
+
+    def _encode_header(self, kind: Kind, *fields: int) -> bytes:
+        sender = (kind, self._index, self._group, self._job or 0)
+        return encode_header(Header(*sender, *self._key, self._layout, *fields))
+
+    def _write_unsent(self, connection: Connection) -> None:
+        try:
+            is_written = connection.write_unsent()
+        except OSError as error:
+            self._drop_connection(connection, error)
+            return
+        self.poller.update_events(connection)
+        if not is_written:
+            return
+        link = self._mesh.get_link(connection)
+        if link is not None and link.queue:
+            self._sendable[link] = None
+        if connection.has_unsent_payload and self._operation is not None:
+            connection.has_unsent_payload = False
+            self._operation.unsent_count -= 1
+            if self._operation.is_complete():
+                self._end_operation()
+
+    def _schedule_tick(self) -> None:
+        if self._next_tick is None:
+            self._next_tick = time.monotonic() + TICK_SECONDS
+
+    def _run_tick(self) -> None:
+        """Silence is counted in ticks, so that a pause of this process blames no peer."""
+        self._next_tick = None
+        unreachable = []
+        for link in self._mesh.links.values():
+            if not self._is_needed(link):
+                continue
+            if (connection := link.connection) is None:
+                link.disconnected_ticks += 1
+                silent_ticks = link.disconnected_ticks
+            elif connection.is_parked:
+                continue
+            else:
+                connection.silent_ticks += 1
+                silent_ticks = connection.silent_ticks
+                self._send_control(connection, Kind.PING)
+            if silent_ticks >= UNREACHABLE_TICKS:
+                unreachable.append(link.peer)
+        self.unreachable = tuple(unreachable) if self._operation is not None else ()
+        for connection in list(self._mesh.connections):
+            # The peer's pings are queued behind its data, so it gets keepalives unrequested.
+            if connection.is_parked or connection.is_keepalive_due:
+                connection.is_keepalive_due = False
+                self._send_control(connection, Kind.KEEPALIVE)
+                self._schedule_tick()
+            elif connection.peer is None:
+                connection.silent_ticks += 1
+                if connection.silent_ticks >= HELLO_TIMEOUT_TICKS:
+                    self._mesh.close_connection(connection)
+                self._schedule_tick()
+        if self._operation is not None:
+            self._schedule_tick()

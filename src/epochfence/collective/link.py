@@ -1,0 +1,66 @@
+"""The state of one lane for one peer, which outlives their connections."""
+
+import logging
+import socket
+import threading
+from collections import deque
+from collections.abc import Callable
+
+from epochfence.collective.connection import Connection
+from epochfence.collective.operation import Payload
+from epochfence.errors import RefusedError
+from epochfence.protocol.handshake import Channel
+from epochfence.protocol.records import Address
+from epochfence.protocol.sockets import connect_blocking
+
+logger = logging.getLogger(__name__)
+MIN_RETRY_SECONDS = 0.01
+MAX_RETRY_SECONDS = 0.5
+
+
+class Link:
+    def __init__(self, peer: int, address: Address, first_epoch: int) -> None:
+        self.peer = peer
+        self.address = address
+        self.first_epoch = first_epoch
+        """A connection from an earlier epoch may come from a replaced process of the group."""
+        self.connection: Connection | None = None
+        self.disconnected_ticks = 0
+        self.is_removed = False
+        self.queue: deque[Payload] = deque()
+        # These counts and the flag describe the lane's latest operation.
+        self.sent_count = 0
+        self.received_count = 0
+        self.is_connection_used = False
+        self.retry_seconds = 0.0
+        self._wakeup = threading.Event()
+
+    def start_connecting(self, token: str, on_socket: Callable[[socket.socket], None]) -> None:
+        """Retry in a new thread until the link is connected or removed."""
+
+        def connect_with_backoff() -> None:
+            while True:
+                self._wakeup.wait(self.retry_seconds)
+                self._wakeup.clear()
+                if self.is_removed:
+                    return
+                doubled = max(MIN_RETRY_SECONDS, 2 * self.retry_seconds)
+                self.retry_seconds = min(MAX_RETRY_SECONDS, doubled)
+                try:
+                    connected = connect_blocking(self.address, Channel.COLLECTIVE, token)
+                except (OSError, RefusedError) as error:
+                    logger.debug("cannot connect to group %d: %r", self.peer, error)
+                else:
+                    on_socket(connected)
+                    return
+
+        name = f"epochfence-connect-{self.peer}"
+        threading.Thread(target=connect_with_backoff, name=name, daemon=True).start()
+
+    def reset_backoff(self) -> None:
+        self.retry_seconds = 0.0
+        self._wakeup.set()
+
+    def mark_removed(self) -> None:
+        self.is_removed = True
+        self.reset_backoff()

@@ -1,0 +1,96 @@
+"""The connections of one lane: which exist, who opens them, and whose they are."""
+
+import socket
+from collections.abc import Callable
+from functools import partial
+
+from epochfence.collective.connection import Connection
+from epochfence.collective.frames import Header
+from epochfence.collective.link import Link
+from epochfence.collective.poller import Poller
+from epochfence.protocol.records import Address
+
+UNREACHABLE_TICKS = 5
+
+
+class Mesh:
+    """Keeps one connection to each neighbor. The lower group opens it."""
+
+    def __init__(
+        self,
+        group: int,
+        token: str,
+        poller: Poller,
+        on_connected: Callable[[Link, Connection], None],
+    ) -> None:
+        self.links: dict[int, Link] = {}
+        self.connections: set[Connection] = set()
+        self._group = group
+        self._token = token
+        self._poller = poller
+        self._on_connected = on_connected
+
+    def set_neighbors(self, epoch: int, neighbors: dict[int, Address]) -> None:
+        for peer, link in list(self.links.items()):
+            connection = link.connection
+            if neighbors.get(peer) != link.address:
+                del self.links[peer]
+                link.mark_removed()
+                if connection is not None:
+                    self.close_connection(connection)
+            elif connection is None:
+                link.reset_backoff()
+            elif connection.silent_ticks >= UNREACHABLE_TICKS and self._group < peer:
+                # After a partition, TCP's retransmission backoff would outlast a new handshake.
+                self.close_connection(connection)
+        for peer, address in neighbors.items():
+            if peer not in self.links:
+                self.links[peer] = Link(peer, address, epoch)
+                self._start_connecting(self.links[peer])
+
+    def find_link(self, hello: Header) -> Link | None:
+        """Return the link that an accepted connection belongs to."""
+        link = self.links.get(hello.sender)
+        is_valid = hello.block == self._group and hello.sender < self._group
+        return link if is_valid and link is not None and hello.epoch >= link.first_epoch else None
+
+    def get_link(self, connection: Connection) -> Link | None:
+        return None if connection.peer is None else self.links.get(connection.peer)
+
+    def add_connection(self, connection: Connection, link: Link | None = None) -> None:
+        self.connections.add(connection)
+        self._poller.update_events(connection)
+        if link is not None:
+            connection.peer = link.peer
+            link.connection = connection
+
+    def remove_connection(self, connection: Connection) -> None:
+        """Stop polling `connection`, but leave its socket open."""
+        self.connections.discard(connection)
+        connection.is_closed = True
+        self._poller.update_events(connection)
+
+    def close_connection(self, connection: Connection) -> None:
+        self.remove_connection(connection)
+        connection.socket.close()
+        link = self.get_link(connection)
+        if link is not None and link.connection is connection:
+            link.connection = None
+            link.is_connection_used = False
+            self._start_connecting(link)
+
+    def _start_connecting(self, link: Link) -> None:
+        def post_socket(connected: socket.socket) -> None:
+            if not self._poller.post_call(partial(self._attach_socket, link, connected)):
+                connected.close()
+
+        if self._group < link.peer:
+            link.start_connecting(self._token, post_socket)
+
+    def _attach_socket(self, link: Link, connected: socket.socket) -> None:
+        if link.is_removed:
+            connected.close()
+            return
+        connection = Connection(connected)
+        self.add_connection(connection, link)
+        self._on_connected(link, connection)

@@ -1,0 +1,128 @@
+"""Plans: what one member receives, sums and sends to all-reduce one block of elements.
+
+A plan is a list of stages. A stage runs once its frames have arrived and the previous stage has
+run. Partial sums are stored in the output, where the result later overwrites them.
+"""
+
+from collections.abc import Sequence, Set
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from itertools import pairwise
+from typing import NamedTuple
+
+from epochfence.collective.frames import Kind
+
+
+class Source(Enum):
+    INPUT = auto()
+    OUTPUT = auto()
+
+
+class Transfer(NamedTuple):
+    peer: int
+    kind: Kind
+    span: range
+    source: Source = Source.OUTPUT
+
+
+@dataclass(slots=True)
+class Stage:
+    receives: list[Transfer] = field(default_factory=list)
+    sum_span: range | None = None
+    """If set, the output receives the sum of `local_operand` and `receives`, in this order."""
+    local_operand: Source | None = None
+    is_final_sum: bool = False
+    """The sum covers all contributors, and is divided by their count."""
+    sends: list[Transfer] = field(default_factory=list)
+
+
+def split_range(whole: range, part_count: int) -> list[range]:
+    bounds = (whole.start + len(whole) * index // part_count for index in range(part_count + 1))
+    return [range(start, stop) for start, stop in pairwise(bounds)]
+
+
+def split_rows(groups: Sequence[int], level_count: int) -> list[Sequence[int]]:
+    """Split `groups` into rows whose length is about the `level_count`-th root of their count."""
+    row_count = len(groups) // max(2, round(len(groups) ** (1 / level_count)))
+    parts = split_range(range(len(groups)), max(1, row_count))
+    return [groups[part.start : part.stop] for part in parts]
+
+
+def build_grid_plan(
+    groups: Sequence[int],
+    group: int,
+    contributors: Set[int],
+    span: range,
+    level_count: int,
+    is_sliced: bool,
+) -> list[Stage]:
+    """Reduce-scatter within rows, recurse into the columns, then gather in reverse order.
+
+    Without `is_sliced`, the first member of a row sums the whole span, which makes a tree.
+    """
+    stages = [Stage()]
+    gathers: list[tuple[list[Transfer], list[Transfer]]] = []
+    local = Source.INPUT if group in contributors else None
+    for remaining_levels in range(level_count, 0, -1):
+        rows = split_rows(groups, remaining_levels)
+        row = next(row for row in rows if group in row)
+        column = row.index(group)
+        # The last member of a longer row owns no slice.
+        slices = split_range(span, min(map(len, rows)) if is_sliced else 1)
+        # Each member starts with its successor, so that no member is everyone's first target.
+        others = [index % len(row) for index in range(column + 1, column + len(row))]
+        owners = [(row[i], slices[i]) for i in others if i < len(slices) and slices[i]]
+        if local is not None:
+            stages[-1].sends = [Transfer(p, Kind.CONTRIBUTION, s, local) for p, s in owners]
+        results = [Transfer(peer, Kind.RESULT, part) for peer, part in owners]
+        if column >= len(slices) or not slices[column]:
+            gathers.append(([], results))
+            break
+        span = slices[column]
+        gathers.append(([Transfer(row[i], Kind.RESULT, span) for i in others], results))
+        operands = [
+            Transfer(row[i], Kind.CONTRIBUTION, span) for i in others if row[i] in contributors
+        ]
+        if operands or len(rows) == 1:
+            stages.append(Stage(operands, span, local, is_final_sum=len(rows) == 1))
+            local = Source.OUTPUT
+        else:
+            stages.append(Stage())
+        if len(rows) == 1:
+            break
+        groups = [row[column] for row in rows]
+        contributors = {row[column] for row in rows if not contributors.isdisjoint(row)}
+    for sends, receives in reversed(gathers):
+        stages[-1].sends += sends
+        stages.append(Stage(receives))
+    return stages
+
+
+def build_ring_plan(
+    groups: Sequence[int], group: int, contributors: Set[int], span: range
+) -> list[Stage]:
+    """Slice i is summed along the ring from member i + 1 to member i, then passed around."""
+    count, index = len(groups), groups.index(group)
+    previous, following = groups[index - 1], groups[(index + 1) % count]
+    slices = split_range(span, count)
+    local = Source.INPUT if group in contributors else None
+    stages = []
+    has_partial_sum = False
+    for hop in range(count):
+        has_partial_sum |= hop > 0 and groups[index - hop] in contributors
+        part, is_final = slices[index - hop - 1], hop == count - 1
+        if not part or not (has_partial_sum or local):
+            continue
+        stage, source = Stage(), Source.INPUT
+        if has_partial_sum or is_final:
+            operands = [Transfer(previous, Kind.CONTRIBUTION, part)] if has_partial_sum else []
+            stage, source = Stage(operands, part, local, is_final), Source.OUTPUT
+        if count > 1:
+            kind = Kind.RESULT if is_final else Kind.CONTRIBUTION
+            stage.sends = [Transfer(following, kind, part, source)]
+        stages.append(stage)
+    for hop in range(1, count):
+        if part := slices[index - hop]:
+            sends = [Transfer(following, Kind.RESULT, part)] if hop < count - 1 else []
+            stages.append(Stage([Transfer(previous, Kind.RESULT, part)], sends=sends))
+    return stages

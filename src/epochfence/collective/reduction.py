@@ -1,0 +1,76 @@
+"""One all-reduce as its caller sees it: the arrays, split into blocks, and the future."""
+
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future
+from typing import Any, NamedTuple
+
+from numpy.typing import NDArray
+
+from epochfence.collective.frames import OperationKey
+from epochfence.collective.topology import Plan
+from epochfence.errors import EpochfenceError
+
+Array = NDArray[Any]
+
+
+class CollectiveError(EpochfenceError):
+    """The attempt cannot complete. `peers` are the groups whose connections caused that."""
+
+    def __init__(self, peers: tuple[int, ...], reason: str) -> None:
+        super().__init__(peers, reason)
+        self.peers = peers
+        self.reason = reason
+
+    def __str__(self) -> str:
+        return self.reason
+
+
+class Block(NamedTuple):
+    plan: Plan
+    input: Array | None
+    output: Array
+
+
+class Reduction:
+    """Resolves the future once every lane has released the arrays."""
+
+    def __init__(
+        self,
+        key: OperationKey,
+        layout: int,
+        contributor_count: int,
+        lane_count: int,
+        abort_lanes: Callable[["Reduction"], None],
+    ) -> None:
+        self.key = key
+        self.layout = layout
+        self.contributor_count = contributor_count
+        self.future: Future[None] = Future()
+        self.released = threading.Event()
+        self.is_aborted = False
+        """Stops a lane whose start is queued behind the abort."""
+        self._abort_lanes = abort_lanes
+        self._lock = threading.Lock()
+        self._running_lane_count = lane_count
+        self._is_complete = True
+        self._error: CollectiveError | None = None
+
+    def release_lane(self, is_complete: bool, error: CollectiveError | None = None) -> None:
+        with self._lock:
+            self._is_complete &= is_complete
+            self._error = self._error or error
+            self._running_lane_count -= 1
+            is_last = not self._running_lane_count
+        if not is_last:
+            if error is not None:
+                self._abort_lanes(self)
+            return
+        self.released.set()
+        if not self._is_complete and self._error is None:
+            self.future.cancel()
+        if self.future.set_running_or_notify_cancel():
+            if self._error is None:
+                self.future.set_result(None)
+            else:
+                self.future.set_exception(self._error)

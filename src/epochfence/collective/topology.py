@@ -1,0 +1,109 @@
+"""The choice of topology, lanes and block size. Every member derives the same choice."""
+
+from collections import Counter
+from collections.abc import Sequence, Set
+from dataclasses import dataclass
+from enum import StrEnum
+from functools import lru_cache
+
+from epochfence.collective.frames import Kind
+from epochfence.collective.plans import Stage, build_grid_plan, build_ring_plan, split_rows
+
+MAX_SINGLE_LEVEL_GROUPS = 16
+MAX_UNSLICED_BYTES = 64 << 10
+MIN_LANE_BYTES = 2 << 20
+
+
+class Topology(StrEnum):
+    DIRECT = "direct"
+    TWO_LEVEL = "two_level"
+    THREE_LEVEL = "three_level"
+    STAR = "star"
+    TREE = "tree"
+    RING = "ring"
+
+
+# The level count and whether the span is sliced.
+_GRIDS = {
+    Topology.DIRECT: (1, True),
+    Topology.TWO_LEVEL: (2, True),
+    Topology.THREE_LEVEL: (3, True),
+    Topology.STAR: (1, False),
+    Topology.TREE: (2, False),
+}
+
+
+@dataclass(frozen=True)
+class Tuning:
+    """Overrides for benchmarks and tests. All members must use equal values."""
+
+    topology: Topology | None = None
+    lane_count: int | None = None
+    frame_bytes: int = 512 << 10
+    """The largest payload of a frame."""
+    window_blocks: int = 4
+    """The blocks that a lane reduces concurrently."""
+    min_lane_bytes: int = MIN_LANE_BYTES
+
+    def select_topology(self, group_count: int, byte_count: int) -> Topology:
+        if self.topology is not None:
+            return self.topology
+        is_small = byte_count <= MAX_UNSLICED_BYTES
+        if group_count <= MAX_SINGLE_LEVEL_GROUPS:
+            return Topology.STAR if is_small else Topology.DIRECT
+        return Topology.TREE if is_small else Topology.TWO_LEVEL
+
+    def get_lane_count(self, group_count: int) -> int:
+        return self.lane_count or 1
+
+    def get_block_bytes(self, topology: Topology, groups: Sequence[int]) -> int:
+        if topology is Topology.RING:
+            return self.frame_bytes * len(groups)
+        level_count, is_sliced = _GRIDS[topology]
+        slice_count = min(map(len, split_rows(groups, level_count))) if is_sliced else 1
+        return self.frame_bytes * slice_count
+
+    def find_neighbors(self, groups: tuple[int, ...], group: int) -> set[int]:
+        """Return the groups that `group` exchanges frames with, for payloads of any size."""
+        # The unsliced topologies use a subset of the connections of the sliced ones.
+        topology = self.select_topology(len(groups), MAX_UNSLICED_BYTES + 1)
+        plan = get_plan(topology, groups, group, frozenset(groups), 1 << 32)
+        return {*plan.send_counts, *plan.receive_counts}
+
+
+class Plan:
+    """The stages of a topology, indexed for the receive path."""
+
+    def __init__(self, stages: list[Stage]) -> None:
+        self.stages = stages
+        self.send_counts = Counter(send.peer for stage in stages for send in stage.sends)
+        self.receive_counts = Counter(item.peer for stage in stages for item in stage.receives)
+        self.stage_receive_counts = [len(stage.receives) for stage in stages]
+        self.last_sum_index = max((i for i, s in enumerate(stages) if s.sum_span), default=-1)
+        self.scratch_elements = 0
+        self.scratch_starts: list[int] = []
+        """By stage, the start of its consecutive operands in the block's scratch memory."""
+        self.receives: dict[tuple[int, int, int], tuple[int, int, int]] = {}
+        """Peer, kind and start, to stage index, element count and destination index."""
+        for stage_index, stage in enumerate(stages):
+            self.scratch_starts.append(self.scratch_elements)
+            for peer, kind, span, _ in stage.receives:
+                destination = span.start
+                if kind is Kind.CONTRIBUTION:
+                    destination = self.scratch_elements
+                    self.scratch_elements += len(span)
+                self.receives[peer, kind, span.start] = (stage_index, len(span), destination)
+
+
+@lru_cache(maxsize=32)
+def get_plan(
+    topology: Topology,
+    groups: tuple[int, ...],
+    group: int,
+    contributors: Set[int],
+    element_count: int,
+) -> Plan:
+    span = range(element_count)
+    if topology is Topology.RING:
+        return Plan(build_ring_plan(groups, group, contributors, span))
+    return Plan(build_grid_plan(groups, group, contributors, span, *_GRIDS[topology]))

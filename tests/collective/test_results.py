@@ -1,0 +1,89 @@
+"""Fault-free operations against NumPy."""
+
+import random
+from contextlib import closing
+
+import numpy as np
+import pytest
+from collective.cluster import TIMEOUT_SECONDS, Cluster, Round
+
+from epochfence.collective import CollectiveError, Topology, Tuning
+
+SIZES = [(), (0,), (1,), (3, 2), (0, 7), (1000,), (20_011, 5003)]
+
+
+@pytest.mark.parametrize("topology", Topology)
+@pytest.mark.parametrize("group_count", [1, 2, 3, 5, 8, 11])
+def test_topology_computes_mean(topology: Topology, group_count: int) -> None:
+    generator = random.Random(group_count)
+    groups = generator.sample(range(100), group_count)
+    tuning = Tuning(topology, 2, frame_bytes=2048, window_blocks=2, min_lane_bytes=2000)
+    with closing(Cluster(groups, tuning)) as cluster:
+        cluster.set_epoch(1)
+        step = 0
+        for sizes in SIZES:
+            for count in (group_count, 1, generator.randint(1, group_count)):
+                step += 1
+                arrays = Round(groups, sizes, generator.sample(groups, count), seed=step)
+                cluster.start_round(arrays, step).check_results()
+        assert sum(member.rejected_count for member in cluster.members.values()) == 0
+
+
+@pytest.mark.parametrize("group_count", [1, 2, 8, 17, 37])
+def test_default_tuning_computes_mean(group_count: int) -> None:
+    groups = range(group_count)
+    with closing(Cluster(groups)) as cluster:
+        cluster.set_epoch(1)
+        for step, sizes in enumerate([*SIZES, (12_000_001 // group_count, 3)]):
+            cluster.start_round(Round(groups, sizes, groups[::2]), step).check_results()
+
+
+@pytest.mark.parametrize("topology", Topology)
+def test_outputs_are_reproducible_and_inputs_unchanged(topology: Topology) -> None:
+    generator = np.random.default_rng(1)
+    arrays = Round(range(6), (50_000,))
+    for inputs in arrays.inputs.values():
+        inputs[0][:] = generator.standard_normal(50_000)
+    originals = np.array([inputs[0] for inputs in arrays.inputs.values()])
+    results = set()
+    with closing(Cluster(range(6), Tuning(topology, frame_bytes=8192))) as cluster:
+        cluster.set_epoch(1)
+        for attempt in range(3):
+            cluster.start_round(arrays, 0, attempt, generator.permutation(6).tolist())
+            for group, future in arrays.futures.items():
+                future.result(TIMEOUT_SECONDS)
+                results.add(arrays.outputs[group][0].tobytes())
+    assert len(results) == 1
+    np.testing.assert_allclose(arrays.outputs[0][0], originals.mean(axis=0), atol=1e-6)
+    np.testing.assert_array_equal([inputs[0] for inputs in arrays.inputs.values()], originals)
+
+
+@pytest.mark.parametrize(
+    ("sizes", "layout_digest"), [((10,), "other"), ((3_000_000,), "layout"), ((), "layout")]
+)
+def test_layout_mismatch_fails(sizes: tuple[int, ...], layout_digest: str) -> None:
+    with closing(Cluster(range(2))) as cluster:
+        cluster.set_epoch(1)
+        arrays = cluster.start_round(Round(range(2), (10,)), 0, groups=[0])
+        cluster.start_round(Round(range(2), sizes), 0, groups=[1], layout_digest=layout_digest)
+        with pytest.raises(CollectiveError, match="gradient layout") as raised:
+            arrays.futures[0].result(TIMEOUT_SECONDS)
+        assert raised.value.peers == (1,)
+
+
+def test_invalid_arguments_are_refused() -> None:
+    array, alone = np.zeros(4, np.float32), frozenset([0])
+    with closing(Cluster([0])) as cluster:
+        cluster.set_epoch(1)
+        member = cluster.members[0]
+        for inputs, contributors, message in [
+            ([array.copy()], frozenset([1]), "subset"),
+            (None, alone, "is a contributor"),
+            ([array.astype(np.float64)], alone, "equal flat"),
+            ([array], alone, "overlap"),
+        ]:
+            with pytest.raises(ValueError, match=message):
+                member.start_reduce(0, 0, inputs, [array], contributors, "")
+        cluster.start_round(Round([0], (4,)), 0).check_results()
+        with pytest.raises(CollectiveError, match="do not follow"):
+            cluster.start_round(Round([0], (4,)), 0).check_results()
