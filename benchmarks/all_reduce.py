@@ -1,0 +1,162 @@
+"""Times the epochfence all-reduce and torch.distributed's Gloo alternately, on loopback.
+
+Each group is a process. A sample lasts from the last member's start to the last member's end of
+one all-reduce. Every result is checked. Prints one JSON object per payload size.
+
+    python benchmarks/all_reduce.py --groups 8 --kib 1 16384 --variants gloo default topology=ring
+"""
+
+import argparse
+import asyncio
+import gc
+import json
+import multiprocessing
+import os
+import socket
+import statistics
+import tempfile
+import threading
+import time
+from collections.abc import Callable
+from itertools import count
+from multiprocessing.queues import SimpleQueue
+from multiprocessing.synchronize import Barrier
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from epochfence.collective import Collective, Topology, Tuning
+from epochfence.protocol.connection import accept_clients
+from epochfence.protocol.records import Address
+from epochfence.protocol.sockets import create_listener
+
+BARRIER_TIMEOUT_SECONDS = 300
+WARM_UP_COUNT = 2
+Vector = NDArray[np.float32]
+Reducer = Callable[[Vector, Vector], object]
+Intervals = dict[tuple[int, str], list[tuple[float, float]]]
+
+
+def parse_tuning(variant: str) -> Tuning:
+    """Parse "default" or comma-separated fields of Tuning, such as "topology=ring,lane_count=2"."""
+    pairs = [item.split("=") for item in variant.split(",") if item != "default"]
+    fields: dict[str, Any] = {k: Topology(v) if k == "topology" else int(v) for k, v in pairs}
+    return Tuning(**fields)
+
+
+def create_epochfence_reducer(group: int, listeners: list[socket.socket], variant: str) -> Reducer:
+    collective = Collective(group, "", parse_tuning(variant))
+
+    async def pass_socket(accepted: socket.socket, _channel: int) -> None:
+        collective.accept(accepted)
+
+    server = accept_clients(listeners[group], "", pass_socket)
+    threading.Thread(target=asyncio.run, args=(server,), daemon=True).start()
+    peers = {peer: Address(*listener.getsockname()) for peer, listener in enumerate(listeners)}
+    collective.set_epoch("benchmark", 1, peers)
+    steps, contributors = count(), frozenset(peers)
+    return lambda source, output: collective.start_reduce(
+        next(steps), 0, [source], [output], contributors, ""
+    ).result()
+
+
+def create_gloo_reducer(group: int, group_count: int, store_path: str) -> Reducer:
+    """Gloo sums in place. Neither the copy of the input nor the division is timed."""
+    import torch
+    import torch.distributed as distributed
+
+    torch.set_num_threads(1)
+    distributed.init_process_group(
+        "gloo", f"file://{store_path}", rank=group, world_size=group_count
+    )
+    return lambda _source, output: distributed.all_reduce(torch.from_numpy(output))
+
+
+def run_member(
+    group: int,
+    arguments: argparse.Namespace,
+    listeners: dict[str, list[socket.socket]],
+    store_path: str,
+    barrier: Barrier,
+    results: "SimpleQueue[Intervals | None]",
+) -> None:
+    intervals: Intervals = {}
+    try:
+        reducers = {
+            variant: create_gloo_reducer(group, arguments.groups, store_path)
+            if variant == "gloo"
+            else create_epochfence_reducer(group, listeners[variant], variant)
+            for variant in arguments.variants
+        }
+        for kib in arguments.kib:
+            pattern = np.resize(np.arange(1021, dtype=np.float32), kib * 256)
+            source, output = pattern + np.float32(group), np.empty_like(pattern)
+            pattern += (arguments.groups - 1) / 2
+            for _ in range(WARM_UP_COUNT + arguments.repeats):
+                for variant, reducer in reducers.items():
+                    output[:] = source
+                    barrier.wait()
+                    start = time.monotonic()
+                    reducer(source, output)
+                    intervals.setdefault((kib, variant), []).append((start, time.monotonic()))
+                    barrier.wait()
+                    if variant == "gloo":
+                        output /= arguments.groups
+                    if not np.array_equal(output, pattern):
+                        raise AssertionError(f"{variant} computed a wrong result for {kib} KiB")
+    except BaseException:
+        barrier.abort()
+        results.put(None)
+        raise
+    results.put(intervals)
+
+
+def summarize_samples(members: list[list[tuple[float, float]]]) -> dict[str, float]:
+    samples_ms = [
+        1000 * (max(end for _, end in sample) - max(start for start, _ in sample))
+        for sample in list(zip(*members, strict=True))[WARM_UP_COUNT:]
+    ]
+    summaries = {"median_ms": statistics.median, "min_ms": min, "max_ms": max}
+    return {name: round(summarize(samples_ms), 3) for name, summarize in summaries.items()}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--groups", type=int, default=8)
+    parser.add_argument("--kib", type=int, nargs="+", default=[1, 64, 1024, 16384])
+    parser.add_argument("--repeats", type=int, default=15)
+    parser.add_argument("--variants", nargs="+", default=["gloo", "default"])
+    arguments = parser.parse_args()
+    os.environ["GLOO_SOCKET_IFNAME"] = "lo"
+    if "gloo" in arguments.variants:
+        import torch.distributed  # noqa: F401  The forked members share this import.
+    listeners = {
+        variant: [create_listener("127.0.0.1", [0], "") for _ in range(arguments.groups)]
+        for variant in arguments.variants
+    }
+    # The members use duplicates, since a forked child closes the sockets of create_listener.
+    listeners = {name: [item.dup() for item in items] for name, items in listeners.items()}
+    gc.freeze()  # A full collection of the inherited objects would copy their pages in a sample.
+    context = multiprocessing.get_context("fork")
+    barrier = context.Barrier(arguments.groups, timeout=BARRIER_TIMEOUT_SECONDS)
+    results: SimpleQueue[Intervals | None] = context.SimpleQueue()
+    with tempfile.TemporaryDirectory() as directory:
+        shared = (arguments, listeners, f"{directory}/store", barrier, results)
+        for group in range(arguments.groups):
+            context.Process(target=run_member, args=(group, *shared), daemon=True).start()
+        members = []
+        for _ in range(arguments.groups):
+            if (intervals := results.get()) is None:
+                raise SystemExit("a member failed")
+            members.append(intervals)
+    for kib in arguments.kib:
+        variants = {
+            variant: summarize_samples([member[kib, variant] for member in members])
+            for variant in arguments.variants
+        }
+        print(json.dumps({"groups": arguments.groups, "kib": kib, "variants": variants}))
+
+
+if __name__ == "__main__":
+    main()
