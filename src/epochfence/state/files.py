@@ -72,14 +72,27 @@ def transfer_vector(
             remaining[index] = remaining[index][byte_count:]
 
 
-def write_at(descriptor: int, offset: int, views: Sequence[memoryview | bytes]) -> None:
-    def write_part(part: list[memoryview]) -> int:
+def _transfer_at(
+    system_call: Callable[[int, list[memoryview], int], int],
+    descriptor: int,
+    offset: int,
+    views: Sequence[memoryview | bytes],
+) -> None:
+    def transfer_part(part: list[memoryview]) -> int:
         nonlocal offset
-        byte_count = os.pwritev(descriptor, part, offset)
+        byte_count = system_call(descriptor, part, offset)
         offset += byte_count
         return byte_count
 
-    transfer_vector(write_part, [memoryview(view) for view in views])
+    transfer_vector(transfer_part, [memoryview(view) for view in views])
+
+
+def write_at(descriptor: int, offset: int, views: Sequence[memoryview | bytes]) -> None:
+    _transfer_at(os.pwritev, descriptor, offset, views)
+
+
+def read_at(descriptor: int, offset: int, views: Sequence[memoryview]) -> None:
+    _transfer_at(os.preadv, descriptor, offset, views)
 
 
 def sync_directory(directory: Path) -> None:

@@ -217,7 +217,8 @@ class DiskStore:
         with self._lock:
             entries = [entry for group in self._stripe_files.values() for entry in group]
         newest_step = max(checkpoint_steps, default=-1)
-        slots, deleted = [], []
+        slots: list[Path] = []
+        deleted: list[Path] = []
         for entry in entries:
             if entry.is_update:
                 if entry.step <= log_floor and self._remove_entry(entry):

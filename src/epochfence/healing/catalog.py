@@ -1,0 +1,77 @@
+"""Finds the chunks of an object in a member's memory and on its disk."""
+
+import threading
+from collections import deque
+from typing import NamedTuple
+from weakref import WeakValueDictionary
+
+from epochfence.state import ChunkSet, DiskStore, Manifest, Shard, Update
+from epochfence.state.stripe_file import StripeFile
+
+MAX_RECENT_UPDATE_COUNT = 64
+MIN_RECENT_UPDATE_BYTES = 16 << 20
+
+
+class Copy(NamedTuple):
+    """Some chunks of an object: memory by chunk index, or file offsets by chunk index."""
+
+    holder: ChunkSet | StripeFile
+    locations: dict[int, memoryview] | dict[int, int]
+
+
+class Catalog:
+    def __init__(self, shard: Shard, store: DiskStore) -> None:
+        self._shard = shard
+        self._store = store
+        self._budget_bytes = max(MIN_RECENT_UPDATE_BYTES, shard.byte_count // 4)
+        self._lock = threading.Lock()
+        self._recent_updates: deque[Update] = deque(maxlen=MAX_RECENT_UPDATE_COUNT)
+        self._published: WeakValueDictionary[str, ChunkSet] = WeakValueDictionary()
+        self._last_manifest: Manifest | None = None
+
+    def add_update(self, update: Update) -> None:
+        """Keep `update`, and as many of its predecessors as fit in the budget."""
+        with self._lock:
+            if update not in self._recent_updates:
+                self._recent_updates.append(update)
+            count_limit = max(1, self._budget_bytes // max(1, update.byte_count))
+            while len(self._recent_updates) > count_limit:
+                self._recent_updates.popleft()
+
+    def publish_chunks(self, chunk_set: ChunkSet) -> None:
+        """Offer `chunk_set` for as long as its owner references it."""
+        with self._lock:
+            self._published[chunk_set.manifest.checksum] = chunk_set
+
+    def find_update(self, checksum: str) -> Update | None:
+        with self._lock:
+            updates = list(self._recent_updates)
+        return next((each for each in updates if each.manifest.checksum == checksum), None)
+
+    def _find_chunk_sets(self, checksum: str) -> list[ChunkSet]:
+        if (update := self.find_update(checksum)) is not None:
+            return [update.create_chunk_set()]
+        with self._lock:
+            published = self._published.get(checksum)
+        return [published] if published else self._shard.find_chunk_sets(checksum)
+
+    def find_manifest(self, checksum: str) -> Manifest | None:
+        if (cached := self._last_manifest) is not None and cached.checksum == checksum:
+            return cached
+        chunk_sets = self._find_chunk_sets(checksum)
+        manifest = chunk_sets[0].manifest if chunk_sets else self._store.read_manifest(checksum)
+        self._last_manifest = manifest or cached
+        return manifest
+
+    def find_copies(self, manifest: Manifest) -> list[Copy]:
+        """Return memory before disk: a pin releases a chunk only after the file has it."""
+        checksum = manifest.checksum
+        copies = [Copy(each, each.chunks.copy()) for each in self._find_chunk_sets(checksum)]
+        for entry in self._store.find_stripe_files(checksum):
+            copies.append(Copy(entry, entry.get_chunk_offsets(manifest)))
+        return copies
+
+    def clear(self) -> None:
+        with self._lock:
+            self._recent_updates.clear()
+            self._published.clear()

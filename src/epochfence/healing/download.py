@@ -1,0 +1,314 @@
+"""Fetches one object from many sources. One thread schedules; exchanges run on others."""
+
+import random
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from queue import Empty, SimpleQueue
+from typing import TYPE_CHECKING
+
+from epochfence.healing.exchange import Exchange
+from epochfence.healing.messages import MAX_REQUEST_CHUNK_COUNT, Request, expand_ranges
+from epochfence.healing.pacing import LinkEstimate, RateLimiter
+from epochfence.protocol.records import Address
+from epochfence.state.layout import copy_memory
+from epochfence.state.manifest import Manifest, decode_manifest
+from epochfence.state.saved_copy import Staging
+
+if TYPE_CHECKING:
+    from epochfence.healing.fetcher import Fetcher, Transfer
+
+TICK_SECONDS = 0.005
+MAX_EXCHANGE_COUNT = 32
+PROBE_CONCURRENCY = 4
+MIN_BACKOFF_SECONDS, MAX_BACKOFF_SECONDS = 0.01, 0.25
+REFRESH_SECONDS = 0.1
+MAX_CORRUPTION_COUNT = 3
+CORRUPTION_MEMORY_SECONDS = 10.0
+
+
+class DownloadCancelledError(Exception):
+    """The caller cancelled the download, or its staging buffer was revoked."""
+
+
+@dataclass(eq=False)
+class _Source:
+    address: Address
+    available: set[int] = field(default_factory=set)
+    least_served: set[int] = field(default_factory=set)
+    corruption_counts: Counter[int] = field(default_factory=Counter)
+    is_probed: bool = False
+    is_learner: bool = False
+    is_contended: bool = False
+    request_time: float = 0.0
+    """No request is sent before this time."""
+    probe_time: float = 0.0
+    backoff_seconds: float = MIN_BACKOFF_SECONDS
+
+    def back_off(self, now: float) -> None:
+        self.request_time = self.probe_time = now + self.backoff_seconds * random.uniform(0.5, 1.5)
+        self.backoff_seconds = min(MAX_BACKOFF_SECONDS, 2 * self.backoff_seconds)
+
+
+class Download:
+    """`report_missing` gets the chunks that no source offers, or None for the manifest."""
+
+    def __init__(
+        self,
+        fetcher: "Fetcher",
+        checksum: str,
+        cancelled: threading.Event,
+        report_missing: Callable[[set[int] | None], None],
+        link: LinkEstimate,
+        limiter: RateLimiter | None = None,
+    ) -> None:
+        self.manifests: list[Manifest] = []
+        self._fetcher = fetcher
+        self._checksum = checksum
+        self._cancelled = cancelled
+        self._report_missing = report_missing
+        self._link = link
+        self._limiter = limiter
+        self._transfer: Transfer | None = None
+        self._sources: dict[Address, _Source] = {}
+        self._exchanges: list[Exchange] = []
+        self._finished: SimpleQueue[Exchange] = SimpleQueue()
+        self._staging: Staging | None = None
+        self._needed: set[int] = set()
+        self._manifest_count = 0
+        self._rotation = random.getrandbits(30)
+        self._last_probe_time = self._corruption_reset_time = time.monotonic()
+
+    def fetch_manifests(self, count: int) -> list[Manifest]:
+        """Return the object's manifest, then up to `count - 1` of the preceding updates."""
+        self._manifest_count = count
+        self._run_until(lambda: bool(self.manifests))
+        return self.manifests
+
+    def fetch_chunks(self, staging: Staging) -> None:
+        """Complete `staging`."""
+        self._staging, self._manifest_count = staging, 0
+        self.manifests = [staging.manifest]
+        self._needed = set(range(len(staging.targets))) - staging.chunks.keys()
+        self._run_until(lambda: not self._needed)
+
+    def close(self) -> None:
+        """Stop all chunk requests. Probes run to their end, which keeps their connections."""
+        for exchange in self._exchanges:
+            if exchange.request.chunks:
+                exchange.interrupt()
+
+    def _run_until(self, is_done: Callable[[], bool]) -> None:
+        while not is_done():
+            if self._cancelled.is_set() or (self._staging and self._staging.is_revoked):
+                raise DownloadCancelledError
+            self._adopt_transfer()
+            if self._transfer is not None:
+                self._schedule(time.monotonic())
+            with suppress(Empty):
+                self._finish_exchange(self._finished.get(timeout=TICK_SECONDS))
+                while not self._finished.empty():
+                    self._finish_exchange(self._finished.get())
+        self._report_missing(set())
+
+    def _adopt_transfer(self) -> None:
+        previous, transfer = self._transfer, self._fetcher.transfer
+        if transfer is previous:
+            return
+        self._transfer = transfer
+        is_same = previous is not None and transfer is not None and previous.tag == transfer.tag
+        kept = self._sources if is_same else {}
+        addresses = list(transfer.addresses) if transfer else []
+        random.shuffle(addresses)
+        addresses.sort(key=lambda address: address not in self._fetcher.useful_addresses)
+        self._sources = {address: kept.get(address) or _Source(address) for address in addresses}
+        for exchange in self._exchanges:
+            if not is_same or exchange.address not in self._sources:
+                exchange.interrupt()
+
+    def _find_overdue(self, now: float) -> list[Exchange]:
+        """Each overdue transfer raises the threshold, so a slow link is not flooded."""
+        overdue: list[Exchange] = []
+        threshold_seconds = self._link.overdue_seconds
+        for exchange in self._exchanges:
+            if now - exchange.start_time > threshold_seconds:
+                overdue.append(exchange)
+                threshold_seconds *= 1.5 if exchange.request.chunks else 1
+        return overdue
+
+    def _schedule(self, now: float) -> None:
+        overdue = self._find_overdue(now)
+        stalled = {exchange.address for exchange in overdue}
+        offering = [each for each in self._sources.values() if each.available & self._needed]
+        uncovered = self._needed.difference(*(source.available for source in offering))
+        is_starved = not self.manifests or bool(uncovered)
+        if self._staging is not None:
+            is_starved |= self._request_chunks(now, offering, overdue)
+        self._probe_sources(now, overdue, is_starved, len(offering))
+        # A source that is only slow to answer its probe does not make data missing.
+        if all(source.is_probed for source in self._sources.values()):
+            self._report_missing(uncovered if self.manifests else None)
+        self._fetcher.useful_addresses -= stalled
+        if now - self._corruption_reset_time > CORRUPTION_MEMORY_SECONDS:
+            self._corruption_reset_time = now
+            for source in self._sources.values():
+                source.corruption_counts.clear()
+
+    def _request_chunks(self, now: float, offering: list[_Source], overdue: list[Exchange]) -> bool:
+        """Fill the free streams. Returns True if one stays free for lack of a source."""
+        assert self._staging is not None
+        manifest = self._staging.manifest
+        stalled = {exchange.address for exchange in overdue}
+        ready = [s for s in offering if s.request_time <= now and s.address not in stalled]
+        while len(self._exchanges) < MAX_EXCHANGE_COUNT:
+            streams = [each for each in self._exchanges if each.request.chunks]
+            timely = [each for each in streams if each not in overdue]
+            unclaimed = self._needed.difference(*(each.request.chunks for each in streams))
+            claimable = self._needed.difference(*(each.request.chunks for each in timely))
+            count = self._link.count_batch_chunks(manifest.chunk_bytes, manifest.byte_count)
+            if self._limiter is not None:
+                allowance = self._limiter.get_allowance(manifest.chunk_bytes)
+                count = min(count, int(allowance // manifest.chunk_bytes))
+            if len(timely) >= self._link.stream_count or count <= 0 or not claimable:
+                return False
+            loads = Counter(each.address for each in streams)
+            usable = [s for s in ready if not (s.is_contended and loads[s.address])]
+            pool = unclaimed
+            if not (candidates := [source for source in usable if source.available & pool]):
+                pool = claimable
+                if not (candidates := [source for source in usable if source.available & pool]):
+                    return True
+            source = min(
+                candidates, key=lambda s: (loads[s.address], not s.is_learner, random.random())
+            )
+            self._request_batch(source, pool, count, offering, is_duplicate=pool is claimable)
+        return False
+
+    def _request_batch(
+        self,
+        source: _Source,
+        pool: set[int],
+        count: int,
+        offering: list[_Source],
+        *,
+        is_duplicate: bool,
+    ) -> None:
+        assert self._staging is not None and self._transfer is not None
+        manifest = self._staging.manifest
+        candidates = source.available & pool
+        candidates = candidates - source.corruption_counts.keys() or candidates
+        # A seed first sends each chunk once; learners then get it from each other.
+        least_served = set() if source.is_learner else candidates & source.least_served
+        candidates = least_served or candidates
+        holder_counts: Counter[int] = Counter()
+        for other in offering:
+            if len(other.available) < manifest.chunk_count:
+                holder_counts.update(other.available & candidates)
+        # Rarest first. Ties follow a random rotation, which keeps a batch contiguous.
+        rotation = random.getrandbits(30) if source.is_contended else self._rotation
+        ordered = sorted(
+            candidates, key=lambda i: (holder_counts[i], (i + rotation) % manifest.chunk_count)
+        )
+        indexes = tuple(sorted(ordered[: min(count, MAX_REQUEST_CHUNK_COUNT)]))
+        if self._limiter is not None:
+            self._limiter.charge_bytes(sum(map(manifest.get_chunk_bytes, indexes)))
+        request = Request(
+            self._transfer.tag,
+            self._fetcher.client_id,
+            self._checksum,
+            chunks=indexes,
+            is_conditional=bool(least_served),
+            copy_index=source.corruption_counts[indexes[0]],
+        )
+        self._start(Exchange(source.address, request, self._staging, is_duplicate=is_duplicate))
+
+    def _probe_sources(
+        self, now: float, overdue: list[Exchange], is_starved: bool, offering_count: int
+    ) -> None:
+        assert self._transfer is not None
+        probe_count = sum(not e.request.chunks and e not in overdue for e in self._exchanges)
+        busy = {exchange.address for exchange in self._exchanges}
+        due = [s for s in self._sources.values() if s.probe_time <= now and s.address not in busy]
+        is_exploring = is_starved or offering_count + probe_count < self._link.stream_count
+        for source in sorted(due, key=lambda source: source.probe_time):
+            if probe_count >= PROBE_CONCURRENCY or len(self._exchanges) >= MAX_EXCHANGE_COUNT:
+                return
+            if source.is_probed or not is_exploring:
+                if now - self._last_probe_time < (TICK_SECONDS if is_starved else REFRESH_SECONDS):
+                    return
+                self._last_probe_time = now
+            tag, client_id = self._transfer.tag, self._fetcher.client_id
+            request = Request(tag, client_id, self._checksum, self._manifest_count)
+            self._start(Exchange(source.address, request))
+            probe_count += 1
+
+    def _start(self, exchange: Exchange) -> None:
+        self._exchanges.append(exchange)
+        self._fetcher.start_exchange(exchange, self._finished.put)
+
+    def _finish_exchange(self, exchange: Exchange) -> None:
+        self._exchanges.remove(exchange)
+        if self._staging is not None and exchange.request.chunks:
+            self._collect_chunks(exchange, self._staging)
+        source = self._sources.get(exchange.address)
+        if source is None or exchange.is_interrupted:
+            return
+        now = time.monotonic()
+        source.is_probed = True
+        source.corruption_counts.update(exchange.corrupt)
+        response, previous = exchange.response, source.available
+        source.available = set()
+        if response is not None and not self.manifests:
+            self._decode_manifests(response.manifests)
+        if response is None or exchange.has_failed or not self.manifests:
+            source.back_off(now)
+            return
+        chunk_count = self.manifests[0].chunk_count
+        source.available = expand_ranges(response.available, chunk_count).difference(
+            i for i, count in source.corruption_counts.items() if count >= MAX_CORRUPTION_COUNT
+        )
+        source.least_served = expand_ranges(response.least_served, chunk_count)
+        source.is_learner, source.is_contended = response.is_learner, response.is_contended
+        if exchange.verified or (not exchange.request.chunks and source.available - previous):
+            source.backoff_seconds = MIN_BACKOFF_SECONDS
+            source.probe_time = now + MIN_BACKOFF_SECONDS
+        else:
+            source.back_off(now)
+            if not exchange.request.chunks:
+                source.request_time = now
+
+    def _decode_manifests(self, encodings: tuple[bytes, ...]) -> None:
+        checksum = self._checksum
+        for encoding in encodings:
+            if (manifest := decode_manifest(encoding, checksum)) is None:
+                return
+            self.manifests.append(manifest)
+            checksum = manifest.link.previous_checksum if manifest.link else ""
+
+    def _collect_chunks(self, exchange: Exchange, staging: Staging) -> None:
+        manifest = staging.manifest
+        self._fetcher.count_received(manifest, exchange.received_bytes, len(exchange.corrupt))
+        if self._limiter is not None:
+            requested_bytes = sum(map(manifest.get_chunk_bytes, exchange.request.chunks))
+            self._limiter.charge_bytes(exchange.received_bytes - requested_bytes)
+        if not exchange.verified:
+            return
+        if not exchange.has_failed:
+            self._link.record_request(exchange.received_bytes, exchange.duration_seconds)
+            self._fetcher.useful_addresses |= {exchange.address}
+        for other in self._exchanges:
+            if exchange.verified.keys().isdisjoint(other.request.chunks):
+                continue
+            if not other.is_duplicate or exchange.verified.keys() >= set(other.request.chunks):
+                other.stop_writing()
+                if not other.is_duplicate and (slow_source := self._sources.get(other.address)):
+                    slow_source.request_time = time.monotonic() + MAX_BACKOFF_SECONDS
+        if exchange.is_duplicate:
+            with suppress(InterruptedError), staging.register_writer(lambda: None):
+                for index in exchange.verified.keys() - staging.chunks.keys():
+                    copy_memory(staging.targets[index], exchange.verified[index])
+                    staging.chunks[index] = staging.targets[index]
+        self._needed -= exchange.verified.keys() & staging.chunks.keys()

@@ -1,0 +1,185 @@
+"""The client side of the chunk protocol: pooled connections and one interruptible request."""
+
+import logging
+import socket
+import threading
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+
+from epochfence.errors import ProtocolError, RefusedError
+from epochfence.healing.messages import (
+    Request,
+    Response,
+    receive_frame,
+    set_kernel_timeouts,
+    shut_down,
+)
+from epochfence.protocol.framing import MAX_FRAME_BYTES, encode_frame
+from epochfence.protocol.handshake import Channel
+from epochfence.protocol.records import Address
+from epochfence.protocol.sockets import connect_blocking
+from epochfence.state.files import transfer_vector
+from epochfence.state.memory import allocate_buffer
+from epochfence.state.saved_copy import Staging
+
+logger = logging.getLogger(__name__)
+SILENCE_TIMEOUT_SECONDS = 3
+MAX_IDLE_CONNECTION_COUNT = 128
+
+
+class ConnectionPool:
+    def __init__(self, token: str) -> None:
+        self._token = token
+        self._lock = threading.Lock()
+        self._idle: dict[socket.socket, Address] = {}
+        self._is_closed = False
+
+    def take_idle(self, address: Address) -> socket.socket | None:
+        with self._lock:
+            for connection, peer in reversed(self._idle.items()):
+                if peer == address:
+                    del self._idle[connection]
+                    return connection
+        return None
+
+    def connect(self, address: Address) -> socket.socket:
+        connection = connect_blocking(address, Channel.CHUNKS, self._token, SILENCE_TIMEOUT_SECONDS)
+        set_kernel_timeouts(connection, SILENCE_TIMEOUT_SECONDS, SILENCE_TIMEOUT_SECONDS)
+        return connection
+
+    def release(self, address: Address, connection: socket.socket) -> None:
+        with self._lock:
+            self._idle[connection] = address
+            if self._is_closed or len(self._idle) > MAX_IDLE_CONNECTION_COUNT:
+                oldest = next(iter(self._idle))
+                del self._idle[oldest]
+                oldest.close()
+
+    def close(self) -> None:
+        with self._lock:
+            self._is_closed = True
+            while self._idle:
+                self._idle.popitem()[0].close()
+
+
+class Exchange:
+    """One request and its response.
+
+    Chunks go straight into `staging`. A duplicate of another exchange's chunks receives into
+    private buffers instead, so that a chunk's memory never has two writers.
+    """
+
+    def __init__(
+        self,
+        address: Address,
+        request: Request,
+        staging: Staging | None = None,
+        *,
+        is_duplicate: bool = False,
+    ) -> None:
+        self.address = address
+        self.request = request
+        self.is_duplicate = is_duplicate
+        self.start_time = time.monotonic()
+        self.duration_seconds = 0.0
+        self.response: Response | None = None
+        self.has_failed = False
+        self.is_interrupted = False
+        self.received_bytes = 0
+        self.verified: dict[int, memoryview] = {}
+        self.corrupt: list[int] = []
+        self._staging = staging
+        self._connection: socket.socket | None = None
+        self._connection_lock = threading.Lock()
+        self._write_lock = threading.Lock()
+
+    def interrupt(self) -> None:
+        with self._connection_lock:
+            self.is_interrupted = True
+            if self._connection is not None:
+                shut_down(self._connection)
+
+    def stop_writing(self) -> None:
+        """Return once this exchange no longer writes to the staging buffer."""
+        self.interrupt()
+        with self._write_lock:
+            return
+
+    def run(self, pool: ConnectionPool, on_done: Callable[["Exchange"], None]) -> None:
+        try:
+            self.has_failed = True
+            if (connection := pool.take_idle(self.address)) is not None:
+                try:
+                    self._use_connection(pool, connection)
+                except ConnectionError:
+                    # The source closes idle connections.
+                    if self.response is not None or self.is_interrupted:
+                        raise
+            if self.response is None:
+                self._use_connection(pool, pool.connect(self.address))
+            self.has_failed = False
+        except (OSError, RefusedError) as error:
+            logger.debug("chunk request to %s failed: %r", self.address, error)
+        finally:
+            self._staging = None
+            self.duration_seconds = time.monotonic() - self.start_time
+            on_done(self)
+
+    def _use_connection(self, pool: ConnectionPool, connection: socket.socket) -> None:
+        is_reusable = False
+        try:
+            with self._connection_lock:
+                if self.is_interrupted:
+                    is_reusable = True
+                    raise InterruptedError("the request was cancelled")
+                self._connection = connection
+            connection.sendall(encode_frame(self.request))
+            self.response = receive_frame(connection, Response, MAX_FRAME_BYTES)
+            if self.response.chunks:
+                self._receive_chunks(connection, self.response.chunks)
+            is_reusable = True
+        finally:
+            with self._connection_lock:
+                is_shut_down = self.is_interrupted and self._connection is not None
+                self._connection = None
+            if is_reusable and not is_shut_down:
+                pool.release(self.address, connection)
+            else:
+                connection.close()
+
+    def _receive_chunks(self, connection: socket.socket, indexes: tuple[int, ...]) -> None:
+        staging = self._staging
+        if staging is None or list(indexes) != sorted(set(indexes) & set(self.request.chunks)):
+            raise ProtocolError(f"source {self.address} sent chunks that were not requested")
+        views = [staging.targets[index] for index in indexes]
+        if self.is_duplicate:
+            views = [allocate_buffer(len(view)).data for view in views]
+        trailer = bytearray(1)
+
+        def receive_part(part: list[memoryview]) -> int:
+            byte_count = connection.recvmsg_into(part, 0, socket.MSG_WAITALL)[0]
+            self.received_bytes += byte_count
+            return byte_count
+
+        with ExitStack() as stack:
+            stack.enter_context(self._write_lock)
+            stack.enter_context(staging.register_writer(self.interrupt))
+            if self.is_interrupted:
+                raise InterruptedError("the request was cancelled")
+            try:
+                transfer_vector(receive_part, [*views, memoryview(trailer)])
+                self.received_bytes -= len(trailer)
+            finally:
+                # After a failure, the chunks that arrived whole are still usable.
+                remaining_bytes = self.received_bytes
+                for index, view in zip(indexes, views, strict=True):
+                    remaining_bytes -= len(view)
+                    if remaining_bytes < 0:
+                        break
+                    if staging.manifest.verify_chunk(index, view):
+                        self.verified[index] = view
+                    elif not trailer[0]:
+                        self.corrupt.append(index)
+                if not self.is_duplicate:
+                    staging.chunks.update(self.verified)

@@ -1,0 +1,116 @@
+"""Fetches the updates after a base step ahead of their replay."""
+
+import threading
+from collections.abc import Callable
+
+from epochfence.healing.catalog import Catalog
+from epochfence.healing.download import DownloadCancelledError
+from epochfence.healing.fetcher import Fetcher, FetchScope
+from epochfence.healing.history import History
+from epochfence.healing.spool import Spool
+from epochfence.state import Update
+
+FETCH_THREAD_COUNT = 3
+
+
+class UpdateFeed:
+    """Runs until `scope` is cancelled. `changed` is notified of each new target and update."""
+
+    def __init__(
+        self,
+        base_step: int,
+        history: History,
+        fetcher: Fetcher,
+        spool: Spool,
+        catalog: Catalog,
+        scope: FetchScope,
+        changed: threading.Condition,
+        on_error: Callable[[BaseException], None],
+    ) -> None:
+        self._history = history
+        self._fetcher = fetcher
+        self._spool = spool
+        self._catalog = catalog
+        self._scope = scope
+        self._changed = changed
+        self._on_error = on_error
+        self._replay_step = self._fetch_step = base_step + 1
+        self._pending: set[int] = set()
+        self._threads = [
+            threading.Thread(target=self._fetch_updates, name="epochfence-updates", daemon=True)
+            for _ in range(FETCH_THREAD_COUNT)
+        ]
+        for thread in self._threads:
+            thread.start()
+
+    def _find_next_step(self) -> int | None:
+        def is_obtained(step: int) -> bool:
+            return step in self._pending or self._spool.has_step(step)
+
+        # The spool drops an update that does not fit, or whose disk copy is corrupt.
+        if not is_obtained(self._replay_step):
+            step = self._replay_step
+        else:
+            self._fetch_step = max(self._fetch_step, self._replay_step)
+            while is_obtained(self._fetch_step):
+                self._fetch_step += 1
+            step = self._fetch_step
+            if not self._spool.has_room(len(self._pending)):
+                return None
+        return step if step <= self._history.target.step else None
+
+    def _fetch_updates(self) -> None:
+        try:
+            while True:
+                with self._changed:
+                    while not self._scope.cancelled.is_set():
+                        if (step := self._find_next_step()) is not None:
+                            break
+                        self._changed.wait()
+                    else:
+                        return
+                    self._pending.add(step)
+                self._fetch_update(step)
+                with self._changed:
+                    self._pending.remove(step)
+                    if not self._spool.has_step(step):
+                        self._fetch_step = min(self._fetch_step, step)
+                    self._changed.notify_all()
+        except DownloadCancelledError:
+            return
+        except BaseException as error:
+            self._on_error(error)
+
+    def _fetch_update(self, step: int) -> None:
+        checksum = self._history.resolve_step(step, self._scope).update_checksum
+        publish = self._catalog.publish_chunks
+        update, staging = self._fetcher.fetch_update(checksum, step, self._scope, publish)
+        self._spool.add_update(update, staging, is_urgent=step == self._replay_step)
+
+    def wait_for_update(self, timeout: float | None) -> bool:
+        """Return whether the next update to replay is spooled."""
+
+        def is_ready() -> bool:
+            step = self._replay_step
+            return self._spool.has_step(step) and step not in self._pending
+
+        with self._changed:
+            self._changed.wait_for(lambda: self._scope.cancelled.is_set() or is_ready(), timeout)
+            return is_ready() and not self._scope.cancelled.is_set()
+
+    def take_update(self) -> Update | None:
+        """Return the update that `wait_for_update` announced, or None if it is fetched again."""
+        step = self._replay_step
+        with self._changed:
+            self._pending.add(step)
+        update = self._spool.take_update(step)
+        with self._changed:
+            self._pending.remove(step)
+            self._replay_step += update is not None
+            if self._replay_step <= self._history.target.step:
+                self._changed.notify_all()
+        return update
+
+    def join(self) -> None:
+        for thread in self._threads:
+            thread.join()

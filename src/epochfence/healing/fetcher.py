@@ -1,0 +1,195 @@
+"""Obtains verified manifests, states and updates from local disks and from sources."""
+
+import os
+import secrets
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing, contextmanager, suppress
+from dataclasses import dataclass
+from queue import Empty, SimpleQueue
+
+from epochfence.healing.download import Download, DownloadCancelledError
+from epochfence.healing.exchange import ConnectionPool, Exchange
+from epochfence.healing.messages import TransferTag
+from epochfence.healing.pacing import LinkEstimate, RateLimiter
+from epochfence.protocol.records import Address
+from epochfence.state import DiskStore, Manifest, Update, files
+from epochfence.state.manifest import group_ranges
+from epochfence.state.memory import BufferPool, map_parallel
+from epochfence.state.saved_copy import Staging
+from epochfence.state.stripe_file import StripeFile
+
+WORKER_IDLE_SECONDS = 2.0
+MAX_LISTED_RANGE_COUNT = 8
+
+
+class MissingDataError(Exception):
+    """No source offers a part of an object."""
+
+
+@dataclass(frozen=True, eq=False)
+class Transfer:
+    tag: TransferTag
+    addresses: tuple[Address, ...]
+
+
+@dataclass(frozen=True)
+class FetchScope:
+    """How a fetch ends other than with its object."""
+
+    cancelled: threading.Event
+    is_missing_fatal: bool = False
+    """Raise MissingDataError instead of waiting for a source to offer the data."""
+
+
+class _Workers:
+    """Daemon threads on demand. A task never waits for a thread that a frozen source blocks."""
+
+    def __init__(self) -> None:
+        self._tasks: SimpleQueue[Callable[[], None]] = SimpleQueue()
+        self._idle = threading.Semaphore(0)
+
+    def submit(self, task: Callable[[], None]) -> None:
+        self._tasks.put(task)
+        if not self._idle.acquire(blocking=False):
+            threading.Thread(target=self._run_tasks, name="epochfence-fetch", daemon=True).start()
+
+    def _run_tasks(self) -> None:
+        while True:
+            try:
+                self._tasks.get(timeout=WORKER_IDLE_SECONDS)()
+                self._idle.release()
+            except Empty:
+                if self._idle.acquire(blocking=False):
+                    return
+
+
+def _describe_missing(description: str, checksum: str, indexes: set[int] | None) -> str:
+    if indexes is None:
+        return f"no source has the manifest of the {description} ({checksum})"
+    ranges = [f"{a}-{b - 1}" if b - a > 1 else str(a) for a, b in group_ranges(indexes)]
+    if len(ranges) > MAX_LISTED_RANGE_COUNT:
+        ranges[MAX_LISTED_RANGE_COUNT:] = [f"... ({len(indexes)} in all)"]
+    return f"no source has chunks {', '.join(ranges)} of the {description} ({checksum})"
+
+
+def _read_stripe_file(entry: StripeFile, staging: Staging) -> None:
+    manifest = staging.manifest
+    offsets = entry.get_chunk_offsets(manifest)
+    indexes = sorted(offsets.keys() - staging.chunks.keys())
+    with suppress(OSError), files.open_descriptor(entry.path) as descriptor:
+
+        def read_chunk(index: int) -> None:
+            target = staging.targets[index]
+            with suppress(OSError), staging.register_writer(lambda: None):
+                os.preadv(descriptor, [target], offsets[index])
+                if manifest.verify_chunk(index, target):
+                    staging.chunks[index] = target
+
+        map_parallel(read_chunk, indexes, len(indexes) * manifest.chunk_bytes)
+
+
+class Fetcher:
+    """Thread-safe. Fetches follow changes of `transfer`, and pause while it is None."""
+
+    def __init__(
+        self, token: str, stores: Sequence[DiskStore] = (), rate_limit: float | None = None
+    ) -> None:
+        self.transfer: Transfer | None = None
+        self.client_id = secrets.randbits(63)
+        self.useful_addresses: frozenset[Address] = frozenset()
+        self.state_bytes = self.update_bytes = self.rejected_chunk_count = 0
+        self.missing: dict[str, str] = {}
+        """What each running fetch lacks, by checksum."""
+        self._stores = stores
+        self._rate_limit = rate_limit
+        self._lock = threading.Lock()
+        self._connections = ConnectionPool(token)
+        self._workers = _Workers()
+        self._state_link, self._update_link = LinkEstimate(), LinkEstimate()
+        self.buffers = BufferPool()
+
+    def start_exchange(self, exchange: Exchange, on_done: Callable[[Exchange], None]) -> None:
+        self._workers.submit(lambda: exchange.run(self._connections, on_done))
+
+    def count_received(self, manifest: Manifest, byte_count: int, rejected_count: int) -> None:
+        with self._lock:
+            self.rejected_chunk_count += rejected_count
+            if manifest.link is None:
+                self.state_bytes += byte_count
+            else:
+                self.update_bytes += byte_count
+
+    @contextmanager
+    def _open_download(
+        self, checksum: str, step: int | None, scope: FetchScope, *, is_update: bool
+    ) -> Iterator[Download]:
+        description = ("update" if is_update else "state") + f" of step {step}" * (step is not None)
+
+        def report_missing(indexes: set[int] | None) -> None:
+            if indexes == set():
+                self.missing.pop(checksum, None)
+            elif scope.is_missing_fatal:
+                raise MissingDataError(_describe_missing(description, checksum, indexes))
+            else:
+                self.missing[checksum] = _describe_missing(description, checksum, indexes)
+
+        link = self._update_link if is_update else self._state_link
+        limiter = RateLimiter(self._rate_limit) if self._rate_limit and not is_update else None
+        download = Download(self, checksum, scope.cancelled, report_missing, link, limiter)
+        try:
+            with closing(download):
+                yield download
+        finally:
+            self.missing.pop(checksum, None)
+
+    def read_local_manifest(self, checksum: str) -> Manifest | None:
+        return next(filter(None, (store.read_manifest(checksum) for store in self._stores)), None)
+
+    def _find_local_files(self, checksum: str) -> list[StripeFile]:
+        return [entry for store in self._stores for entry in store.find_stripe_files(checksum)]
+
+    def find_local_chunks(self, manifest: Manifest) -> set[int]:
+        entries = self._find_local_files(manifest.checksum)
+        return set().union(*(entry.get_chunk_offsets(manifest) for entry in entries))
+
+    def _complete_staging(self, download: Download, staging: Staging) -> None:
+        for entry in self._find_local_files(staging.manifest.checksum):
+            _read_stripe_file(entry, staging)
+        download.fetch_chunks(staging)
+
+    def fetch_manifests(
+        self, checksum: str, step: int, scope: FetchScope, *, is_update: bool, count: int = 1
+    ) -> list[Manifest]:
+        """Return the object's manifest, then up to `count - 1` of the preceding updates."""
+        if (manifest := self.read_local_manifest(checksum)) is not None:
+            return [manifest]
+        with self._open_download(checksum, step, scope, is_update=is_update) as download:
+            return download.fetch_manifests(count)
+
+    def fetch_state(self, staging: Staging, step: int, scope: FetchScope) -> None:
+        checksum = staging.manifest.checksum
+        with self._open_download(checksum, step, scope, is_update=False) as download:
+            self._complete_staging(download, staging)
+
+    def fetch_update(
+        self,
+        checksum: str,
+        step: int | None,
+        scope: FetchScope,
+        publish: Callable[[Staging], None] = lambda _: None,
+    ) -> tuple[Update, Staging]:
+        """`publish` gets the staging of the update before its chunks are fetched."""
+        with self._open_download(checksum, step, scope, is_update=True) as download:
+            manifest = self.read_local_manifest(checksum) or download.fetch_manifests(1)[0]
+            update = Update.from_manifest(manifest, self.buffers)
+            staging = Staging(manifest, update.chunks)
+            publish(staging)
+            self._complete_staging(download, staging)
+        if not staging.is_complete:
+            raise DownloadCancelledError
+        return update, staging
+
+    def close(self) -> None:
+        self.transfer = None
+        self._connections.close()

@@ -1,0 +1,111 @@
+"""The interface through which a rank's event loop drives its heals."""
+
+import threading
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future
+from contextlib import closing
+from typing import Any
+
+from epochfence.healing.download import DownloadCancelledError
+from epochfence.healing.fetcher import Fetcher, FetchScope, Transfer
+from epochfence.healing.messages import TransferTag
+from epochfence.healing.server import ChunkServer
+from epochfence.healing.session import HealSession, Learner
+from epochfence.protocol.rank_messages import Heal, RankReply
+from epochfence.protocol.records import Address, HealProgress, StepValue
+from epochfence.state import DiskStore, Shard, Update
+
+CLOSE_TIMEOUT_SECONDS = 2.0
+
+
+class Healer:
+    """No method but `fetch_update` and `close` blocks.
+
+    `reply` and `fail` are called from any thread. When a heal starts, the live state must equal
+    `shard.position`, or that position must be invalid.
+    """
+
+    def __init__(
+        self,
+        shard: Shard,
+        store: DiskStore,
+        server: ChunkServer,
+        *,
+        rank: int,
+        token: str,
+        rate_limit: float | None,
+        environment: dict[str, str],
+        apply_update: Callable[[Update], None],
+        run_on_trainer: Callable[[Callable[[], Any]], Future[Any]],
+        reply: Callable[[RankReply], None],
+        fail: Callable[[BaseException], None],
+    ) -> None:
+        self._server = server
+        self._learner = Learner(
+            shard,
+            store,
+            server.catalog,
+            rank,
+            token,
+            rate_limit,
+            environment,
+            apply_update,
+            run_on_trainer,
+            reply,
+            fail,
+        )
+        self._session: HealSession | None = None
+
+    def start(self, command: Heal) -> None:
+        """Start a heal, or continue it with another transfer, snapshot or set of sources."""
+        self._server.set_epoch(command.job_id, command.epoch)
+        if self._session is None:
+            self._session = HealSession(self._learner, command)
+        else:
+            self._session.resume(command)
+
+    def follow(self, target: StepValue) -> None:
+        if self._session is not None:
+            self._session.follow(target)
+
+    def abort_transfers(self, ids: Iterable[str]) -> None:
+        """Stop fetching if `ids` has the current transfer. Verified data is kept."""
+        for transfer_id in ids:
+            if self._session is not None:
+                self._session.abort_transfer(transfer_id)
+
+    def stop(self) -> None:
+        """End the heal. A closure that is already running finishes and verifies its updates."""
+        session, self._session = self._session, None
+        if session is not None:
+            session.stop()
+
+    def get_progress(self) -> HealProgress | None:
+        session = self._session
+        return session.get_progress() if session else None
+
+    def fetch_update(
+        self,
+        checksum: str,
+        job_id: str,
+        epoch: int,
+        sources: dict[int, Address],
+        cancelled: threading.Event,
+    ) -> Update | None:
+        """Block until the sealed update is obtained, or return None once `cancelled` is set."""
+        if (update := self._server.catalog.find_update(checksum)) is not None:
+            return update
+        with closing(Fetcher(self._learner.token, [self._learner.store])) as fetcher:
+            fetcher.transfer = Transfer(TransferTag(job_id, epoch, ""), tuple(sources.values()))
+            try:
+                update, _ = fetcher.fetch_update(checksum, None, FetchScope(cancelled))
+            except DownloadCancelledError:
+                return None
+        self._server.add_update(update)
+        return update
+
+    def close(self) -> None:
+        session = self._session
+        self.stop()
+        if session is not None:
+            session.join(CLOSE_TIMEOUT_SECONDS)

@@ -1,0 +1,91 @@
+"""The chunk protocol: a Request frame, then a Response frame and the chunks that it names.
+
+The chunks are followed by one byte, which is 1 if the source overwrote them during the send.
+"""
+
+import socket
+import struct
+from typing import Annotated, TypeVar
+
+import msgspec
+
+from epochfence.errors import ProtocolError
+from epochfence.protocol.framing import HEADER, FrameParser
+from epochfence.protocol.records import Record
+from epochfence.protocol.sockets import receive_exactly
+
+MAX_REQUEST_BYTES = 16 << 10
+MAX_REQUEST_CHUNK_COUNT = 512
+MAX_MANIFEST_COUNT = 256
+MAX_CHUNK_COUNT = 1 << 20
+
+ChunkIndex = Annotated[int, msgspec.Meta(ge=0, le=MAX_CHUNK_COUNT)]
+Ranges = tuple[tuple[ChunkIndex, ChunkIndex], ...]
+RecordT = TypeVar("RecordT")
+
+
+class TransferTag(Record, frozen=True, array_like=True):
+    job_id: str
+    epoch: int
+    transfer_id: str
+    """Empty for an export and for the update of a carried step."""
+
+
+class Request(Record, frozen=True, omit_defaults=True):
+    tag: TransferTag
+    client_id: int
+    checksum: str
+    manifest_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_MANIFEST_COUNT)] = 0
+    """Asks for the object's manifest and, above 1, for those of the preceding updates."""
+    chunks: Annotated[tuple[ChunkIndex, ...], msgspec.Meta(max_length=MAX_REQUEST_CHUNK_COUNT)] = ()
+    is_conditional: bool = False
+    """Skip the chunks that are no longer among the least served."""
+    copy_index: int = 0
+    """Selects among the source's copies of a chunk, after one was corrupt."""
+
+
+class Response(Record, frozen=True, omit_defaults=True):
+    rejection: str = ""
+    manifests: tuple[bytes, ...] = ()
+    chunks: tuple[ChunkIndex, ...] = ()
+    available: Ranges = ()
+    least_served: Ranges = ()
+    is_learner: bool = False
+    is_contended: bool = False
+    """The source is sending to other clients."""
+
+
+def expand_ranges(ranges: Ranges, chunk_count: int) -> set[int]:
+    indexes: set[int] = set()
+    previous_stop = 0
+    for start, stop in ranges:
+        indexes.update(range(max(start, previous_stop), min(stop, chunk_count)))
+        previous_stop = max(previous_stop, stop)
+    return indexes
+
+
+def set_kernel_timeouts(connection: socket.socket, receive_seconds: int, send_seconds: int) -> None:
+    """Make `connection` blocking, so that a whole chunk takes one call and one GIL release."""
+    connection.settimeout(None)
+    for option, seconds in (
+        (socket.SO_RCVTIMEO, receive_seconds),
+        (socket.SO_SNDTIMEO, send_seconds),
+    ):
+        connection.setsockopt(socket.SOL_SOCKET, option, struct.pack("ll", seconds, 0))
+
+
+def receive_frame(connection: socket.socket, record_type: type[RecordT], limit: int) -> RecordT:
+    header = receive_exactly(connection, HEADER.size)
+    length, _ = HEADER.unpack(header)
+    if length > limit:
+        raise ProtocolError(f"frame length {length} exceeds the limit {limit}")
+    parser: FrameParser[RecordT] = FrameParser(record_type)
+    return next(parser.parse_messages(header + receive_exactly(connection, length)))
+
+
+def shut_down(connection: socket.socket) -> None:
+    """Wake every thread that is blocked on `connection`."""
+    try:
+        connection.shutdown(socket.SHUT_RDWR)
+    except OSError:
+        return

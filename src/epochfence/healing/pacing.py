@@ -1,0 +1,58 @@
+"""The rate limit, and the size and number of concurrent requests that suit the link."""
+
+import math
+import statistics
+import time
+from collections import deque
+
+MIN_STREAM_COUNT, MAX_STREAM_COUNT = 3, 8
+MIN_BATCH_BYTES, MAX_BATCH_BYTES = 64 << 10, 8 << 20
+FAST_REQUEST_SECONDS, SLOW_REQUEST_SECONDS = 0.04, 0.2
+MIN_OVERDUE_SECONDS = 0.1
+OVERDUE_FACTOR = 3
+BURST_SECONDS = 0.1
+
+
+class RateLimiter:
+    """A token bucket that starts empty. Bytes are paid for before they are requested."""
+
+    def __init__(self, bytes_per_second: float) -> None:
+        self.bytes_per_second = bytes_per_second
+        self._balance_bytes = 0.0
+        self._time = time.monotonic()
+
+    def get_allowance(self, chunk_bytes: int) -> float:
+        now = time.monotonic()
+        balance = self._balance_bytes + (now - self._time) * self.bytes_per_second
+        self._balance_bytes = min(balance, chunk_bytes + BURST_SECONDS * self.bytes_per_second)
+        self._time = now
+        return self._balance_bytes
+
+    def charge_bytes(self, byte_count: int) -> None:
+        """A negative `byte_count` refunds bytes that did not arrive."""
+        self._balance_bytes -= byte_count
+
+
+class LinkEstimate:
+    """Keeps requests short, so that an abort or a dead source discards little work."""
+
+    def __init__(self) -> None:
+        self.stream_count = 4
+        self.batch_bytes = 1 << 20
+        self.overdue_seconds = 2 * MIN_OVERDUE_SECONDS
+        self._durations: deque[float] = deque(maxlen=9)
+
+    def record_request(self, byte_count: int, seconds: float) -> None:
+        self._durations.append(seconds)
+        median_seconds = statistics.median(self._durations.copy())
+        self.overdue_seconds = max(MIN_OVERDUE_SECONDS, OVERDUE_FACTOR * median_seconds)
+        if median_seconds > SLOW_REQUEST_SECONDS:
+            self.stream_count = max(MIN_STREAM_COUNT, self.stream_count - 1)
+            self.batch_bytes = max(MIN_BATCH_BYTES, self.batch_bytes // 2)
+        elif max(seconds, median_seconds) < FAST_REQUEST_SECONDS:
+            self.stream_count = min(MAX_STREAM_COUNT, self.stream_count + 1)
+            self.batch_bytes = min(MAX_BATCH_BYTES, max(self.batch_bytes, 2 * byte_count))
+
+    def count_batch_chunks(self, chunk_bytes: int, object_bytes: int) -> int:
+        share_bytes = max(4 * MIN_BATCH_BYTES, math.ceil(object_bytes / self.stream_count))
+        return max(1, min(self.batch_bytes, share_bytes) // chunk_bytes)

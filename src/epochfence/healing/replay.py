@@ -1,0 +1,56 @@
+"""Replays updates on the live state. Runs on the training thread."""
+
+import time
+from collections.abc import Callable
+
+from epochfence.healing.feed import UpdateFeed
+from epochfence.healing.history import History
+from epochfence.state import Shard, Update
+
+BATCH_SECONDS = 0.5
+"""A learner that is behind hashes its state, and yields the training thread, this often."""
+
+
+class ForeignBaseError(Exception):
+    """The live state is not a state of the job's history."""
+
+
+class ChecksumMismatchError(Exception):
+    """A replay gave another state than the job saved."""
+
+
+def replay_batch(
+    shard: Shard,
+    feed: UpdateFeed,
+    history: History,
+    apply_update: Callable[[Update], None],
+) -> int:
+    """Apply consecutive updates, verify the result and return their count.
+
+    The position is invalid while the state is unverified, and stays so after an error.
+    """
+    base_step, base_checksum = shard.position
+    deadline = time.monotonic() + BATCH_SECONDS
+    reached = None
+    while (update := feed.take_update()) is not None:
+        if reached is None and update.link.base_checksum != base_checksum:
+            raise ForeignBaseError
+        reached = history.get_entry(update.link.step)
+        shard.invalidate_position()
+        apply_update(update)
+        del update  # Its buffer can take the next update.
+        history.forget_step(reached.step - 1)
+        remaining_seconds = deadline - time.monotonic()
+        is_last = reached.step >= history.target.step or remaining_seconds <= 0
+        if is_last or not feed.wait_for_update(remaining_seconds):
+            break
+    if reached is None:
+        return 0
+    manifest = shard.compute_manifest()
+    if manifest.checksum != reached.checksum:
+        raise ChecksumMismatchError(
+            f"replaying steps {base_step + 1} to {reached.step} gave checksum "
+            f"{manifest.checksum}, but the job saved {reached.checksum}"
+        )
+    shard.set_position(manifest, reached.step, reached.update_checksum)
+    return reached.step - base_step

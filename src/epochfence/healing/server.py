@@ -1,0 +1,213 @@
+"""Serves manifests and chunks to learners and exports, one thread per connection."""
+
+import errno
+import logging
+import os
+import socket
+import threading
+import time
+from collections.abc import Iterable
+from contextlib import suppress
+from itertools import groupby
+from typing import cast
+
+from epochfence.healing.catalog import Catalog, Copy
+from epochfence.healing.messages import (
+    MAX_REQUEST_BYTES,
+    Request,
+    Response,
+    TransferTag,
+    receive_frame,
+    set_kernel_timeouts,
+    shut_down,
+)
+from epochfence.healing.uploads import UploadScheduler
+from epochfence.protocol.framing import encode_frame
+from epochfence.state import ChunkSet, DiskStore, Manifest, Shard, Update, files
+from epochfence.state.manifest import group_ranges
+from epochfence.state.saved_copy import Staging
+from epochfence.state.stripe_file import StripeFile
+
+logger = logging.getLogger(__name__)
+MAX_CONNECTION_COUNT = 256
+MAX_ABORTED_TRANSFER_COUNT = 4096
+MAX_ANCESTOR_BYTES = 1 << 20
+IDLE_TIMEOUT_SECONDS = 30
+SEND_TIMEOUT_SECONDS = 10
+UNSENT_LIMIT_BYTES = 256 << 10
+"""Keeps a send blocked, and so its upload slot taken, until most bytes are on the wire."""
+
+
+class ChunkServer:
+    def __init__(self, shard: Shard, store: DiskStore) -> None:
+        self.catalog = Catalog(shard, store)
+        self.rejected_count = 0
+        self.sent_bytes = 0
+        self._lock = threading.Lock()
+        self._job_id = store.job_id
+        self._epoch = 0
+        self._aborted_transfers: dict[str, None] = {}
+        self._last_request_times: dict[socket.socket, float] = {}
+        # Snapshot uploads must not delay updates, which are on the admission path.
+        self._state_uploads, self._update_uploads = UploadScheduler(), UploadScheduler()
+        self._is_closed = False
+
+    def set_epoch(self, job_id: str, epoch: int) -> None:
+        """Reject requests of other jobs and of epochs below `epoch` from now on."""
+        with self._lock:
+            self._epoch = max(epoch, self._epoch) if job_id == self._job_id else epoch
+            self._job_id = job_id
+
+    def abort_transfers(self, ids: Iterable[str]) -> None:
+        with self._lock:
+            self._aborted_transfers.update(dict.fromkeys(filter(None, ids)))
+            while len(self._aborted_transfers) > MAX_ABORTED_TRANSFER_COUNT:
+                del self._aborted_transfers[next(iter(self._aborted_transfers))]
+
+    def add_update(self, update: Update) -> None:
+        """Serve the sealed `update` from memory until newer ones displace it."""
+        self.catalog.add_update(update)
+
+    def accept(self, connection: socket.socket) -> None:
+        """Take ownership of an authenticated socket. Does not block."""
+        with self._lock:
+            if self._is_closed:
+                connection.close()
+                return
+            times = self._last_request_times
+            if len(times) >= MAX_CONNECTION_COUNT:
+                idlest = min(times, key=times.__getitem__)
+                del times[idlest]
+                shut_down(idlest)
+            times[connection] = time.monotonic()
+        threading.Thread(
+            target=self._serve_connection, args=(connection,), name="epochfence-chunks", daemon=True
+        ).start()
+
+    def _serve_connection(self, connection: socket.socket) -> None:
+        try:
+            set_kernel_timeouts(connection, IDLE_TIMEOUT_SECONDS, SEND_TIMEOUT_SECONDS)
+            with suppress(OSError):
+                option = socket.TCP_NOTSENT_LOWAT
+                connection.setsockopt(socket.IPPROTO_TCP, option, UNSENT_LIMIT_BYTES)
+            while True:
+                request = receive_frame(connection, Request, MAX_REQUEST_BYTES)
+                with self._lock:
+                    if connection not in self._last_request_times:
+                        return
+                    self._last_request_times[connection] = time.monotonic()
+                    rejection = self._check_fence(request.tag)
+                    self.rejected_count += bool(rejection)
+                if rejection:
+                    connection.sendall(encode_frame(Response(rejection=rejection)))
+                else:
+                    self._serve_request(connection, request)
+        except OSError as error:
+            logger.debug("closing a chunk connection: %r", error)
+        finally:
+            with self._lock:
+                self._last_request_times.pop(connection, None)
+            connection.close()
+
+    def _check_fence(self, tag: TransferTag) -> str:
+        if tag.job_id != self._job_id:
+            return f"the source belongs to job {self._job_id}, not to {tag.job_id}"
+        if tag.epoch < self._epoch:
+            return f"epoch {tag.epoch} is older than the source's epoch {self._epoch}"
+        if tag.transfer_id in self._aborted_transfers:
+            return f"transfer {tag.transfer_id} was aborted"
+        return ""
+
+    def _collect_manifests(self, manifest: Manifest | None, count: int) -> tuple[bytes, ...]:
+        encodings: list[bytes] = []
+        byte_count = 0
+        while manifest is not None and len(encodings) < count and byte_count < MAX_ANCESTOR_BYTES:
+            encodings.append(manifest.encoding)
+            byte_count += len(manifest.encoding)
+            if manifest.link is None or len(encodings) == count:
+                break
+            manifest = self.catalog.find_manifest(manifest.link.previous_checksum)
+        return tuple(encodings)
+
+    def _serve_request(self, connection: socket.socket, request: Request) -> None:
+        manifest = self.catalog.find_manifest(request.checksum)
+        if manifest is None:
+            connection.sendall(encode_frame(Response()))
+            return
+        copies = self.catalog.find_copies(manifest)
+        available: set[int] = set().union(*(copy.locations for copy in copies))
+        uploads = self._state_uploads if manifest.link is None else self._update_uploads
+        with uploads.grant_chunks(
+            request.client_id,
+            request.checksum,
+            request.chunks,
+            available,
+            is_conditional=request.is_conditional,
+        ) as (granted, least_served, is_contended):
+            response = Response(
+                manifests=self._collect_manifests(manifest, request.manifest_count),
+                chunks=tuple(granted),
+                available=tuple(group_ranges(available)),
+                least_served=tuple(group_ranges(least_served)),
+                is_learner=any(isinstance(copy.holder, Staging) for copy in copies),
+                is_contended=is_contended,
+            )
+            connection.sendall(encode_frame(response))
+            if granted:
+                self._send_chunks(connection, manifest, copies, granted, request.copy_index)
+
+    def _send_chunks(
+        self,
+        connection: socket.socket,
+        manifest: Manifest,
+        copies: list[Copy],
+        indexes: list[int],
+        copy_index: int,
+    ) -> None:
+        def choose_copy(index: int) -> int:
+            candidates = [number for number, copy in enumerate(copies) if index in copy.locations]
+            return candidates[copy_index % len(candidates)]
+
+        is_overwritten = False
+        for number, run in groupby(indexes, choose_copy):
+            holder, locations = copies[number]
+            if isinstance(holder, ChunkSet):
+                views = {index: cast(memoryview, locations[index]) for index in run}
+                files.transfer_vector(connection.sendmsg, list(views.values()))
+                is_overwritten |= any(holder.chunks.get(i) is not views[i] for i in views)
+            else:
+                for start, stop in group_ranges(run):
+                    offset = cast(int, locations[start])
+                    _send_file_range(connection, manifest, holder, offset, range(start, stop))
+        connection.sendall(bytes([is_overwritten]))
+        with self._lock:
+            self.sent_bytes += sum(map(manifest.get_chunk_bytes, indexes))
+
+    def close(self) -> None:
+        with self._lock:
+            self._is_closed = True
+            for connection in self._last_request_times:
+                shut_down(connection)
+            self._last_request_times.clear()
+        self.catalog.clear()
+
+
+def _send_file_range(
+    connection: socket.socket, manifest: Manifest, entry: StripeFile, offset: int, indexes: range
+) -> None:
+    byte_count, sent_bytes = sum(map(manifest.get_chunk_bytes, indexes)), 0
+    try:
+        with files.open_descriptor(entry.path) as descriptor:
+            while sent_bytes < byte_count:
+                part_bytes = os.sendfile(
+                    connection.fileno(), descriptor, offset + sent_bytes, byte_count - sent_bytes
+                )
+                if not part_bytes:
+                    raise OSError(errno.EIO, f"{entry.path} is truncated")
+                sent_bytes += part_bytes
+    except OSError as error:
+        if error.errno == errno.EIO:
+            entry.unreadable |= {indexes[sent_bytes // manifest.chunk_bytes]}
+        elif error.errno == errno.ENOENT:
+            entry.end_offset = 0
+        raise

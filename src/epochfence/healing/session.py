@@ -1,0 +1,312 @@
+"""One heal of one rank, across all its transfers: plan, copy, install and replay."""
+
+import logging
+import math
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+from typing import Any, TypeVar
+
+from epochfence.errors import ReplayMismatchError
+from epochfence.healing.catalog import Catalog
+from epochfence.healing.download import DownloadCancelledError
+from epochfence.healing.environment import describe_differences
+from epochfence.healing.feed import UpdateFeed
+from epochfence.healing.fetcher import Fetcher, FetchScope, MissingDataError, Transfer
+from epochfence.healing.history import History
+from epochfence.healing.messages import TransferTag
+from epochfence.healing.planner import Plan, Position, choose_plan
+from epochfence.healing.replay import ChecksumMismatchError, ForeignBaseError, replay_batch
+from epochfence.healing.spool import Spool
+from epochfence.protocol.rank_messages import Heal, RankPosition, RankReply
+from epochfence.protocol.records import NO_STEP, HealProgress, Snapshot, StepValue
+from epochfence.protocol.service_messages import TransferFailed
+from epochfence.state import DiskStore, Manifest, Shard, Update
+from epochfence.state.saved_copy import Staging
+
+logger = logging.getLogger(__name__)
+MAX_MISMATCH_COUNT = 3
+MISSING_TIMEOUT_SECONDS = 5.0
+MONITOR_SECONDS = 0.1
+ResultT = TypeVar("ResultT")
+
+
+@dataclass(frozen=True)
+class Learner:
+    """What all heals of a rank share. `reply` and `fail` are called from any thread."""
+
+    shard: Shard
+    store: DiskStore
+    catalog: Catalog
+    rank: int
+    token: str
+    rate_limit: float | None
+    environment: dict[str, str]
+    apply_update: Callable[[Update], None]
+    run_on_trainer: Callable[[Callable[[], Any]], Future[Any]]
+    reply: Callable[[RankReply], None]
+    fail: Callable[[BaseException], None]
+    state_lock: threading.Lock = field(default_factory=threading.Lock)
+    """Held while a closure changes the live state, also one of a heal that was stopped."""
+
+
+class HealSession:
+    """An *attempt* pursues one plan. Another snapshot or a failure of the plan ends it."""
+
+    def __init__(self, learner: Learner, command: Heal) -> None:
+        self._learner = learner
+        self._shard = learner.shard
+        self._fetcher = Fetcher(learner.token, [learner.store], learner.rate_limit)
+        self._spool = Spool(learner.store.directory, self._shard.byte_count, self._fetcher.buffers)
+        self._changed = threading.Condition()
+        self._stopped = threading.Event()
+        self._cancelled = threading.Event()
+        self._command = command
+        self._history = History(self._fetcher, learner.rank, command.target)
+        self._feed_error: BaseException | None = None
+        self._unusable: set[Position] = set()
+        self._mismatch_count = 0
+        self._staging: Staging | None = None
+        self._total_bytes = self._verified_bytes = 0
+        self._verified_step = NO_STEP
+        self._replay_seconds = 0.0
+        self._target_time = time.monotonic()
+        self._adopt_command(command)
+        self._thread = threading.Thread(target=self._run, name="epochfence-heal", daemon=True)
+        self._thread.start()
+        threading.Thread(target=self._monitor_missing, name="epochfence-heal", daemon=True).start()
+
+    def _adopt_command(self, command: Heal) -> None:
+        self._command = command
+        tag = TransferTag(command.job_id, command.epoch, command.transfer_id)
+        self._fetcher.transfer = Transfer(tag, tuple(command.sources.values()))
+
+    def resume(self, command: Heal) -> None:
+        with self._changed:
+            if not self._history.is_continued_by(command.target):
+                self._history = History(self._fetcher, self._learner.rank, command.target)
+                self._cancel_attempt()
+            elif command.snapshot != self._command.snapshot:
+                self._cancel_attempt()
+            self._adopt_command(command)
+            self.follow(command.target)
+            if self._shard.position == self._history.target[:2]:
+                self._report_position(self._shard.position)
+
+    def follow(self, target: StepValue) -> None:
+        with self._changed:
+            if self._verified_step >= self._history.target.step:
+                self._target_time = time.monotonic()
+            self._history.advance_target(target)
+            self._changed.notify_all()
+
+    def abort_transfer(self, transfer_id: str) -> None:
+        if transfer_id == self._command.transfer_id:
+            self._fetcher.transfer = None
+
+    def stop(self) -> None:
+        with self._changed:
+            self._stopped.set()
+            self._cancel_attempt()
+
+    def join(self, timeout: float) -> None:
+        self._thread.join(timeout)
+
+    def get_progress(self) -> HealProgress:
+        fetcher, staging = self._fetcher, self._staging
+        if staging is not None:
+            indexes = list(staging.chunks)
+            self._verified_bytes = sum(map(staging.manifest.get_chunk_bytes, indexes))
+        return HealProgress(
+            self._verified_step,
+            self._total_bytes,
+            self._verified_bytes,
+            fetcher.state_bytes,
+            fetcher.update_bytes,
+            fetcher.rejected_chunk_count,
+            min(fetcher.missing.copy().values(), default=""),
+        )
+
+    def _cancel_attempt(self) -> None:
+        with self._changed:
+            self._cancelled.set()
+            self._changed.notify_all()
+
+    def _fail_feed(self, error: BaseException) -> None:
+        with self._changed:
+            self._feed_error = self._feed_error or error
+            self._cancel_attempt()
+
+    def _monitor_missing(self) -> None:
+        watched, deadline = None, math.inf
+        while not self._stopped.wait(MONITOR_SECONDS):
+            transfer, missing = self._fetcher.transfer, self.get_progress().missing
+            tag = transfer.tag if transfer and missing else None
+            if tag != watched:
+                watched, deadline = tag, time.monotonic() + MISSING_TIMEOUT_SECONDS
+            elif tag is not None and time.monotonic() >= deadline:
+                deadline += MISSING_TIMEOUT_SECONDS
+                self._learner.reply(TransferFailed(tag.transfer_id, missing))
+
+    def _report_position(self, position: Position) -> None:
+        with self._changed:
+            self._verified_step = position[0] if position[1] else NO_STEP
+            if not self._stopped.is_set():
+                self._learner.reply(RankPosition(*position, None, self._replay_seconds))
+
+    def _run(self) -> None:
+        try:
+            spooled_history = self._history
+            while True:
+                with self._changed:
+                    if self._stopped.is_set():
+                        return
+                    self._cancelled, self._feed_error = threading.Event(), None
+                    cancelled, command, history = self._cancelled, self._command, self._history
+                if history is not spooled_history:
+                    spooled_history = history
+                    self._spool.discard_through(math.inf)
+                    self._unusable.clear()
+                try:
+                    self._run_attempt(command, history, cancelled)
+                except DownloadCancelledError:
+                    continue
+                except ChecksumMismatchError as error:
+                    self._count_mismatch(error)
+        except BaseException as error:
+            self._learner.fail(error)
+        finally:
+            self._fetcher.close()
+            self._spool.discard_through(math.inf)
+
+    def _count_mismatch(self, error: ChecksumMismatchError) -> None:
+        self._mismatch_count += 1
+        self._report_position(self._shard.position)
+        if self._mismatch_count >= MAX_MISMATCH_COUNT:
+            details = describe_differences(self._learner.environment, self._command.environment)
+            raise ReplayMismatchError(
+                f"{error} ({self._mismatch_count} mismatches). apply_update must be deterministic "
+                f"and read only its arguments. {details}"
+            )
+        logger.warning("%s; restarting from the snapshot", error)
+
+    def _get_base(self, snapshot: Snapshot) -> Position:
+        return snapshot.step, snapshot.checksums[self._learner.rank]
+
+    def _run_attempt(self, command: Heal, history: History, cancelled: threading.Event) -> None:
+        snapshot = self._get_base(command.snapshot)
+        with self._learner.state_lock:
+            position = self._shard.position
+        if position[0] == history.target.step and position != history.target[:2]:
+            self._unusable.add(position)
+        plan = choose_plan(
+            self._shard,
+            self._fetcher,
+            FetchScope(cancelled),
+            position=position,
+            snapshot=snapshot,
+            checkpoint=command.checkpoint and self._get_base(command.checkpoint),
+            target=history.target,
+            unusable=self._unusable,
+        )
+        # The service retains the snapshot and later updates; an older base is opportunistic.
+        scope = FetchScope(cancelled, is_missing_fatal=plan.base[0] < snapshot[0])
+        try:
+            self._run_plan(plan, history, scope)
+        except (ForeignBaseError, MissingDataError) as error:
+            if plan.base == snapshot:
+                raise ChecksumMismatchError(
+                    f"the snapshot of step {snapshot[0]} is not in the job's update chain"
+                ) from error
+            logger.info("cannot heal from step %d: %r", plan.base[0], error)
+            if self._shard.position[0] < snapshot[0] or isinstance(error, ForeignBaseError):
+                self._unusable.update((plan.base, self._shard.position))
+
+    def _run_plan(self, plan: Plan, history: History, scope: FetchScope) -> None:
+        base_step = plan.base[0]
+        self._spool.discard_through(base_step)
+        self._spool.can_spill = True
+        feed = UpdateFeed(
+            base_step,
+            history,
+            self._fetcher,
+            self._spool,
+            self._learner.catalog,
+            scope,
+            self._changed,
+            self._fail_feed,
+        )
+        try:
+            if plan.manifest is not None:
+                self._copy_state(plan.manifest, base_step, history, scope)
+            elif plan.base == history.target[:2]:
+                self._report_position(plan.base)
+            self._replay_updates(feed, history, scope)
+        except DownloadCancelledError:
+            if self._feed_error is None:
+                raise
+            raise self._feed_error from None
+        finally:
+            self._cancel_attempt()
+            feed.join()
+
+    def _copy_state(
+        self, manifest: Manifest, step: int, history: History, scope: FetchScope
+    ) -> None:
+        staging = self._shard.begin_staging(manifest, scope.cancelled.is_set)
+        if staging is None:
+            raise DownloadCancelledError
+        self._staging, self._total_bytes = staging, manifest.byte_count
+        self._fetcher.fetch_state(staging, step, scope)
+        update_checksum = history.resolve_step(step, scope).update_checksum
+        if not self._mutate_state(
+            lambda: self._shard.install(staging, step, update_checksum), scope
+        ):
+            raise DownloadCancelledError
+        self._staging, self._verified_bytes = None, manifest.byte_count
+        self._report_position((step, manifest.checksum))
+
+    def _replay_updates(self, feed: UpdateFeed, history: History, scope: FetchScope) -> None:
+        def apply_update(update: Update) -> None:
+            self._learner.catalog.add_update(update)
+            self._learner.apply_update(update)
+
+        def replay_and_report() -> None:
+            nonlocal start_time
+            self._spool.can_spill = False
+            if update_count := replay_batch(self._shard, feed, history, apply_update):
+                now = time.monotonic()
+                start_time = max(start_time, self._target_time)
+                self._replay_seconds, start_time = (now - start_time) / update_count, now
+                self._report_position(self._shard.position)
+
+        start_time = time.monotonic()
+        while feed.wait_for_update(None):
+            self._mutate_state(replay_and_report, scope)
+            self._spool.discard_through(self._shard.position[0])
+        raise DownloadCancelledError
+
+    def _mutate_state(self, mutate: Callable[[], ResultT], scope: FetchScope) -> ResultT:
+        """Run `mutate` on the training thread, unless the attempt is cancelled before then."""
+        outcome: Future[ResultT] = Future()
+
+        def run_closure() -> None:
+            with self._learner.state_lock:
+                if scope.cancelled.is_set():
+                    return
+                try:
+                    outcome.set_result(mutate())
+                except Exception as error:
+                    outcome.set_exception(error)
+            with self._changed:
+                self._changed.notify_all()
+
+        self._learner.run_on_trainer(run_closure)
+        with self._changed:
+            self._changed.wait_for(lambda: outcome.done() or scope.cancelled.is_set())
+        with self._learner.state_lock:
+            if not outcome.done():
+                raise DownloadCancelledError
+        return outcome.result()
