@@ -257,9 +257,9 @@ class Download:
         if source is None or exchange.is_interrupted:
             return
         now = time.monotonic()
-        source.is_probed = True
         source.corruption_counts.update(exchange.corrupt)
         response, previous = exchange.response, source.available
+        source.is_probed = response is None or not response.is_superseded
         source.available = set()
         if response is not None and not self.manifests:
             self._decode_manifests(response.manifests)

@@ -46,6 +46,8 @@ class Request(Record, frozen=True, omit_defaults=True):
 
 class Response(Record, frozen=True, omit_defaults=True):
     rejection: str = ""
+    is_superseded: bool = False
+    """The request's epoch or transfer has ended, so the rejection says nothing about the data."""
     manifests: tuple[bytes, ...] = ()
     chunks: tuple[ChunkIndex, ...] = ()
     available: Ranges = ()

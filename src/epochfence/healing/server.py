@@ -99,7 +99,8 @@ class ChunkServer:
                     rejection = self._check_fence(request.tag)
                     self.rejected_count += bool(rejection)
                 if rejection:
-                    connection.sendall(encode_frame(Response(rejection=rejection)))
+                    is_superseded = request.tag.job_id == self._job_id
+                    connection.sendall(encode_frame(Response(rejection, is_superseded)))
                 else:
                     self._serve_request(connection, request)
         except OSError as error:

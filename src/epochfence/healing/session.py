@@ -207,7 +207,7 @@ class HealSession:
             FetchScope(cancelled),
             position=position,
             snapshot=snapshot,
-            checkpoint=command.checkpoint and self._get_base(command.checkpoint),
+            checkpoint=self._get_base(command.checkpoint) if command.checkpoint else None,
             target=history.target,
             unusable=self._unusable,
         )
@@ -221,8 +221,9 @@ class HealSession:
                     f"the snapshot of step {snapshot[0]} is not in the job's update chain"
                 ) from error
             logger.info("cannot heal from step %d: %r", plan.base[0], error)
-            if self._shard.position[0] < snapshot[0] or isinstance(error, ForeignBaseError):
-                self._unusable.update((plan.base, self._shard.position))
+            self._unusable.add(plan.base)
+            if self._shard.position[0] < snapshot[0]:
+                self._unusable.add(self._shard.position)
 
     def _run_plan(self, plan: Plan, history: History, scope: FetchScope) -> None:
         base_step = plan.base[0]
@@ -269,6 +270,8 @@ class HealSession:
         self._report_position((step, manifest.checksum))
 
     def _replay_updates(self, feed: UpdateFeed, history: History, scope: FetchScope) -> None:
+        start_time = time.monotonic()
+
         def apply_update(update: Update) -> None:
             self._learner.catalog.add_update(update)
             self._learner.apply_update(update)
@@ -282,7 +285,6 @@ class HealSession:
                 self._replay_seconds, start_time = (now - start_time) / update_count, now
                 self._report_position(self._shard.position)
 
-        start_time = time.monotonic()
         while feed.wait_for_update(None):
             self._mutate_state(replay_and_report, scope)
             self._spool.discard_through(self._shard.position[0])
