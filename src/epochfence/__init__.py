@@ -1,0 +1,38 @@
+"""Membership and recovery for large synchronous training jobs."""
+
+import importlib
+from typing import TYPE_CHECKING
+
+from epochfence.errors import (
+    ConfigurationError,
+    EpochfenceError,
+    MemberReleased,
+    RefusedError,
+    ReplayMismatchError,
+    StepRefusedError,
+    StorageError,
+)
+
+if TYPE_CHECKING:
+    from epochfence.member.replica import GROUP_SUM_KEY, Replica, SavedStep, Step
+
+__all__ = [
+    "GROUP_SUM_KEY",
+    "ConfigurationError",
+    "EpochfenceError",
+    "MemberReleased",
+    "RefusedError",
+    "ReplayMismatchError",
+    "Replica",
+    "SavedStep",
+    "Step",
+    "StepRefusedError",
+    "StorageError",
+]
+
+
+def __getattr__(name: str) -> object:
+    # The service, the command line and the watchdog start faster without numpy.
+    if name in __all__:
+        return getattr(importlib.import_module("epochfence.member.replica"), name)
+    raise AttributeError(f"module {__name__!r} has no attribute {name!r}")

@@ -8,11 +8,13 @@ from typing import Any, Generic, cast
 
 from epochfence.errors import ProtocolError, RefusedError
 from epochfence.protocol.framing import FrameParser, MessageT, encode_frame
-from epochfence.protocol.sockets import authenticate_client, register_socket
+from epochfence.protocol.records import Address
+from epochfence.protocol.sockets import authenticate_client, get_route, register_socket
 
 logger = logging.getLogger(__name__)
 MAX_WRITE_BUFFER_BYTES = 64 << 20
 ACCEPT_RETRY_SECONDS = 0.1
+PROBE_TIMEOUT_SECONDS = 1.0
 
 
 class Connection(asyncio.Protocol, Generic[MessageT]):
@@ -100,3 +102,18 @@ async def accept_clients(
                 await asyncio.sleep(ACCEPT_RETRY_SECONDS)
             else:
                 tasks.create_task(admit_client(client))
+
+
+async def is_process_dead(address: Address) -> bool:
+    """Return whether the machine at `address` answers that nothing listens there."""
+    try:
+        async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
+            route = get_route(address)
+            reader, writer = await asyncio.open_connection(route.host, route.port)
+            try:
+                # A dying process may still queue the connection, but sends no challenge.
+                return not await reader.read(1)
+            finally:
+                writer.close()
+    except OSError as error:
+        return isinstance(error, ConnectionRefusedError | ConnectionResetError)

@@ -1,4 +1,4 @@
-"""Control frames: payload length, CRC-32 of the payload, MessagePack payload."""
+"""Control frames: payload length, CRC-32 of the length and of the payload, MessagePack payload."""
 
 import struct
 import zlib
@@ -11,15 +11,19 @@ import msgspec
 from epochfence.errors import ProtocolError
 
 MAX_FRAME_BYTES = 16 << 20
-HEADER = struct.Struct("<II")
+HEADER = struct.Struct("<III")
 
 MessageT = TypeVar("MessageT")
 _encoder = msgspec.msgpack.Encoder()
 
 
+def _get_length_crc(length: int) -> int:
+    return zlib.crc32(length.to_bytes(4, "little"))
+
+
 def encode_frame(message: object) -> bytes:
     payload = _encoder.encode(message)
-    return HEADER.pack(len(payload), zlib.crc32(payload)) + payload
+    return HEADER.pack(len(payload), _get_length_crc(len(payload)), zlib.crc32(payload)) + payload
 
 
 @cache
@@ -39,7 +43,9 @@ class FrameParser(Generic[MessageT]):
         buffer = self._buffer
         buffer += data
         while len(buffer) >= HEADER.size:
-            length, crc = HEADER.unpack_from(buffer)
+            length, length_crc, crc = HEADER.unpack_from(buffer)
+            if length_crc != _get_length_crc(length):
+                raise ProtocolError("frame header has an incorrect CRC-32")
             if length > MAX_FRAME_BYTES:
                 raise ProtocolError(f"frame length {length} exceeds the limit {MAX_FRAME_BYTES}")
             end = HEADER.size + length

@@ -133,6 +133,12 @@ class Finish(Message, frozen=True):
     step: int
 
 
+class LogStack(Message, frozen=True):
+    """The group was removed as hung."""
+
+    reason: str
+
+
 # Rank to leader.
 
 
@@ -150,6 +156,8 @@ class Join(Message, frozen=True):
 
 
 class RankHeartbeat(Message, frozen=True):
+    is_blocked: bool = False
+    """The training thread waits for a command."""
     extension_seconds: float = 0.0
     unreachable: tuple[int, ...] = ()
     heal_progress: HealProgress | None = None
@@ -199,7 +207,7 @@ class RankPosition(Message, frozen=True):
 RankCommand = (
     EnterEpoch | Compute | Reduce | FetchUpdate | CancelReduce | Apply | Reaffirm | Promote
     | Rollback | Heal | Follow | AbortTransfers | WriteStripe | Retain | DescribeState | Finish
-    | Release | Refusal | Ping
+    | LogStack | Release | Refusal | Ping
 )  # fmt: skip
 RankReply = (
     Join | RankHeartbeat | KeepAlive | SetFinalStep | Computed | Reduced | ReduceError | Applied

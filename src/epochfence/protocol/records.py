@@ -60,6 +60,8 @@ class JobRecord(Record, frozen=True):
     min_replicas: int
     layouts: tuple[str, ...]
     """The digest of the tensor names, shapes and dtypes of each rank."""
+    generation: int = 0
+    """The number of forced recoveries."""
 
 
 class Snapshot(Record, frozen=True):
@@ -75,6 +77,10 @@ class StepValue(Record, frozen=True):
     step: int
     checksums: Checksums
     update_checksums: Checksums
+
+    @property
+    def snapshot(self) -> Snapshot:
+        return Snapshot(self.step, self.checksums)
 
 
 class CommitRecord(Message, frozen=True):
@@ -94,6 +100,10 @@ class Acknowledgement(Record, frozen=True):
     attempt: int
     batch_index: int | None
 
+    @property
+    def order(self) -> tuple[int, int, int]:
+        return (self.epoch, self.value.step, self.attempt)
+
 
 class Schedule(Record, frozen=True):
     """The batch of each group in every step from `first_step` on; see `protocol.schedule`."""
@@ -105,6 +115,23 @@ class Schedule(Record, frozen=True):
     next_index: int = 0
 
 
+class Claim(Record, frozen=True):
+    """An attempt in which an earlier term may have saved a step."""
+
+    epoch: int
+    attempt: int
+    groups: tuple[int, ...]
+    is_first_step: bool
+    """The step was the first of that epoch."""
+
+
+class CarriedStep(Record, frozen=True):
+    """A result that an epoch acknowledges afresh. It may be dropped only without `claims`."""
+
+    value: StepValue
+    claims: tuple[Claim, ...] = ()
+
+
 class EpochRecord(Message, frozen=True):
     job: JobRecord
     number: int
@@ -114,11 +141,14 @@ class EpochRecord(Message, frozen=True):
     """The groups that store stripes, in stripe order."""
     schedule: Schedule
     cause: str
-    carried: StepValue | None = None
-    """A fixed result that the epoch acknowledges before any other step: step 0, or a step
-    that an earlier term may have saved."""
-    is_carried_required: bool = False
-    """False for an initial state that no earlier term can have saved."""
+    base_commit: CommitRecord | None = None
+    carried: CarriedStep | None = None
+    """Step 0, or a step that an earlier term may have saved."""
+
+    @property
+    def order(self) -> tuple[int, Term, int]:
+        """The sort key by which the newest history is chosen."""
+        return (self.job.generation, self.term, self.number)
 
 
 class Stripe(Record, frozen=True):

@@ -34,6 +34,7 @@ class Hello(Message, frozen=True):
     group_size: int
     process_id: int
     address: Address
+    job_id: str | None = None
     term: Term = Term()
     is_probe: bool = False
     """The sender has a responsive session with the service of `term`."""
@@ -160,7 +161,6 @@ class Superseded(Message, frozen=True):
 class Welcome(Message, frozen=True):
     term: Term
     known_epoch: int
-    job_id: str | None
     heartbeat_timeout: float
 
 
@@ -188,7 +188,10 @@ class Propose(Message, frozen=True):
 
 
 class Directive(Message, frozen=True):
-    """The state that a member of the epoch must adopt. Applying it twice changes nothing."""
+    """The state that a member of the epoch must adopt. Applying it twice changes nothing.
+
+    The record of a new epoch is the proposal with that number in the same session.
+    """
 
     epoch: int
     attempt: int
@@ -196,8 +199,6 @@ class Directive(Message, frozen=True):
     is_held: bool = False
     """No all-reduce may start until another directive arrives."""
     discards_gradients: bool = False
-    record: EpochRecord | None = None
-    """Omitted if the group has the record, or was sent it as a proposal in this session."""
     addresses: Directory | None = None
     """Entries that the group does not have yet."""
 

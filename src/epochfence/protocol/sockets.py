@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import os
+import resource
 import socket
 import weakref
 from collections.abc import Iterable
@@ -13,6 +14,8 @@ from epochfence.protocol.handshake import HANDSHAKE_TIMEOUT_SECONDS, Channel
 from epochfence.protocol.records import Address
 
 LISTEN_BACKLOG = 16384
+TCP_USER_TIMEOUT_MS = 30_000
+"""After a long partition, a new connection is faster than the retransmission backoff."""
 _open_sockets: weakref.WeakSet[socket.socket] = weakref.WeakSet()
 
 
@@ -27,10 +30,19 @@ def _close_sockets_in_child() -> None:
 os.register_at_fork(after_in_child=_close_sockets_in_child)
 
 
+def raise_file_limit() -> None:
+    """Raise the soft limit on open files, which is often 1,024, to the hard limit."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if hard_limit != resource.RLIM_INFINITY:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
 def register_socket(connection: socket.socket) -> socket.socket:
-    """Disable Nagle's algorithm on `connection` and close it in forked children."""
+    """Set the TCP options of `connection`, and close it in forked children."""
     _open_sockets.add(connection)
-    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    if connection.family != socket.AF_UNIX:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MS)
     return connection
 
 

@@ -1,0 +1,1 @@
+"""A member: the public Replica, the group leader, the rank executor and their connections."""

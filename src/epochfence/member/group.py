@@ -1,0 +1,436 @@
+"""The group leader's state machine: messages and time in, effects out.
+
+It owns the group's formation, its session with the service and its durable memory. A StepDriver
+or a HealDriver does the work of the group's current role.
+"""
+
+import math
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from epochfence.member.group_context import (
+    CloseSession,
+    Gather,
+    GroupContext,
+    GroupEffect,
+    SendToService,
+)
+from epochfence.member.group_heal import HealDriver
+from epochfence.member.group_ranks import RankTable
+from epochfence.member.group_steps import StepDriver
+from epochfence.protocol import rank_messages as ranks
+from epochfence.protocol import service_messages as messages
+from epochfence.protocol.records import (
+    NO_STEP,
+    Address,
+    EpochRecord,
+    MembershipMemory,
+    ProgressMemory,
+    find_stripe,
+)
+from epochfence.protocol.service_messages import FromService, Leave, Ping, Refusal
+
+HEARTBEAT_SECONDS = 0.1
+PING_SECONDS = 0.5
+PAUSE_SECONDS = 0.3
+SERVICE_SILENCE_SECONDS = 2.0
+SILENT_HEARTBEAT_SECONDS = 0.5
+DRAIN_WITHOUT_SERVICE_SECONDS = 2.0
+LEAVE_WITHOUT_SERVICE_SECONDS = 15.0
+
+
+@dataclass(frozen=True)
+class LeaderIdentity:
+    group: int
+    group_size: int
+    process_id: int
+    address: Address
+    has_single_service_address: bool = True
+    environment: dict[str, str] = field(default_factory=dict)
+
+
+class GroupMachine:
+    """Call `advance` every HEARTBEAT_SECONDS, and execute `take_effects` after every call."""
+
+    def __init__(
+        self,
+        identity: LeaderIdentity,
+        membership: MembershipMemory,
+        progress: ProgressMemory,
+        now: float,
+    ) -> None:
+        self._identity = identity
+        # Request ids start at the random process id, since ranks outlive their leader.
+        self.context = GroupContext(
+            identity.group, identity.group_size, membership, progress, identity.process_id >> 1
+        )
+        self.ranks = RankTable(identity.group, identity.group_size)
+        self.role: StepDriver | HealDriver | None = None
+        self.is_released = False
+        self.connection_failure = "not connected yet"
+        self._now = self._service_heard_at = self._synchronized_at = now
+        self._heartbeat_at = -math.inf
+        self._ping: tuple[float, str | None] = (now, None)
+        self._welcome: messages.Welcome | None = None
+        self._is_reported = False
+        self._is_memory_dirty = False
+        self._is_broken = False
+        """The role belongs to an earlier formation."""
+        self._stall_reason: str | None = None
+        self._leave: Leave | None = None
+        self._checkpoint: Gather[messages.CheckpointWritten] | None = None
+        self._storage_failure: messages.StorageFailed | None = None
+        self._digests: dict[int, dict[str, str]] = {}
+
+    def take_effects(self) -> list[GroupEffect]:
+        effects, self.context.effects = self.context.effects, []
+        return effects
+
+    def _set_time(self, now: float) -> None:
+        elapsed, self._now = now - self._now, now
+        if elapsed > PAUSE_SECONDS:  # The leader's own pause is nobody's silence.
+            self._service_heard_at = now
+            self.ranks.forget_silence(now)
+
+    # The session.
+
+    @property
+    def is_service_responsive(self) -> bool:
+        silence = self._now - self._service_heard_at
+        return self.context.session is not None and silence < SERVICE_SILENCE_SECONDS
+
+    def _get_job_id(self) -> str | None:
+        membership = self.context.membership
+        if membership.epoch and membership.has_participated:
+            return membership.epoch.job.job_id
+        return self.ranks.get_job_id()
+
+    def create_hello(self) -> messages.Hello:
+        identity = self._identity
+        return messages.Hello(
+            identity.group,
+            0,
+            identity.group_size,
+            identity.process_id,
+            identity.address,
+            self._get_job_id(),
+            self.context.membership.term,
+            self.is_service_responsive,
+        )
+
+    def _handle_welcome(self, session: int, welcome: messages.Welcome) -> None:
+        context = self.context
+        if welcome.term < context.membership.term or self.is_released:
+            context.effects.append(CloseSession(session))
+            return
+        self._close_session(messages.Superseded(welcome.term))
+        context.session, self._welcome, self._service_heard_at = session, welcome, self._now
+        if welcome.term != context.membership.term or self._is_memory_dirty:
+            context.persist_memory(replace(context.membership, term=welcome.term))
+        if self._is_memory_dirty:
+            context.persist_memory(context.progress)
+            self._is_memory_dirty = False
+
+    def _close_session(self, last_message: messages.ToService | None) -> None:
+        context = self.context
+        if context.session is not None and last_message is not None:
+            context.effects.append(SendToService(context.session, last_message))
+            context.effects.append(CloseSession(context.session))
+        context.session = None
+        context.is_synchronized = self._is_reported = False
+        self._checkpoint = None
+
+    def handle_session_closed(self, session: int, now: float) -> None:
+        self._set_time(now)
+        if session == self.context.session:
+            self._close_session(None)
+
+    def _send_report(self, welcome: messages.Welcome) -> None:
+        context, role = self.context, None if self._is_broken else self.role
+        membership, joins = context.membership, self.ranks.get_joins()
+        epoch_number = membership.epoch.number if membership.epoch else 0
+        if epoch_number == welcome.known_epoch:
+            membership = replace(membership, epoch=None)
+        self._is_reported = True
+        context.send_when_durable(
+            messages.Report(
+                membership,
+                context.progress,
+                epoch_number,
+                self._get_job_id(),
+                tuple(join.address for join in joins),
+                tuple(join.layout for join in joins),
+                max(join.shard_bytes for join in joins),
+                self._identity.environment,
+                self._identity.has_single_service_address,
+                context.final_step,
+                role.attempt if isinstance(role, StepDriver) else None,
+                role.transfer if isinstance(role, HealDriver) else None,
+            )
+        )
+
+    def handle_persisted(self, error: str | None, now: float) -> None:
+        self._set_time(now)
+        if error is not None:
+            self._is_memory_dirty = True
+            self.connection_failure = f"cannot sync the group's memory: {error}"
+            self._break_group(f"cannot sync its memory: {error}")
+        self.context.complete_write()
+
+    # The formation.
+
+    def handle_join(self, join: ranks.Join, now: float) -> Refusal | None:
+        """Accept a rank, which replaces any earlier process of that rank, or refuse it."""
+        self._set_time(now)
+        if refusal := self.ranks.check_join(join, self._get_job_id(), now):
+            return refusal
+        self.handle_rank_lost(join.rank, "was restarted", now)
+        self.ranks.add_rank(join, now)
+        self._update_formation()
+        self.context.has_computed = all(join.has_computed for join in self.ranks.get_joins())
+        self._advance_role()
+        return None
+
+    def handle_rank_lost(self, rank: int, cause: str, now: float) -> None:
+        self._set_time(now)
+        was_formed = self.ranks.is_formed
+        if self.ranks.remove_rank(rank):
+            self._update_formation()
+            if was_formed and not self.is_released:
+                self._break_group(f"lost rank {rank}: {cause}")
+
+    def _update_formation(self) -> None:
+        self.context.joined_ranks = self.ranks.get_ranks()
+        self.context.final_step = self.ranks.get_final_step()
+
+    def _break_group(self, reason: str) -> None:
+        context = self.context
+        self._close_session(messages.GroupBroken(reason))
+        self._is_broken = True
+        context.broadcast_command(ranks.CancelReduce())
+        if isinstance(self.role, HealDriver) and (transfer := self.role.transfer):
+            context.broadcast_command(messages.AbortTransfers((transfer.transfer_id,), reason))
+        context.finished_step = NO_STEP
+
+    # Messages.
+
+    def handle_service_message(self, session: int, message: FromService, now: float) -> None:
+        self._set_time(now)
+        if session == self.context.session:
+            self._service_heard_at = now
+            self._dispatch_service_message(message)
+        elif isinstance(message, messages.Welcome):
+            self._handle_welcome(session, message)
+        self._advance_role()
+
+    def _dispatch_service_message(self, message: FromService) -> None:
+        context, role = self.context, self.role
+        match message:
+            case messages.Directive():
+                self._handle_directive(message)
+            case Ping():
+                self._stall_reason = message.stall_reason
+            case messages.Propose():
+                self._handle_proposal(message)
+            case messages.Exclude():
+                self._handle_exclusion(message)
+            case messages.OpenTransfer() if isinstance(role, HealDriver):
+                role.open_transfer(message)
+            case messages.Follow() if isinstance(role, HealDriver):
+                role.follow_commit(message.target)
+            case messages.AbortTransfers():
+                if isinstance(role, HealDriver):
+                    role.abort_transfers(message.transfer_ids)
+                context.broadcast_command(message)
+            case messages.WriteCheckpoint():
+                stripe = find_stripe(message.holders, context.group)
+                assert stripe is not None
+                self._checkpoint = Gather(message.checkpoint_id, context.group_size)
+                write = ranks.WriteStripe(message.checkpoint_id, message.snapshot, stripe)
+                context.broadcast_command(write)
+            case messages.Retain() | messages.DescribeState():
+                context.broadcast_command(message)
+            case messages.Release():
+                self._release_group(message)
+
+    def _synchronize_session(self) -> None:
+        """Repeat what the service may have missed while the group had no session."""
+        context = self.context
+        if context.is_synchronized:
+            return
+        context.is_synchronized = True
+        if isinstance(self.role, StepDriver):
+            self.role.repeat_outcome()
+            if self._storage_failure:
+                context.send_message(self._storage_failure)
+        elif self.role:
+            self.role.repeat_position()
+        self._storage_failure = None
+        if self._leave:
+            context.send_when_durable(self._leave)
+
+    def _remember_epoch(self, epoch: EpochRecord | None) -> MembershipMemory:
+        membership = self.context.membership
+        if epoch is None or (membership.epoch and membership.epoch.order >= epoch.order):
+            return membership
+        proposals = tuple(p for p in membership.proposals if p.order > epoch.order)
+        return replace(membership, epoch=epoch, proposals=proposals)
+
+    def _handle_proposal(self, message: messages.Propose) -> None:
+        membership, proposal = self._remember_epoch(message.base), message.proposal
+        if membership.epoch and proposal.order <= membership.epoch.order:
+            return
+        if proposal not in membership.proposals:
+            proposals = (*membership.proposals, proposal)
+            self.context.persist_memory(replace(membership, proposals=proposals))
+        self.context.send_when_durable(messages.ProposalSynced(proposal.number))
+
+    def _handle_directive(self, directive: messages.Directive) -> None:
+        context, role = self.context, self.role
+        membership = context.membership
+        if isinstance(role, StepDriver):
+            saved_step = directive.commit.value.step if directive.commit else NO_STEP
+            order = (directive.epoch, saved_step + 1, directive.attempt)
+            if order < (role.epoch.number, role.step, role.attempt):
+                return
+            role.promote_step(directive.commit)
+            if role.step != saved_step + 1:
+                self._break_group(f"does not hold saved step {saved_step}")
+                return
+            if directive.epoch == role.epoch.number:
+                role.handle_directive(directive, role.epoch)
+                self._synchronize_session()
+                return
+        key = (membership.term, directive.epoch)
+        epoch = next((p for p in membership.proposals if (p.term, p.number) == key), None)
+        if epoch is None:
+            return  # A duplicate of a directive from before the group's exclusion.
+        head = epoch.base_commit or epoch.carried
+        assert head is not None
+        if isinstance(role, HealDriver) and role.get_checksums() != head.value.checksums:
+            self._break_group(f"does not hold saved step {head.value.step}")
+            return
+        context.persist_memory(replace(self._remember_epoch(epoch), has_participated=True))
+        if isinstance(role, StepDriver):
+            role.handle_directive(directive, epoch)
+        else:
+            context.progress = replace(context.progress, commit=directive.commit)
+            self.role = StepDriver(context, epoch, directive.addresses or {}, directive)
+
+    def _handle_exclusion(self, message: messages.Exclude) -> None:
+        saved_step = NO_STEP
+        if isinstance(self.role, StepDriver):
+            self.role.promote_step(message.commit)
+            if not self._is_broken:
+                saved_step = self.role.step - 1
+        if self._is_broken or not isinstance(self.role, HealDriver):
+            if message.is_hung:
+                self.context.broadcast_command(ranks.LogStack(message.reason))
+            self.role, self._is_broken = HealDriver(self.context), False
+            self.context.finish_at(saved_step)
+        self._synchronize_session()
+
+    def handle_rank_message(self, rank: int, reply: ranks.RankReply, now: float) -> None:
+        self._set_time(now)
+        context = self.context
+        self.ranks.record_message(rank, reply, now)
+        match reply:
+            case ranks.RankHeartbeat() | messages.KeepAlive():
+                return
+            case ranks.SetFinalStep():
+                self._update_formation()
+                self._send_heartbeat()
+            case Leave():
+                self._handle_leave(reply)
+            case messages.StorageFailed():
+                self._checkpoint = None
+                context.send_message(reply)
+                self._storage_failure = None if context.is_synchronized else reply
+            case messages.CheckpointWritten():
+                if self._checkpoint and self._checkpoint.add_reply(
+                    rank, reply.checkpoint_id, reply
+                ):
+                    context.send_message(reply)
+            case messages.TensorDigests():
+                self._collect_digests(rank, reply)
+            case ranks.RankPosition(checksum="") if isinstance(self.role, StepDriver):
+                self._break_group(f"has a corrupt saved copy on rank {rank}")
+            case _ if self.role and not self._is_broken:
+                self.role.handle_reply(rank, reply)
+        self._advance_role()
+
+    def _collect_digests(self, rank: int, reply: messages.TensorDigests) -> None:
+        self._digests[rank] = reply.digests
+        if len(self._digests) == self.context.group_size:
+            digests = {
+                f"{name} (rank {rank})": digest
+                for rank, rank_digests in self._digests.items()
+                for name, digest in rank_digests.items()
+            }
+            self._digests = {}
+            self.context.send_message(messages.TensorDigests(digests))
+
+    def _handle_leave(self, leave: Leave) -> None:
+        if self._leave is None or (self._leave.can_step and not leave.can_step):
+            self._leave = leave
+            self.context.persist_memory(self.context.progress)
+            if self.context.is_synchronized:
+                self.context.send_when_durable(leave)
+
+    def _release_group(self, release: messages.Release) -> None:
+        self.is_released = True
+        self.context.persist_memory(self.context.progress)
+        self.context.broadcast_command(release)
+
+    def _advance_role(self) -> None:
+        if self.is_released or not self.ranks.is_formed:
+            return
+        if self.context.session is not None and self._welcome and not self._is_reported:
+            self._send_report(self._welcome)
+        if self.role and not self._is_broken:
+            self.role.advance()
+
+    # Time.
+
+    def get_stall_reason(self) -> str | None:
+        if not self.ranks.is_formed:
+            return f"group {self.context.group} waits for its ranks {self.ranks.get_missing()}"
+        if self.context.session is None:
+            return f"the quorum service is unreachable: {self.connection_failure}"
+        return self._stall_reason if self.is_service_responsive else "the quorum service is silent"
+
+    def _send_heartbeat(self) -> None:
+        context, role = self.context, None if self._is_broken else self.role
+        if context.session is None or self._welcome is None:
+            return
+        summary = self.ranks.summarize_heartbeats(self._now, self._welcome.heartbeat_timeout / 2)
+        driver = role if isinstance(role, StepDriver) else None
+        heartbeat = messages.Heartbeat(
+            context.final_step,
+            driver.step if driver and driver.is_waiting(summary.is_blocked) else None,
+            summary.silent_rank,
+            not self.is_service_responsive,
+            summary.extension_seconds,
+            summary.unreachable if driver and driver.is_reducing else (),
+            summary.heal_progress if isinstance(role, HealDriver) else None,
+        )
+        self._heartbeat_at = self._now
+        context.effects.append(SendToService(context.session, heartbeat))
+
+    def advance(self, now: float) -> None:
+        self._set_time(now)
+        if self.is_service_responsive or now - self._heartbeat_at >= SILENT_HEARTBEAT_SECONDS:
+            self._send_heartbeat()
+        reason = self.get_stall_reason()
+        if reason != self._ping[1] or now - self._ping[0] >= PING_SECONDS:
+            self._ping = (now, reason)
+            self.context.broadcast_command(Ping(reason))
+        if self.context.is_synchronized and self.is_service_responsive:
+            self._synchronized_at = now
+        elif self._leave and not self.is_released:
+            # Other groups may need this one's report to learn that the last step was saved.
+            is_needed = self.context.is_finished and self.ranks.is_formed
+            timeout = LEAVE_WITHOUT_SERVICE_SECONDS if is_needed else DRAIN_WITHOUT_SERVICE_SECONDS
+            if now - self._synchronized_at > timeout:
+                self._release_group(messages.Release(f"left the job while stalled: {reason}"))

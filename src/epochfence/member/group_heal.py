@@ -1,0 +1,118 @@
+"""The leader's logic while its group is outside the epoch."""
+
+from epochfence.member.group_context import Gather, GroupContext
+from epochfence.protocol import rank_messages as ranks
+from epochfence.protocol.records import Checksums, StepValue, TransferRecord
+from epochfence.protocol.service_messages import (
+    Follow,
+    OpenTransfer,
+    Position,
+    TransferFailed,
+)
+
+
+class HealDriver:
+    """Lives from the group's exclusion to its admission."""
+
+    def __init__(self, context: GroupContext) -> None:
+        self._context = context
+        self._opening: OpenTransfer | None = None
+        self._is_started = False
+        self._newest_target: StepValue | None = None
+        self._target: StepValue | None = None
+        """The ranks' target. It stops at the first step that ends the iteration."""
+        self._is_target_saved = False
+        self._positions: dict[int, ranks.RankPosition] = {}
+        self._reported: Position | None = None
+        self._warmup: Gather[ranks.Computed] | None = None
+        self._rollback: Gather[ranks.RankPosition] = context.create_gather()
+        context.broadcast_command(ranks.CancelReduce())
+        context.broadcast_command(ranks.Rollback(self._rollback.request_id))
+
+    @property
+    def transfer(self) -> TransferRecord | None:
+        return self._opening.transfer if self._opening else None
+
+    def get_checksums(self) -> Checksums:
+        if not self._rollback.is_complete:
+            return ()
+        checksums = tuple(self._positions[rank].checksum for rank in sorted(self._positions))
+        return checksums if all(checksums) else ()
+
+    def repeat_position(self) -> None:
+        self._reported = None
+
+    def open_transfer(self, message: OpenTransfer) -> None:
+        self._opening, self._is_started = message, False
+        self._newest_target = message.target
+        self._is_target_saved = message.checkpoint is not None
+
+    def abort_transfers(self, transfer_ids: tuple[str, ...]) -> None:
+        if self.transfer and self.transfer.transfer_id in transfer_ids:
+            self._opening = None
+
+    def follow_commit(self, target: StepValue) -> None:
+        if self._newest_target is None or target.step >= self._newest_target.step:
+            self._newest_target, self._is_target_saved = target, True
+
+    def handle_reply(self, rank: int, reply: ranks.RankReply) -> None:
+        match reply:
+            case ranks.RankPosition():
+                self._rollback.add_reply(rank, reply.request_id, reply)
+                is_current = reply.request_id in (None, self._rollback.request_id)
+                if is_current and rank in self._rollback.replies:
+                    self._positions[rank] = reply
+            case ranks.Computed() if self._warmup:
+                if self._warmup.add_reply(rank, reply.request_id, reply):
+                    self._context.has_computed, self._warmup = True, None
+            case TransferFailed() if self.transfer:
+                if reply.transfer_id == self.transfer.transfer_id:
+                    self._context.send_message(reply)
+
+    def _start_heal(self, opening: OpenTransfer, target: StepValue) -> None:
+        context = self._context
+        self._is_started, self._target = True, target
+        if not (context.has_computed or self._warmup) and target.step < context.final_step:
+            self._warmup = context.create_gather()
+            warmup = ranks.Compute(self._warmup.request_id, target.step + 1, 0, is_warmup=True)
+            context.broadcast_command(warmup)
+        for rank in context.joined_ranks:
+            command = ranks.Heal(
+                opening.transfer.transfer_id,
+                opening.job_id,
+                opening.transfer.epoch,
+                {group: addresses[rank] for group, addresses in opening.sources.items()},
+                opening.transfer.snapshot,
+                target,
+                opening.checkpoint,
+                opening.environment,
+            )
+            context.send_command(rank, command)
+
+    def advance(self) -> None:
+        context, newest = self._context, self._newest_target
+        if not self._rollback.is_complete:
+            return
+        if self._opening and newest and not context.is_finished:
+            if not self._is_started:
+                self._start_heal(self._opening, newest)
+            elif self._target and self._target.step < min(newest.step, context.final_step):
+                self._target = newest
+                context.broadcast_command(Follow(newest))
+        checksums = self.get_checksums()
+        if self._target and self._is_target_saved and checksums == self._target.checksums:
+            context.finish_at(self._target.step)
+        self._report_position(checksums)
+
+    def _report_position(self, checksums: Checksums) -> None:
+        steps = {position.step for position in self._positions.values()}
+        is_at_target = self._target is not None and checksums == self._target.checksums
+        position = Position(
+            min(steps),
+            checksums if len(steps) == 1 or is_at_target else (),
+            self._warmup is None,
+            max(position.replay_seconds for position in self._positions.values()),
+        )
+        if position != self._reported and self._context.is_synchronized:
+            self._reported = position
+            self._context.send_message(position)

@@ -1,0 +1,119 @@
+"""The leader's table of its group's rank processes."""
+
+from dataclasses import dataclass, field
+
+from epochfence.protocol.rank_messages import Join, RankHeartbeat, RankReply, SetFinalStep
+from epochfence.protocol.records import NO_STEP, HealProgress
+from epochfence.protocol.service_messages import KeepAlive, Refusal
+
+REPLACEMENT_SILENCE_SECONDS = 1.0
+
+
+@dataclass(slots=True)
+class _Rank:
+    join: Join
+    final_step: int
+    heard_at: float
+    heartbeat: RankHeartbeat = field(default_factory=RankHeartbeat)
+    extended_until: float = 0.0
+
+
+@dataclass(frozen=True, slots=True)
+class HeartbeatSummary:
+    is_blocked: bool
+    silent_rank: int | None
+    extension_seconds: float
+    unreachable: tuple[int, ...]
+    heal_progress: HealProgress | None
+
+
+def _merge_progress(parts: list[HealProgress]) -> HealProgress:
+    return HealProgress(
+        min(part.step for part in parts),
+        sum(part.total_bytes for part in parts),
+        sum(part.verified_bytes for part in parts),
+        sum(part.received_bytes for part in parts),
+        sum(part.update_bytes for part in parts),
+        sum(part.rejected_chunk_count for part in parts),
+        next((part.missing for part in parts if part.missing), ""),
+    )
+
+
+class RankTable:
+    def __init__(self, group: int, group_size: int) -> None:
+        self._group = group
+        self._group_size = group_size
+        self._ranks: dict[int, _Rank] = {}
+
+    @property
+    def is_formed(self) -> bool:
+        return len(self._ranks) == self._group_size
+
+    def get_ranks(self) -> tuple[int, ...]:
+        return tuple(sorted(self._ranks))
+
+    def get_missing(self) -> list[int]:
+        return [rank for rank in range(self._group_size) if rank not in self._ranks]
+
+    def get_joins(self) -> list[Join]:
+        return [self._ranks[rank].join for rank in self.get_ranks()]
+
+    def get_job_id(self) -> str | None:
+        return next((join.job_id for join in self.get_joins() if join.job_id), None)
+
+    def get_final_step(self) -> int:
+        return min((rank.final_step for rank in self._ranks.values()), default=NO_STEP)
+
+    def check_join(self, join: Join, job_id: str | None, now: float) -> Refusal | None:
+        name = f"rank {join.rank} of group {join.group}"
+        if join.group != self._group:
+            return Refusal(f"{name} reached the leader of group {self._group}", is_retryable=True)
+        if join.group_size != self._group_size or not 0 <= join.rank < self._group_size:
+            return Refusal(
+                f"{name} has group_size={join.group_size}, but rank 0 has {self._group_size}"
+            )
+        if job_id and join.job_id and join.job_id != job_id:
+            return Refusal(f"the data directory of {name} is of job {join.job_id}, not {job_id}")
+        current = self._ranks.get(join.rank)
+        if (
+            current is not None
+            and current.join.process_id != join.process_id
+            and (join.rank == 0 or now - current.heard_at < REPLACEMENT_SILENCE_SECONDS)
+        ):
+            return Refusal(f"duplicate process: another live process is {name}", is_retryable=True)
+        return None
+
+    def add_rank(self, join: Join, now: float) -> None:
+        self._ranks[join.rank] = _Rank(join, join.final_step, now)
+
+    def remove_rank(self, rank: int) -> bool:
+        return self._ranks.pop(rank, None) is not None
+
+    def forget_silence(self, now: float) -> None:
+        for rank in self._ranks.values():
+            rank.heard_at = now
+
+    def record_message(self, rank: int, message: RankReply, now: float) -> None:
+        entry = self._ranks.get(rank)
+        if entry is None:
+            return
+        if isinstance(message, KeepAlive) and message.process_id != entry.join.process_id:
+            return
+        entry.heard_at = now
+        if isinstance(message, RankHeartbeat):
+            entry.heartbeat = message
+            entry.extended_until = now + message.extension_seconds
+        elif isinstance(message, SetFinalStep):
+            entry.final_step = message.final_step
+
+    def summarize_heartbeats(self, now: float, silence_seconds: float) -> HeartbeatSummary:
+        entries = self._ranks.values()
+        heartbeats = [entry.heartbeat for entry in entries]
+        progress = [heartbeat.heal_progress for heartbeat in heartbeats if heartbeat.heal_progress]
+        return HeartbeatSummary(
+            all(heartbeat.is_blocked for heartbeat in heartbeats),
+            next((e.join.rank for e in entries if now - e.heard_at > silence_seconds), None),
+            max([0.0, *(entry.extended_until - now for entry in entries)]),
+            tuple(sorted({group for heartbeat in heartbeats for group in heartbeat.unreachable})),
+            _merge_progress(progress) if progress else None,
+        )

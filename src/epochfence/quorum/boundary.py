@@ -1,0 +1,93 @@
+"""Voluntary changes, which take place at a held step boundary and abort no step."""
+
+from epochfence.protocol.records import STRIPE_COPY_COUNT
+from epochfence.quorum import departures
+from epochfence.quorum.membership import is_admissible, select_holders
+from epochfence.quorum.model import Group, Hold, JobState
+from epochfence.quorum.removal import get_backoff, require_epoch_change
+
+MIN_HOLD_SECONDS = 0.05
+MAX_CATCH_UP_SECONDS = 0.25
+MAX_HOLD_DOUBLINGS = 3
+
+
+def _estimate_catch_up(state: JobState, group: Group) -> float | None:
+    """Return the seconds until a close learner matches the commit that is being announced."""
+    position = group.position
+    if position is None or not is_admissible(state, group) or state.now < group.heal.reserve_at:
+        return None
+    if group.heal.transfer is None or group.heal.progress_marker[:1] == (0,):
+        return None
+    lag = state.saved_step - position.step
+    seconds = lag * position.replay_seconds
+    return seconds if lag <= 1 or 0 < seconds <= MAX_CATCH_UP_SECONDS else None
+
+
+def _needs_other_holders(state: JobState, members: list[Group]) -> bool:
+    assert state.epoch is not None
+    current = state.epoch.holders
+    if len(current) == len(members) and all(state.now >= g.storage_retry_at for g in members):
+        return False
+    holders = select_holders(state, members)
+    is_growing = len(current) < min(len(holders), STRIPE_COPY_COUNT)
+    return is_growing or not set(holders).issuperset(current)
+
+
+def plan_hold(state: JobState) -> Hold | None:
+    """Decide whether the commit that is being announced holds the boundary after it."""
+    members = state.get_members()
+    estimates = {
+        group: seconds
+        for group in state.groups
+        if group.is_learner and (seconds := _estimate_catch_up(state, group)) is not None
+    }
+    is_draining = any(group.is_draining for group in members)
+    if state.causes or not (estimates or is_draining or _needs_other_holders(state, members)):
+        state.change_due_since = None
+        return None
+    if state.change_due_since is None:
+        state.change_due_since = state.now
+    has_other_transfers = any(g.heal.transfer and g not in estimates for g in state.groups)
+    if has_other_transfers and (
+        state.now < state.change_due_since + state.settings.reconfiguration_hold
+    ):
+        return None
+    hold_seconds = max(
+        (
+            (MIN_HOLD_SECONDS + 2 * seconds)
+            * 2 ** min(group.heal.missed_hold_count, MAX_HOLD_DOUBLINGS)
+            for group, seconds in estimates.items()
+        ),
+        default=0.0,
+    )
+    # Survivors compute first, so the hold is free for at least as long as that takes.
+    free_seconds = max(group.compute_seconds for group in members) if estimates else 0.0
+    return Hold(state.now + max(hold_seconds, free_seconds), list(estimates), True)
+
+
+def resolve_hold(state: JobState) -> None:
+    """End the hold with an epoch change, or release it."""
+    hold = state.hold
+    if hold is None or state.causes:
+        return
+    pending = [g for g in hold.reserved if is_admissible(state, g) and not state.is_at_head(g)]
+    if (pending or not hold.is_voluntary_change) and not state.has_reached(hold.deadline):
+        return
+    for group in pending:
+        group.heal.missed_hold_count += 1
+        group.heal.reserve_at = state.now + get_backoff(0.1, group.heal.missed_hold_count, 10.0)
+    hold.reserved = [group for group in hold.reserved if group not in pending]
+    if hold.is_voluntary_change:
+        members = state.get_members()
+        for group in members:
+            if group.is_draining:
+                departures.start_leaving(state, group, "was drained")
+        if _needs_other_holders(state, members):
+            require_epoch_change(state, "the holders changed")
+        # An admission adds no cause: if the learner dies first, the epoch goes on.
+        if state.causes or any(
+            is_admissible(state, group) and state.is_at_head(group) for group in hold.reserved
+        ):
+            return
+    state.hold = None
+    state.send_message(state.get_members(), state.create_directive())

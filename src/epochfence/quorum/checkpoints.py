@@ -1,0 +1,142 @@
+"""Checkpoints: when to write one, which one a learner copies, and what may be deleted."""
+
+from epochfence.protocol.records import Snapshot
+from epochfence.protocol.service_messages import Retain, WriteCheckpoint
+from epochfence.quorum.model import CheckpointWrite, Counter, Group, JobState
+from epochfence.quorum.removal import suspend_storage
+
+LOG_SHARD_RATIO = 8
+"""A checkpoint is due once the log is this many times the size of the shard."""
+MIN_CHECKPOINT_STEPS = 32
+RETENTION_DELAY_SECONDS = 5.0
+MAX_RETAINED_INTERVALS = 8
+SLOW_CHECKPOINT_SECONDS = 30.0
+SLOW_CHECKPOINT_FACTOR = 8
+
+
+def get_head_holders(state: JobState) -> list[Group]:
+    """Return the responsive groups that have the head in memory."""
+    return [
+        group
+        for group in state.groups
+        if (group.is_member or state.is_at_head(group)) and state.is_responsive(group)
+    ]
+
+
+def _get_steps_per_shard(state: JobState) -> float:
+    """Return the number of updates that are as large as one shard."""
+    return min(state.shard_bytes / max(1, state.update_bytes), state.settings.checkpoint_interval)
+
+
+def _get_checkpoint_interval(state: JobState) -> int:
+    by_size = max(MIN_CHECKPOINT_STEPS, int(LOG_SHARD_RATIO * _get_steps_per_shard(state)))
+    return min(by_size, state.settings.checkpoint_interval)
+
+
+def start_checkpoint(state: JobState) -> bool:
+    """Have the head written unless a write is running. Return whether it is or will be stored.
+
+    One write at a time bounds the memory that the holders pin.
+    """
+    assert state.commit is not None and state.epoch is not None
+    snapshot = state.commit.value.snapshot
+    if state.checkpoint_write:
+        return state.checkpoint_write.snapshot == snapshot
+    if state.checkpoint == snapshot and not state.needs_repair:
+        return True
+    writers = [g for g in get_head_holders(state) if state.now >= g.storage_retry_at]
+    if not state.causes:
+        writers = [state.groups[group] for group in state.epoch.holders]
+    if not writers or not all(group.is_formed for group in writers):
+        return False
+    holders = tuple(group.id for group in writers)
+    state.checkpoint_count += 1
+    is_intact = holders == state.epoch.holders
+    state.checkpoint_write = CheckpointWrite(
+        state.checkpoint_count, snapshot, holders, set(holders), state.now, is_intact
+    )
+    state.needs_repair &= not is_intact
+    state.newest_snapshot = snapshot
+    state.send_message(writers, WriteCheckpoint(state.checkpoint_count, snapshot, holders))
+    return True
+
+
+def end_write(state: JobState, group: Group, *, is_written: bool) -> None:
+    write = state.checkpoint_write
+    if write is None or group.id not in write.pending:
+        return
+    write.pending.remove(group.id)
+    if not is_written:
+        write.is_intact = False
+        state.needs_repair = True
+    if write.majority_seconds is None and 2 * len(write.pending) <= len(write.holders):
+        write.majority_seconds = state.now - write.started_at
+    if not write.pending:
+        state.checkpoint_write = None
+        if write.is_intact:
+            state.checkpoint = write.snapshot
+            state.counters[Counter.CHECKPOINTS] += 1
+        state.request_advance()
+
+
+def advance_checkpoints(state: JobState) -> None:
+    if write := state.checkpoint_write:
+        elapsed = state.now - write.started_at
+        is_overdue = write.majority_seconds is not None and elapsed > max(
+            SLOW_CHECKPOINT_SECONDS, SLOW_CHECKPOINT_FACTOR * write.majority_seconds
+        )
+        for group in [state.groups[group_id] for group_id in sorted(write.pending)]:
+            if not group.is_member and not state.is_responsive(group):
+                end_write(state, group, is_written=False)
+            elif is_overdue and state.is_responsive(group):
+                suspend_storage(state, group, f"a checkpoint takes more than {elapsed:.0f} s")
+                end_write(state, group, is_written=False)
+    if state.checkpoint and state.commit and not state.causes and not state.checkpoint_write:
+        log_length = state.saved_step - state.checkpoint.step
+        if state.needs_repair or log_length >= _get_checkpoint_interval(state):
+            start_checkpoint(state)
+
+
+def select_snapshot(state: JobState, learner: Group) -> Snapshot:
+    """Return the snapshot for a new heal, and start its checkpoint if necessary."""
+    assert state.head is not None and learner.position is not None
+    newest = state.newest_snapshot
+    if newest is None or state.checkpoint is None:
+        return state.head.snapshot
+    if not get_head_holders(state):
+        return state.checkpoint
+    steps_per_shard = _get_steps_per_shard(state)
+    if newest != learner.heal.failed_snapshot:
+        position = learner.position
+        can_replay = position.step > 0 and state.saved_step - position.step < steps_per_shard
+        # Learners on one snapshot serve each other, which is worth a longer replay.
+        is_shared = any(group.heal.snapshot == newest for group in state.groups)
+        max_lag = min(steps_per_shard, 32) / (2 if is_shared else 8)
+        if can_replay or state.is_at_head(learner) or state.saved_step - newest.step <= max_lag:
+            return newest
+    start_checkpoint(state)
+    # Without a new checkpoint, a stalled job's members still serve the head from memory.
+    return state.head.snapshot if state.causes else state.newest_snapshot or newest
+
+
+def update_retention(state: JobState, members: list[Group], synced: Snapshot) -> None:
+    """Permit deletions. Every member has synced a commit record that names `synced`."""
+    if state.now - state.started_at < RETENTION_DELAY_SECONDS:
+        return  # Learners of an earlier term may not have reported their snapshots yet.
+    heals = [group.heal.snapshot for group in state.groups if group.heal.snapshot]
+    leased = [lease[0] for lease in state.leases.values() if lease]
+    snapshots = [synced, state.checkpoint, state.newest_snapshot, *heals, *leased]
+    steps = tuple(sorted({snapshot.step for snapshot in snapshots if snapshot}))
+
+    interval = _get_checkpoint_interval(state)
+    # Learners spool updates as they are saved, so a slow one holds back a bounded number.
+    oldest_spooled = state.saved_step - MAX_RETAINED_INTERVALS * interval
+    floor = min(
+        synced.step,
+        state.saved_step - int(_get_steps_per_shard(state)),
+        *(max(snapshot.step, oldest_spooled) for snapshot in heals),
+    )
+    sent_steps, sent_floor = state.retention
+    if steps != sent_steps or floor - sent_floor >= max(1, interval // 4):
+        state.retention = (steps, floor)
+        state.send_message(members, Retain(steps, floor))

@@ -1,0 +1,224 @@
+"""The commit barrier, and the retry of attempts that cannot commit."""
+
+import statistics
+from collections import Counter as Tally
+
+from epochfence.protocol.records import CommitRecord, StepValue
+from epochfence.protocol.schedule import count_batches_before, get_batch_index, get_batch_indexes
+from epochfence.protocol.service_messages import (
+    Acknowledge,
+    DescribeState,
+    Follow,
+    ReduceFailed,
+    TensorDigests,
+)
+from epochfence.quorum import checkpoints
+from epochfence.quorum.boundary import plan_hold
+from epochfence.quorum.detector import remove_link_cover
+from epochfence.quorum.model import Counter, Group, Hold, JobState, format_groups
+from epochfence.quorum.removal import (
+    get_backoff,
+    remove_member,
+    require_epoch_change,
+    suspend_storage,
+)
+
+RETRY_SECONDS = 0.05
+MAX_RETRY_SECONDS = 5.0
+MAX_REDUCE_FAILURES = 3
+MAX_REJECTED_GRADIENTS = 3
+MAX_LISTED_TENSORS = 8
+SLOW_SYNC_SECONDS = 0.25
+SLOW_SYNC_FACTOR = 8
+SLOW_SYNC_STEPS = 5
+
+
+def handle_acknowledge(state: JobState, group: Group, message: Acknowledge) -> None:
+    assert state.epoch is not None
+    acknowledgement = message.acknowledgement
+    step = acknowledgement.value.step
+    expected_batch = get_batch_index(state.epoch.schedule, step, group.id)
+    if acknowledgement.batch_index != expected_batch:
+        cause = f"used batch {acknowledgement.batch_index} in step {step}, not {expected_batch}"
+        remove_member(state, group, cause)
+        return
+    state.acknowledgements[group.id] = acknowledgement
+    state.update_bytes = message.update_bytes or state.update_bytes
+    group.compute_seconds, group.slowest_rank = message.compute_seconds, message.slowest_rank
+    group.sync_seconds = message.sync_seconds
+    if expected_batch is not None:
+        group.rejected_gradient_count = 0
+    try_commit(state)
+
+
+def try_commit(state: JobState) -> None:
+    # A proposal fixes the schedule from the next step on, so nothing commits beside it.
+    if (
+        state.epoch is None
+        or len(state.acknowledgements) < len(state.epoch.groups)
+        or state.proposal is not None
+        or state.unresolved_proposals
+        or state.job != state.epoch.job
+    ):
+        return
+    tally = Tally(acknowledgement.value for acknowledgement in state.acknowledgements.values())
+    value, count = tally.most_common(1)[0]
+    if state.carried and state.carried.claims:
+        value = state.carried.value
+        count = tally[value]
+    if count == len(state.epoch.groups):
+        _commit_step(state, value)
+    else:
+        _handle_mismatch(state, value, count)
+
+
+def _commit_step(state: JobState, value: StepValue) -> None:
+    assert state.epoch is not None
+    previous = state.commit
+    if state.checkpoint is None:
+        # The acknowledgement of step 0 covers its checkpoint.
+        state.checkpoint = state.newest_snapshot = value.snapshot
+        state.needs_repair = False
+    state.commit = CommitRecord(value, state.epoch.number, state.attempt, state.checkpoint)
+    state.append_record(state.commit)
+    state.counters[Counter.COMMITS] += 1
+    state.counters[Counter.CONTRIBUTED_BATCHES] += count_batches_before(
+        state.epoch.schedule, value.step + 1
+    ) - count_batches_before(state.epoch.schedule, value.step)
+    state.commit_times.append(state.now)
+    for group_id in state.acknowledgements:
+        state.groups[group_id].last_commit = state.commit
+        state.groups[group_id].blocking_since = None
+    state.acknowledgements = {}
+    state.carried = state.persistent_stall = state.retry_at = None
+    state.failure_streak = 0
+    state.failed_links.clear()
+
+    members = state.get_members()
+    _suspend_slow_disks(state, members)
+    state.hold = plan_hold(state)
+    state.send_message(members, state.create_directive())
+    state.send_message((g for g in state.groups if g.heal.transfer), Follow(value))
+    if previous is not None:
+        checkpoints.update_retention(state, members, previous.checkpoint)
+    if state.hold or state.causes:
+        state.request_advance()
+
+
+def _suspend_slow_disks(state: JobState, members: list[Group]) -> None:
+    slow = [group for group in members if group.sync_seconds > SLOW_SYNC_SECONDS]
+    limit = SLOW_SYNC_FACTOR * statistics.median_low(g.sync_seconds for g in members) if slow else 0
+    for group in members:
+        is_slow = group.sync_seconds > max(limit, SLOW_SYNC_SECONDS)
+        group.slow_sync_count = group.slow_sync_count + 1 if is_slow else 0
+        if group.slow_sync_count == SLOW_SYNC_STEPS:
+            suspend_storage(state, group, f"a sync takes {group.sync_seconds:.2f} s")
+
+
+def get_retry_delay(state: JobState) -> float:
+    return get_backoff(RETRY_SECONDS, state.failure_streak, MAX_RETRY_SECONDS)
+
+
+def start_attempt(state: JobState, *, discards_gradients: bool) -> None:
+    state.attempt += 1
+    state.counters[Counter.ABORTED_ATTEMPTS] += 1
+    state.acknowledgements = {}
+    state.retry_at = None
+    directive = state.create_directive(discards_gradients=discards_gradients)
+    state.send_message(state.get_members(), directive)
+
+
+def _handle_mismatch(state: JobState, expected: StepValue, expected_count: int) -> None:
+    assert state.epoch is not None
+    state.counters[Counter.CHECKSUM_MISMATCHES] += 1
+    values = {group: ack.value for group, ack in state.acknowledgements.items()}
+    differing = [group for group, value in values.items() if value != expected]
+    text = f"step {expected.step} has a checksum mismatch on {format_groups(differing)}"
+    state.add_notice(text)
+    is_fixed = state.carried is not None and bool(state.carried.claims)
+    can_remove = (
+        is_fixed or 2 * expected_count > len(values)
+    ) and expected_count >= state.settings.min_replicas
+
+    if state.failure_streak and not can_remove:
+        if state.persistent_stall is None or state.persistent_stall[0] != "checksum_mismatch":
+            state.persistent_stall = ("checksum_mismatch", text)
+        state.tensor_digests = {}
+        examples = {value: group for group, value in values.items()}
+        described = [state.groups[group] for group in list(examples.values())[:2]]
+        state.send_message(described, DescribeState())
+    # Any gradient may come from corrupt weights, so all are dropped before anything else.
+    state.change_at = state.now + (get_retry_delay(state) if state.failure_streak else 0.0)
+    state.hold = Hold(state.change_at)
+    state.failure_streak += 1
+    start_attempt(state, discards_gradients=True)
+    if state.carried and not is_fixed and expected.step > 0:
+        state.carried = None
+        require_epoch_change(state, text)
+    if can_remove:
+        for group in differing:
+            cause = f"diverged from the majority's checksum in step {expected.step}"
+            remove_member(state, state.groups[group], cause)
+    state.request_advance()
+
+
+def handle_tensor_digests(state: JobState, group: Group, message: TensorDigests) -> None:
+    state.tensor_digests[group.id] = message.digests
+    if len(state.tensor_digests) != 2 or state.persistent_stall is None:
+        return
+    first, second = state.tensor_digests.values()
+    names = sorted(name for name in first if first[name] != second.get(name))
+    listed = ", ".join(names[:MAX_LISTED_TENSORS]) or "none, only the reduced gradients differ"
+    state.persistent_stall = (
+        "checksum_mismatch",
+        f"step {state.saved_step + 1} has a persistent checksum mismatch between "
+        f"{format_groups(state.tensor_digests)}; {len(names)} tensors differ: {listed}",
+    )
+
+
+def handle_reduce_failure(state: JobState, group: Group, message: ReduceFailed) -> None:
+    peers = [peer for peer in message.peers if 0 <= peer < len(state.groups)]
+    for peer in peers or [group.id]:
+        state.failed_links[group.id, peer] = message.reason
+    if state.retry_at is None:
+        # The usual cause is a death, whose epoch change arrives within this delay.
+        state.retry_at = state.now + get_retry_delay(state)
+    state.request_advance()
+
+
+def retry_failed_attempt(state: JobState) -> None:
+    if state.retry_at is None or state.causes or not state.has_reached(state.retry_at):
+        return
+    state.failure_streak += 1
+    if state.failure_streak >= MAX_REDUCE_FAILURES:
+        state.retry_at = None
+        remove_link_cover(state, state.failed_links)
+    else:
+        start_attempt(state, discards_gradients=False)
+    state.failed_links.clear()
+
+
+def handle_rejected_gradient(state: JobState, group: Group) -> None:
+    assert state.epoch is not None
+    if group.id in state.rejected_groups:
+        return
+    step = state.saved_step + 1
+    state.counters[Counter.REJECTED_GRADIENTS] += 1
+    state.rejected_groups.add(group.id)
+    cause = f"had a non-finite gradient in step {step}"
+    state.add_notice(cause, group)
+    if state.rejected_groups.issuperset(get_batch_indexes(state.epoch.schedule, step)):
+        # The data or the shared state is at fault, so no group is blamed.
+        for rejected in state.rejected_groups:
+            state.groups[rejected].rejected_gradient_count = 0
+        if state.failure_streak:
+            text = f"every gradient of step {step} is non-finite; retrying with other batches"
+            state.persistent_stall = ("non_finite_gradients", text)
+            state.change_at = state.now + get_retry_delay(state)
+        state.failure_streak += 1
+    else:
+        group.rejected_gradient_count += 1
+    if group.rejected_gradient_count >= MAX_REJECTED_GRADIENTS:
+        remove_member(state, group, f"had {MAX_REJECTED_GRADIENTS} non-finite gradients in a row")
+    else:
+        require_epoch_change(state, f"group {group.id} {cause}")

@@ -1,0 +1,96 @@
+"""Planned leaves: drains, and groups that have finished."""
+
+from epochfence.protocol.service_messages import CommandResult, Drain, Position, Release
+from epochfence.quorum import checkpoints, transfers
+from epochfence.quorum.model import Group, JobState
+from epochfence.quorum.removal import remove_member
+
+LINGER_SECONDS = 60.0
+
+
+def start_leaving(state: JobState, group: Group, cause: str) -> None:
+    if group.leaving_since is not None:
+        return
+    group.leaving_since = state.now
+    was_member = group.is_member
+    remove_member(state, group, cause, is_failure=False)
+    group.removal_cause = cause
+    if was_member and state.head:
+        # Its saved copy stays available to learners and to the last checkpoint.
+        group.position = Position(state.head.step, state.head.checksums, True)
+    if state.is_at_head(group):
+        transfers.complete_transfer(state, group)
+    transfers.end_heal(state, group, f"the learner {cause}")
+    state.request_advance()
+
+
+def handle_drain(state: JobState, connection: int, command: Drain) -> None:
+    group = state.groups[command.group] if 0 <= command.group < len(state.groups) else None
+    remaining = [g for g in state.get_members() if g is not group and not g.is_draining]
+    if group is None:
+        failure = f"group {command.group} is outside 0..{len(state.groups) - 1}"
+    elif not group.is_formed:
+        failure = f"group {group.id} is not connected"
+    elif group.is_member and len(remaining) < state.settings.min_replicas and not command.force:
+        failure = (
+            f"draining group {group.id} would leave {len(remaining)} groups, below "
+            f"min_replicas={state.settings.min_replicas}; use --force to stall the job"
+        )
+    else:
+        group.is_draining = True
+        group.drain_connections.append(connection)
+        state.request_advance()
+        return
+    state.send_reply(connection, CommandResult(False, failure))
+
+
+def answer_drains(state: JobState, group: Group, result: CommandResult) -> None:
+    for connection in group.drain_connections:
+        state.send_reply(connection, result)
+    group.drain_connections.clear()
+
+
+def release_group(state: JobState, group: Group) -> None:
+    group.has_left, group.position = True, None
+    text = f"group {group.id} {group.removal_cause} at saved step {state.saved_step}"
+    state.send_message([group], Release(text))
+    answer_drains(state, group, CommandResult(True, text))
+
+
+def _is_last_copy_stored(state: JobState, leaving: list[Group]) -> bool:
+    """Checkpoint the head of a job that stops, so that it can be exported without a replay."""
+    if state.commit is None or not any(map(state.is_at_head, leaving)):
+        return True
+    if state.checkpoint_write is None and state.newest_snapshot != state.commit.value.snapshot:
+        checkpoints.start_checkpoint(state)
+    return state.checkpoint_write is None
+
+
+def advance_departures(state: JobState) -> None:
+    is_stalled = bool(state.causes) and transfers.is_below_minimum(state)
+    for group in state.groups:
+        if group.is_draining and group.is_formed and (is_stalled or not group.is_member):
+            start_leaving(state, group, "was drained")
+    leaving = [g for g in state.groups if g.leaving_since is not None and not g.has_left]
+    if not leaving:
+        return
+    can_continue = not is_stalled and any(
+        group.final_step > state.saved_step for group in state.get_members()
+    )
+    if can_continue and state.causes:
+        return  # The next epoch is about to start.
+    is_stored = can_continue or _is_last_copy_stored(state, leaving)
+    is_serving = not can_continue and (
+        bool(state.leases)
+        or any(
+            g.is_learner and state.is_responsive(g) and not (g.is_hung or state.is_at_head(g))
+            for g in state.groups
+        )
+    )
+    for group in leaving:
+        assert group.leaving_since is not None
+        is_needed = state.is_at_head(group) and (
+            not is_stored or (is_serving and not group.is_draining)
+        )
+        if not is_needed or state.has_reached(group.leaving_since + LINGER_SECONDS):
+            release_group(state, group)

@@ -1,0 +1,121 @@
+"""Failure detection: silent groups, hung groups and broken links."""
+
+from collections import Counter as Tally
+from collections.abc import Mapping
+
+from epochfence.protocol.schedule import get_batch_indexes
+from epochfence.quorum.membership import get_ready_learners
+from epochfence.quorum.model import Group, JobState, format_groups
+from epochfence.quorum.removal import remove_member
+
+GRACE_SECONDS = 2.0
+SETTLE_LIMIT_TIMEOUTS = 3
+
+
+def grant_grace(state: JobState) -> None:
+    """Forget all silence, after a start or a pause of the service itself."""
+    for group in state.groups:
+        group.heard_at = max(group.heard_at, state.now + GRACE_SECONDS)
+        group.blocking_since = None
+        group.heal.progressed_at = state.now
+    state.unreachable_since.clear()
+
+
+def _describe_silence(state: JobState, group: Group) -> str:
+    if group.is_formed and group.heartbeat.silent_rank is not None:
+        return f"has a silent rank {group.heartbeat.silent_rank}"
+    if group.is_formed and group.heartbeat.is_service_silent:
+        return "receives nothing from the quorum service"
+    return f"was silent for more than {state.settings.heartbeat_timeout:g} s"
+
+
+def _remove_silent_groups(state: JobState, members: list[Group], is_any_waiting: bool) -> None:
+    timeout = state.settings.heartbeat_timeout
+    suspects = [group for group in members if state.get_silence(group) > timeout / 2]
+    if (suspect_ids := {group.id for group in suspects}) != state.suspects:
+        state.suspects, state.suspects_changed_at = suspect_ids, state.now
+
+    silent = [group for group in suspects if state.has_reached(group.heard_at + timeout)]
+    is_blocking = bool(state.causes) or any(
+        group.id not in state.acknowledgements and (is_any_waiting or state.acknowledgements)
+        for group in silent
+    )
+    # A removal that leaves too few groups gains nothing, and the epoch may still go on.
+    if not (silent and is_blocking) or (
+        len(members) - len(silent) + len(get_ready_learners(state)) < state.settings.min_replicas
+    ):
+        state.removable_since = None
+        return
+    if state.removable_since is None:
+        state.removable_since = state.now
+    # One suspect has been alone for timeout / 2 when it becomes silent, so it waits no longer.
+    settled_at = state.suspects_changed_at + timeout / 2
+    if state.has_reached(min(settled_at, state.removable_since + SETTLE_LIMIT_TIMEOUTS * timeout)):
+        for group in silent:
+            remove_member(state, group, _describe_silence(state, group))
+
+
+def _remove_hung_groups(state: JobState, members: list[Group], waiting: set[int]) -> None:
+    assert state.epoch is not None
+    timeout = state.settings.progress_timeout
+    # Spares compute nothing and always wait, so they say nothing about the job's speed.
+    voters = (
+        set(get_batch_indexes(state.epoch.schedule, state.saved_step + 1)) if waiting else set()
+    )
+    if len(voters) < 2:
+        voters = {group.id for group in members}
+    waiting_count = len(waiting & voters)
+    for group in members:
+        if (
+            group.id in waiting
+            or group.id in state.acknowledgements
+            or state.now < group.heartbeat_at + group.heartbeat.extension_seconds
+            or 2 * waiting_count <= len(voters) - (group.id in voters)
+        ):
+            group.blocking_since = None
+        elif group.blocking_since is None:
+            group.blocking_since = state.now
+        elif state.now - group.blocking_since > timeout and group.id not in state.suspects:
+            group.is_hung = True
+            step = state.saved_step + 1
+            remove_member(state, group, f"made no progress on step {step} for {timeout:g} s")
+
+
+def remove_link_cover(state: JobState, links: Mapping[tuple[int, int], str]) -> None:
+    """Greedily remove the fewest groups that leave none of the failed `links` in the epoch."""
+    reasons = {tuple(sorted(link)): reason for link, reason in links.items()}
+    while reasons:
+        degrees = Tally(group for link in reasons for group in link)
+        chosen = max(degrees, key=lambda g: (degrees[g], state.groups[g].failure_count, g))
+        covered = [link for link in reasons if chosen in link]
+        peers = {group for link in covered for group in link} - {chosen}
+        partner = f" with {format_groups(peers)}" if peers else ""
+        cause = f"cannot all-reduce{partner}: {reasons[covered[0]]}"
+        remove_member(state, state.groups[chosen], cause)
+        for link in covered:
+            del reasons[link]
+
+
+def _remove_unreachable_groups(state: JobState, members: list[Group], waiting: set[int]) -> None:
+    # A peer that is busy or frozen is also unreachable, so both ends must be waiting.
+    state.unreachable_since = {
+        (group.id, peer): state.unreachable_since.get((group.id, peer), state.now)
+        for group in members
+        for peer in group.heartbeat.unreachable
+        if group.id in waiting and peer in waiting
+    }
+    oldest = min(state.unreachable_since.values(), default=state.now)
+    if state.now - oldest > state.settings.link_timeout:
+        remove_link_cover(state, dict.fromkeys(state.unreachable_since, "no data arrives"))
+        state.unreachable_since.clear()
+
+
+def detect_failures(state: JobState) -> None:
+    members = state.get_members()
+    if not members:
+        return
+    waiting = {group.id for group in members if state.is_waiting(group)}
+    _remove_silent_groups(state, members, bool(waiting))
+    if not state.causes and state.hold is None:
+        _remove_hung_groups(state, members, waiting)
+        _remove_unreachable_groups(state, members, waiting)

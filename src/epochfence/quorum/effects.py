@@ -1,0 +1,49 @@
+"""Outputs of the state machine. Every Append of a batch is durable before any other effect."""
+
+from dataclasses import dataclass
+
+from epochfence.protocol.records import Address, LogRecord
+from epochfence.protocol.service_messages import FromService
+
+
+@dataclass(frozen=True, slots=True)
+class Append:
+    record: LogRecord
+
+
+@dataclass(frozen=True, slots=True)
+class Send:
+    connections: tuple[int, ...]
+    message: FromService
+
+
+@dataclass(frozen=True, slots=True)
+class Close:
+    connection: int
+
+
+@dataclass(frozen=True, slots=True)
+class Probe:
+    """Asks for `handle_death(group, process_id)` if `address` refuses a connection."""
+
+    group: int
+    process_id: int
+    address: Address
+
+
+@dataclass(frozen=True, slots=True)
+class Notice:
+    """A line for the operator's log."""
+
+    text: str
+    group: int | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Exit:
+    """A live service with a higher term exists."""
+
+    reason: str
+
+
+Effect = Append | Send | Close | Probe | Notice | Exit

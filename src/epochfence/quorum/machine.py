@@ -1,0 +1,343 @@
+"""The quorum service's state machine: messages and time in, effects out."""
+
+from collections.abc import Iterable
+
+from epochfence.protocol import service_messages as messages
+from epochfence.protocol.records import (
+    CommitRecord,
+    EpochRecord,
+    LogRecord,
+    Term,
+    TermRecord,
+    TransferRecord,
+)
+from epochfence.protocol.service_messages import CommandResult, Hello, Refusal, ToService
+from epochfence.protocol.status import Status
+from epochfence.quorum import (
+    boundary,
+    checkpoints,
+    commit,
+    departures,
+    detector,
+    membership,
+    recovery,
+    sessions,
+    status,
+    transfers,
+)
+from epochfence.quorum.effects import Close, Effect, Exit, Probe, Send
+from epochfence.quorum.model import Counter, Group, JobState
+from epochfence.quorum.removal import require_epoch_change, suspend_storage
+from epochfence.quorum.settings import QuorumSettings
+
+TICK_SECONDS = 0.02
+TICK_SECONDS_PER_GROUP = 2e-5
+PAUSE_SECONDS = 0.4
+PING_SECONDS = 0.5
+STATUS_CACHE_SECONDS_PER_GROUP = 2e-4
+NO_STORAGE_RETRY_SECONDS = 2.0
+
+
+class QuorumMachine:
+    """Call `advance` at `wake_at`, and execute `take_effects` after every call."""
+
+    def __init__(
+        self, settings: QuorumSettings, log: Iterable[LogRecord], service_id: int, now: float
+    ) -> None:
+        self._sessions: dict[int, Group] = {}
+        self._parked: dict[int, dict[int, Hello]] = {}
+        """Ranks that wait for their leader, by group and connection."""
+        self._ping: tuple[float, str | None] = (now, None)
+        self._status: tuple[float, Status] | None = None
+        self._start_term(settings, list(log), Term(0, service_id), now)
+
+    def _start_term(
+        self, settings: QuorumSettings, log: list[LogRecord], lower: Term, now: float
+    ) -> None:
+        counters = [lower.counter, *(r.term.counter for r in log if isinstance(r, TermRecord))]
+        self.state = state = JobState(settings, Term(max(counters) + 1, lower.service_id), now)
+        for record in log:
+            if isinstance(record, EpochRecord):
+                state.epoch = record
+            elif isinstance(record, CommitRecord):
+                state.commit = record
+            elif isinstance(record, TransferRecord) and record.group < settings.group_count:
+                heal = state.groups[record.group].heal
+                heal.transfer = record if record.state == "open" else None
+                heal.snapshot = record.snapshot
+        state.append_record(TermRecord(state.term))
+
+    def _raise_term(self, observed: Term) -> None:
+        old = self.state
+        log = [old.epoch, old.commit, *(group.heal.transfer for group in old.groups)]
+        lower = Term(observed.counter, old.term.service_id)
+        self._start_term(old.settings, list(filter(None, log)), lower, old.now)
+        self.state.counters = old.counters
+        self.state.effects[:0] = old.effects
+        drains = [connection for group in old.groups for connection in group.drain_connections]
+        self.state.effects += map(Close, [*self._sessions, *old.leases, *drains])
+        self._sessions.clear()
+
+    @property
+    def wake_at(self) -> float:
+        return self.state.wake_at
+
+    def take_effects(self) -> list[Effect]:
+        effects, self.state.effects = self.state.effects, []
+        return effects
+
+    def get_status(self) -> Status:
+        """Return a status that is cached for longer in larger jobs, so watching costs little."""
+        state = self.state
+        max_age = STATUS_CACHE_SECONDS_PER_GROUP * len(state.groups)
+        if self._status is None or state.now - self._status[0] >= max_age:
+            self._status = (state.now, status.create_status(state))
+        return self._status[1]
+
+    def count_refusal(self) -> None:
+        self.state.counters[Counter.REFUSED_CONNECTIONS] += 1
+
+    def _set_time(self, now: float) -> JobState:
+        state = self.state
+        elapsed, state.now = now - state.now, now
+        if elapsed > PAUSE_SECONDS:
+            state.counters[Counter.SERVICE_PAUSES] += 1
+            detector.grant_grace(state)
+        return state
+
+    def advance(self, now: float) -> None:
+        state = self._set_time(now)
+        state.wake_at = now + TICK_SECONDS + TICK_SECONDS_PER_GROUP * len(state.groups)
+        if not state.is_recovered and state.has_new_reports:
+            state.has_new_reports = False
+            if recovery.try_recover(state):
+                detector.grant_grace(state)
+                for group in state.groups:
+                    if group.is_formed:
+                        sessions.synchronize_group(state, group)
+        if state.is_recovered:
+            detector.detect_failures(state)
+            commit.retry_failed_attempt(state)
+            membership.choose_initial_state(state)
+            membership.review_carried_step(state)
+            boundary.resolve_hold(state)
+            membership.advance_membership(state)
+            commit.try_commit(state)
+            checkpoints.advance_checkpoints(state)
+            transfers.advance_transfers(state)
+            departures.advance_departures(state)
+        if now - self._ping[0] >= PING_SECONDS:
+            self._send_ping(state)
+
+    def _send_ping(self, state: JobState) -> None:
+        stall = status.find_stall(state)
+        reason = stall[1] if stall else None
+        if reason != self._ping[1]:
+            state.add_notice(f"stalled: {reason}" if reason else "no longer stalled")
+        self._ping = (state.now, reason)
+        connections = tuple(g.connection for g in state.groups if g.connection is not None)
+        state.effects.append(Send(connections, messages.Ping(reason)))
+
+    def handle_disconnect(self, connection: int, now: float) -> None:
+        state = self._set_time(now)
+        state.leases.pop(connection, None)
+        group = self._sessions.pop(connection, None)
+        if group is None:
+            for parked in self._parked.values():
+                parked.pop(connection, None)
+        elif group.connection == connection and group.hello:
+            sessions.close_session(state, group)
+            state.effects.append(Probe(group.id, group.hello.process_id, group.hello.address))
+
+    def handle_death(self, group_id: int, process_id: int, now: float) -> None:
+        state = self._set_time(now)
+        group = state.groups[group_id]
+        if group.connection is None and group.hello and group.hello.process_id == process_id:
+            sessions.end_incarnation(state, group, "lost rank 0: its process exited")
+
+    def handle_message(self, connection: int, message: ToService, now: float) -> None:
+        state = self._set_time(now)
+        group = self._sessions.get(connection)
+        if group is None:
+            self._handle_first_message(state, connection, message)
+        elif group.connection != connection or not self._is_current(state, group, message):
+            state.counters[Counter.STALE_MESSAGES] += 1
+        else:
+            self._handle_group_message(state, group, message)
+
+    @staticmethod
+    def _is_current(state: JobState, group: Group, message: ToService) -> bool:
+        """The fence. A session fixes the term and incarnation; this checks the rest."""
+        if isinstance(message, messages.Heartbeat | messages.GroupBroken | messages.Superseded):
+            return True
+        if isinstance(message, messages.Report):
+            return not group.is_formed
+        if not (group.is_formed and state.is_recovered):
+            return False
+        if isinstance(message, messages.Acknowledge):
+            order = message.acknowledgement.order
+        elif isinstance(message, messages.ReduceFailed | messages.GradientRejected):
+            order = (message.epoch, message.step, message.attempt)
+        else:
+            return not (isinstance(message, messages.Position) and not group.is_learner)
+        return group.is_member and order == (
+            state.epoch_number,
+            state.saved_step + 1,
+            state.attempt,
+        )
+
+    def _handle_group_message(self, state: JobState, group: Group, message: ToService) -> None:
+        match message:
+            case messages.Heartbeat():
+                self._handle_heartbeat(state, group, message)
+            case messages.Acknowledge():
+                commit.handle_acknowledge(state, group, message)
+            case messages.Report():
+                sessions.handle_report(state, group, message)
+            case messages.ProposalSynced():
+                if state.proposal and state.proposal.record.number == message.epoch:
+                    state.proposal.confirmers.add(group.id)
+                    if len(state.proposal.confirmers) >= state.settings.min_replicas:
+                        state.request_advance()
+            case messages.Position():
+                group.position, group.is_hung = message, False
+                state.first_position_at = min(state.first_position_at, state.now)
+                if state.is_at_head(group):
+                    state.arrivals.record_change(state.now)
+                state.request_advance()
+            case messages.ReduceFailed():
+                commit.handle_reduce_failure(state, group, message)
+            case messages.GradientRejected():
+                commit.handle_rejected_gradient(state, group)
+            case messages.TensorDigests():
+                commit.handle_tensor_digests(state, group, message)
+            case messages.CheckpointWritten():
+                write = state.checkpoint_write
+                if write and write.checkpoint_id == message.checkpoint_id:
+                    checkpoints.end_write(state, group, is_written=True)
+            case messages.StorageFailed():
+                self._handle_storage_failure(state, group, message.reason)
+            case messages.TransferFailed():
+                self._handle_transfer_failure(state, group, message)
+            case messages.Leave(can_step=True):
+                group.is_draining = True
+                state.request_advance()
+            case messages.Leave():
+                departures.start_leaving(state, group, "left the job")
+            case messages.GroupBroken():
+                assert group.connection is not None
+                state.effects.append(Close(group.connection))
+                sessions.close_session(state, group)
+                sessions.end_incarnation(state, group, message.reason)
+            case messages.Superseded() if message.term > state.term:
+                self._exit_fenced(state, message.term)
+
+    @staticmethod
+    def _handle_heartbeat(state: JobState, group: Group, heartbeat: messages.Heartbeat) -> None:
+        group.heartbeat, group.heartbeat_at = heartbeat, state.now
+        if not group.is_formed or heartbeat.is_service_silent:
+            return
+        if heartbeat.silent_rank is None:
+            group.heard_at = max(group.heard_at, state.now)
+        elif group.heard_at <= state.now:
+            # The leader names a rank after half the timeout.
+            suspected_at = state.now - state.settings.heartbeat_timeout / 2
+            group.heard_at = min(group.heard_at, suspected_at)
+        if heartbeat.final_step != group.final_step:
+            group.final_step = heartbeat.final_step
+            state.request_advance()
+        if heartbeat.heal_progress:
+            transfers.record_progress(state, group, heartbeat.heal_progress)
+
+    @staticmethod
+    def _handle_storage_failure(state: JobState, group: Group, reason: str) -> None:
+        suspend_storage(state, group, reason)
+        checkpoints.end_write(state, group, is_written=False)
+        if group.is_member and state.epoch and group.id in state.epoch.holders:
+            cause = f"group {group.id} cannot store stripes: {reason}"
+            if group.id in membership.select_holders(state, state.get_members()):
+                state.persistent_stall = ("no_storage", f"too few disks work; {cause}")
+                state.change_at = state.now + NO_STORAGE_RETRY_SECONDS
+            require_epoch_change(state, cause)
+
+    @staticmethod
+    def _handle_transfer_failure(
+        state: JobState, group: Group, message: messages.TransferFailed
+    ) -> None:
+        transfers.handle_failure(state, group, message)
+        if 0 <= group.final_step <= state.saved_step and not checkpoints.get_head_holders(state):
+            departures.start_leaving(state, group, "arrived after the job had finished")
+
+    @staticmethod
+    def _exit_fenced(state: JobState, term: Term) -> None:
+        reason = f"term {state.term.counter} is fenced by a live service with term {term.counter}"
+        state.effects.append(Exit(reason))
+
+    def _handle_first_message(self, state: JobState, connection: int, message: ToService) -> None:
+        match message:
+            case Hello():
+                self._handle_hello(state, connection, message)
+            case messages.KeepAlive() if 0 <= message.group < len(state.groups):
+                group = state.groups[message.group]
+                if group.hello and group.hello.process_id == message.process_id:
+                    group.heard_at = max(group.heard_at, state.now)
+            case messages.GetStatus():
+                state.send_reply(connection, self.get_status(), is_last=False)
+            case messages.Drain():
+                departures.handle_drain(state, connection, message)
+            case messages.Recover():
+                state.send_reply(connection, self._handle_recover(state, message.force))
+            case messages.RequestSnapshot():
+                state.leases.setdefault(connection, None)
+                state.request_advance()
+            case _:
+                # A session of an earlier term, or a client that skipped its Hello.
+                state.counters[Counter.STALE_MESSAGES] += 1
+                state.effects.append(Close(connection))
+
+    def _handle_hello(self, state: JobState, connection: int, hello: Hello) -> None:
+        if reason := sessions.check_hello(state, hello):
+            sessions.refuse_connection(state, connection, Refusal(reason))
+            return
+        if hello.term > state.term:
+            if hello.is_probe and state.is_recovered:
+                self._exit_fenced(state, hello.term)
+                return
+            self._raise_term(hello.term)
+            state = self.state
+        group = state.groups[hello.group]
+        if hello.rank > 0:
+            self._parked.setdefault(group.id, {})[connection] = hello
+        elif hello.is_probe and hello.term == state.term and group.connection is not None:
+            state.effects.append(Close(connection))  # Another address of this same service.
+        elif sessions.is_duplicate(state, group, hello):
+            reason = f"duplicate process: another live process is rank 0 of group {group.id}"
+            sessions.refuse_connection(state, connection, Refusal(reason, is_retryable=True))
+            return
+        else:
+            self._sessions[connection] = group
+            sessions.open_session(state, group, connection, hello)
+        if group.connection is not None and group.hello:
+            redirect = messages.Redirect(group.hello.address, group.hello.process_id)
+            for parked in self._parked.pop(group.id, {}):
+                state.send_reply(parked, redirect)
+
+    @staticmethod
+    def _handle_recover(state: JobState, force: bool) -> CommandResult:
+        stall = status.find_stall(state)
+        has_lost_update = state.is_recovered and state.commit and state.carried
+        if stall is None or not (
+            stall[0] in ("recovering", "unconfirmed_epoch") or has_lost_update
+        ):
+            text = f"; the job is stalled for another reason: {stall[1]}" if stall else ""
+            return CommandResult(stall is None, f"no recovery is pending{text}")
+        if not force:
+            return CommandResult(False, stall[1])
+        if not state.reports:
+            return CommandResult(False, "no group has reported, so there is no history to adopt")
+        state.is_forced = state.has_new_reports = True
+        if stall[0] == "missing_data":
+            state.carried = None
+            require_epoch_change(state, f"the operator dropped step {state.saved_step + 1}")
+        state.request_advance()
+        return CommandResult(True, f"continuing without proof ({stall[1]})")

@@ -1,0 +1,276 @@
+"""Epoch changes: choose the groups, have the proposal synced, then start the epoch."""
+
+from collections import Counter as Tally
+
+from msgspec.structs import replace
+
+from epochfence.protocol.records import (
+    STRIPE_COPY_COUNT,
+    CarriedStep,
+    EpochRecord,
+    Schedule,
+    StepValue,
+)
+from epochfence.protocol.schedule import plan_schedule
+from epochfence.protocol.service_messages import Propose
+from epochfence.quorum import transfers
+from epochfence.quorum.model import (
+    Counter,
+    Debounce,
+    Group,
+    Heal,
+    JobState,
+    Proposal,
+    format_groups,
+)
+from epochfence.quorum.removal import require_epoch_change
+
+LOSS_QUIET_SECONDS = 0.1
+LOSS_LIMIT_SECONDS = 1.0
+LAST_COMMIT_SECONDS = 0.1
+ARRIVAL_QUIET_SECONDS = 0.25
+FIRST_EPOCH_QUIET_SECONDS = 3.0
+ARRIVAL_LIMIT_SECONDS = 5.0
+OPTIONAL_STEP_SECONDS = 5.0
+MAX_LISTED_CAUSES = 8
+
+
+def is_admissible(state: JobState, group: Group) -> bool:
+    """Return whether a learner may be admitted once it is at the head."""
+    return (
+        group.is_learner
+        and state.is_responsive(group)
+        and group.position is not None
+        and group.position.is_warm
+        and group.final_step > state.saved_step
+        and not group.is_draining
+    )
+
+
+def get_ready_learners(state: JobState) -> list[Group]:
+    ready = [g for g in state.groups if state.is_at_head(g) and is_admissible(state, g)]
+    eligible = [group for group in ready if state.now >= group.eligible_at]
+    return ready if len(eligible) < len(ready) and transfers.is_below_minimum(state) else eligible
+
+
+def get_required_holder_count(state: JobState) -> int:
+    return min(STRIPE_COPY_COUNT, state.settings.min_replicas)
+
+
+def select_holders(state: JobState, groups: list[Group]) -> tuple[int, ...]:
+    """Return the groups with a working disk, or as many as the minimum job would have."""
+    by_retry_time = sorted(groups, key=lambda group: max(group.storage_retry_at, state.now))
+    working_count = sum(state.now >= group.storage_retry_at for group in groups)
+    chosen = by_retry_time[: max(working_count, get_required_holder_count(state))]
+    return tuple(sorted(group.id for group in chosen))
+
+
+def choose_initial_state(state: JobState) -> None:
+    """Before step 0 is saved, make the most common initial state the head."""
+    if state.commit or (state.carried and state.carried.claims):
+        return
+    if state.carried and any(g.is_member or state.is_at_head(g) for g in state.groups):
+        return
+    formed = [group for group in state.groups if group.is_learner and state.is_responsive(group)]
+    if any(group.position is None for group in formed) and not state.has_reached(
+        state.first_position_at + ARRIVAL_LIMIT_SECONDS
+    ):
+        return
+    tally = Tally(g.position.checksums for g in formed if g.position and g.position.checksums)
+    if tally:
+        checksums = tally.most_common(1)[0][0]
+        state.carried = CarriedStep(StepValue(0, checksums, ("",) * len(checksums)))
+        transfers.abort_all_transfers(state, "the initial state changed")
+        for group in state.groups:
+            group.heal = Heal()
+
+
+def review_carried_step(state: JobState) -> None:
+    """Change the epoch if its members cannot obtain the update of the carried step."""
+    epoch, carried = state.epoch, state.carried
+    if state.causes or not (epoch and epoch.carried and carried and carried.value.step > 0):
+        return
+    if not state.has_reached(max(state.epoch_started_at, state.started_at) + OPTIONAL_STEP_SECONDS):
+        return
+    if get_ready_learners(state):
+        require_epoch_change(state, f"more disks may hold step {carried.value.step}")
+    elif not carried.claims:
+        state.carried = None
+        require_epoch_change(state, f"unsaved step {carried.value.step} is incomplete on the disks")
+
+
+def _get_earliest_change(state: JobState, members: list[Group]) -> float:
+    assert state.job is not None
+    earliest = state.change_at
+    # One loss is handled at once. Further losses are gathered, so that they make one epoch.
+    follows_change = state.now - state.epoch_started_at < LOSS_LIMIT_SECONDS
+    if state.hold is None and (state.losses.count > 1 or follows_change or state.rejected_groups):
+        earliest = max(earliest, state.losses.get_deadline(LOSS_QUIET_SECONDS, LOSS_LIMIT_SECONDS))
+    if state.epoch and state.acknowledgements and state.retry_at is None:
+        lost = set(state.epoch.groups).difference(group.id for group in members)
+        if lost and lost.issubset(state.acknowledgements):
+            # The step can still be saved, which spares the survivors a rollback.
+            earliest = max(earliest, state.losses.get_deadline(*[LAST_COMMIT_SECONDS] * 2))
+    if len(members) < state.settings.min_replicas and any(
+        group.is_learner and not (state.is_at_head(group) and is_admissible(state, group))
+        for group in state.groups
+    ):
+        quiet_seconds = ARRIVAL_QUIET_SECONDS if state.epoch else FIRST_EPOCH_QUIET_SECONDS
+        earliest = max(earliest, state.arrivals.get_deadline(quiet_seconds, ARRIVAL_LIMIT_SECONDS))
+    return earliest
+
+
+def _create_record(state: JobState, groups: list[Group], admitted: list[int]) -> EpochRecord:
+    assert state.job is not None
+    group_ids = tuple(sorted(group.id for group in groups))
+    schedule = plan_schedule(
+        state.epoch.schedule if state.epoch and state.commit else Schedule(),
+        max(1, state.saved_step + 1),
+        group_ids,
+        lookahead=state.settings.batch_lookahead,
+        contributor_limit=state.settings.contributors,
+        admitted=admitted,
+        rejected=state.rejected_groups,
+        is_first_row_fixed=state.commit is not None and state.carried is not None,
+    )
+    causes = list(dict.fromkeys(state.causes))
+    if len(causes) > MAX_LISTED_CAUSES:
+        causes[MAX_LISTED_CAUSES:] = [f"{len(causes) - MAX_LISTED_CAUSES} more causes"]
+    if admitted:
+        causes.append(f"admitted {format_groups(admitted)}")
+    state.highest_epoch_number += 1
+    return EpochRecord(
+        state.job,
+        state.highest_epoch_number,
+        state.term,
+        group_ids,
+        select_holders(state, groups),
+        schedule,
+        "; ".join(causes),
+        state.commit,
+        state.carried,
+    )
+
+
+def _propose_epoch(state: JobState) -> None:
+    is_voluntary = state.hold is not None and state.hold.is_voluntary_change
+    if not (state.causes or is_voluntary):
+        return
+    members, learners = state.get_members(), get_ready_learners(state)
+    groups = members + learners
+    if not state.causes:
+        assert state.hold is not None
+        if not learners or not all(map(state.is_at_head, state.hold.reserved)):
+            return
+    if (
+        len(groups) < state.settings.min_replicas
+        or state.head is None
+        or all(group.final_step <= state.saved_step for group in groups)
+        or not all(group.is_formed for group in members)
+        or not state.has_reached(_get_earliest_change(state, members))
+    ):
+        return
+    record = _create_record(state, groups, [group.id for group in learners])
+    state.proposal = Proposal(record, state.now)
+
+
+def find_missing_confirmation(state: JobState, proposal: Proposal) -> str | None:
+    """Return why the proposal cannot start yet, or None if every later recovery will see it."""
+    assert state.job is not None
+    is_forced = state.epoch is not None and state.job != state.epoch.job
+    # A blank group may have forgotten a promise to a service at another address.
+    voters = {
+        group
+        for group in proposal.confirmers
+        if state.commit is None
+        or is_forced
+        or state.is_forced
+        or state.reports[group].has_single_service_address
+        or state.reports[group].membership.has_participated
+    }
+    if len(voters) < state.settings.min_replicas:
+        return (
+            f"{len(voters)} groups that remember the job have synced it, "
+            f"min_replicas={state.settings.min_replicas}"
+        )
+    for previous in (state.epoch, *state.unresolved_proposals):
+        if previous and voters.isdisjoint(previous.groups) and not (is_forced or state.is_forced):
+            return (
+                f"one of {format_groups(previous.groups)} of epoch {previous.number} must sync it"
+            )
+    return None
+
+
+def _is_current(state: JobState, record: EpochRecord) -> bool:
+    return record.carried == state.carried and all(
+        group.is_formed
+        and (group.is_member or (is_admissible(state, group) and state.is_at_head(group)))
+        for group in map(state.groups.__getitem__, record.groups)
+    )
+
+
+def _send_proposal(state: JobState, proposal: Proposal) -> None:
+    recipients = [g for g in state.groups if g.is_formed and g.id not in proposal.recipients]
+    proposal.recipients.update(group.id for group in recipients)
+    state.send_message((g for g in recipients if g.is_member), Propose(proposal.record))
+    outside = (group for group in recipients if not group.is_member)
+    state.send_message(outside, Propose(proposal.record, state.epoch))
+
+
+def _start_epoch(state: JobState, record: EpochRecord) -> None:
+    groups = [state.groups[group_id] for group_id in record.groups]
+    continuing = [group for group in groups if group.is_member]
+    admitted = [group for group in groups if not group.is_member]
+    for group in admitted:
+        transfers.complete_transfer(state, group)
+    transfers.abort_all_transfers(state, f"epoch {record.number} starts: {record.cause}")
+
+    if state.epoch:
+        old_holders = set(state.epoch.holders)
+        state.needs_repair |= (
+            len(old_holders) < min(STRIPE_COPY_COUNT, len(record.holders))
+            or not old_holders.issubset(record.holders)
+            or not old_holders.isdisjoint(group.id for group in admitted)
+        )
+        state.counters[Counter.ABORTED_ATTEMPTS] += state.hold is None
+    state.epoch = record
+    state.append_record(record)
+    state.add_notice(f"epoch {record.number} has {len(groups)} groups: {record.cause}")
+    state.counters[Counter.EPOCHS] += 1
+    state.recent_epochs.append((record, state.now))
+    state.epoch_started_at = state.now
+    state.attempt = 0
+    state.acknowledgements = {}
+    state.proposal = state.hold = state.retry_at = state.change_due_since = None
+    state.causes, state.unresolved_proposals = [], []
+    state.losses, state.arrivals = Debounce(), Debounce()
+    state.is_forced = False
+    state.rejected_groups.clear()
+    state.failed_links.clear()
+    state.unreachable_since.clear()
+    for group in groups:
+        group.blocking_since = None
+        report = state.reports[group.id]
+        state.reports[group.id] = replace(
+            report, membership=replace(report.membership, has_participated=True)
+        )
+    for group in admitted:
+        group.is_member, group.is_hung = True, False
+        group.admitted_at = state.now
+        group.position, group.heal = None, Heal()
+
+    directive = state.create_directive()
+    state.send_message(continuing, replace(directive, addresses=state.get_directory(admitted)))
+    state.send_message(admitted, replace(directive, addresses=state.get_directory(groups)))
+    transfers.renew_leases(state)
+
+
+def advance_membership(state: JobState) -> None:
+    if state.proposal and not _is_current(state, state.proposal.record):
+        state.proposal = None
+    if state.proposal is None:
+        _propose_epoch(state)
+    if proposal := state.proposal:
+        _send_proposal(state, proposal)
+        if find_missing_confirmation(state, proposal) is None:
+            _start_epoch(state, proposal.record)

@@ -1,0 +1,317 @@
+"""The service's state in one term. The other modules of the state machine are its transitions."""
+
+import math
+import statistics
+from collections import deque
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from enum import StrEnum, auto
+from itertools import pairwise
+
+from epochfence.protocol.records import (
+    NO_STEP,
+    Acknowledgement,
+    Address,
+    CarriedStep,
+    CommitRecord,
+    Directory,
+    EpochRecord,
+    JobRecord,
+    LogRecord,
+    Snapshot,
+    StepValue,
+    Term,
+    TransferRecord,
+)
+from epochfence.protocol.service_messages import (
+    Directive,
+    FromService,
+    Heartbeat,
+    Hello,
+    Position,
+    Report,
+)
+from epochfence.protocol.status import StallKind
+from epochfence.quorum.effects import Append, Close, Effect, Notice, Send
+from epochfence.quorum.settings import QuorumSettings
+
+HISTORY_LENGTH = 32
+MAX_LISTED_GROUPS = 16
+
+
+class Counter(StrEnum):
+    COMMITS = auto()
+    EPOCHS = auto()
+    ABORTED_ATTEMPTS = auto()
+    REMOVALS = auto()
+    CHECKSUM_MISMATCHES = auto()
+    REJECTED_GRADIENTS = auto()
+    STALE_MESSAGES = auto()
+    REFUSED_CONNECTIONS = auto()
+    TRANSFERS_OPENED = auto()
+    TRANSFERS_COMPLETED = auto()
+    TRANSFERS_ABORTED = auto()
+    CHECKPOINTS = auto()
+    CONTRIBUTED_BATCHES = auto()
+    SERVICE_PAUSES = auto()
+
+
+@dataclass(slots=True)
+class Heal:
+    """One group's heal, which may span several transfers."""
+
+    snapshot: Snapshot | None = None
+    transfer: TransferRecord | None = None
+    failed_snapshot: Snapshot | None = None
+    directory_version: int = 0
+    announced_at: float = -math.inf
+    retry_at: float = -math.inf
+    progressed_at: float = 0.0
+    progress_marker: tuple[int, ...] = ()
+    rate_samples: deque[tuple[float, int]] = field(default_factory=lambda: deque(maxlen=32))
+    missed_hold_count: int = 0
+    reserve_at: float = -math.inf
+
+
+@dataclass(slots=True, eq=False)
+class Group:
+    id: int
+    # The session.
+    connection: int | None = None
+    hello: Hello | None = None
+    report: Report | None = None
+    addresses: tuple[Address, ...] = ()
+    heartbeat: Heartbeat = field(default_factory=Heartbeat)
+    heartbeat_at: float = -math.inf
+    heard_at: float = -math.inf
+    final_step: int = NO_STEP
+    # As a member.
+    is_member: bool = False
+    """The processes that the epoch admitted may still acknowledge."""
+    admitted_at: float = -math.inf
+    blocking_since: float | None = None
+    compute_seconds: float = 0.0
+    slowest_rank: int = 0
+    sync_seconds: float = 0.0
+    slow_sync_count: int = 0
+    rejected_gradient_count: int = 0
+    storage_failure_count: int = 0
+    storage_retry_at: float = -math.inf
+    # Outside the epoch.
+    removal_cause: str = ""
+    last_commit: CommitRecord | None = None
+    is_hung: bool = False
+    failure_count: int = 0
+    eligible_at: float = -math.inf
+    position: Position | None = None
+    heal: Heal = field(default_factory=Heal)
+    # Leaving.
+    drain_connections: list[int] = field(default_factory=list)
+    is_draining: bool = False
+    leaving_since: float | None = None
+    has_left: bool = False
+
+    @property
+    def is_formed(self) -> bool:
+        return self.report is not None
+
+    @property
+    def is_learner(self) -> bool:
+        return self.is_formed and not self.is_member and self.leaving_since is None
+
+
+@dataclass(slots=True)
+class Hold:
+    """A step boundary at which no all-reduce starts."""
+
+    deadline: float
+    reserved: list[Group] = field(default_factory=list)
+    is_voluntary_change: bool = False
+
+
+@dataclass(slots=True)
+class Proposal:
+    record: EpochRecord
+    proposed_at: float
+    recipients: set[int] = field(default_factory=set)
+    confirmers: set[int] = field(default_factory=set)
+
+
+@dataclass(slots=True)
+class CheckpointWrite:
+    checkpoint_id: int
+    snapshot: Snapshot
+    holders: tuple[int, ...]
+    pending: set[int]
+    started_at: float
+    is_intact: bool = True
+    majority_seconds: float | None = None
+
+
+class Debounce:
+    """Delays a decision until its inputs stop changing, for a bounded time."""
+
+    def __init__(self) -> None:
+        self.first_at: float | None = None
+        self.last_at = -math.inf
+        self.count = 0
+
+    def record_change(self, now: float) -> None:
+        self.first_at = now if self.first_at is None else self.first_at
+        self.last_at = now
+        self.count += 1
+
+    def get_deadline(self, quiet_seconds: float, limit_seconds: float) -> float:
+        if self.first_at is None:
+            return -math.inf
+        return min(self.last_at + quiet_seconds, self.first_at + limit_seconds)
+
+
+class JobState:
+    def __init__(self, settings: QuorumSettings, term: Term, now: float) -> None:
+        self.settings = settings
+        self.term = term
+        self.now = now
+        self.started_at = now
+        self.wake_at = now
+        self.effects: list[Effect] = []
+        self.counters = dict.fromkeys(Counter, 0)
+        self.groups = [Group(index) for index in range(settings.group_count)]
+        self.directory_version = 0
+        # History.
+        self.is_recovered = False
+        self.is_forced = False
+        self.reports: dict[int, Report] = {}
+        self.has_new_reports = False
+        self.recovery_reason = "no group has reported"
+        self.job: JobRecord | None = None
+        self.epoch: EpochRecord | None = None
+        self.commit: CommitRecord | None = None
+        self.carried: CarriedStep | None = None
+        self.unresolved_proposals: list[EpochRecord] = []
+        """Proposals of earlier terms that may have become epochs."""
+        self.highest_epoch_number = 0
+        self.environment: dict[str, str] = {}
+        self.shard_bytes = 0
+        self.update_bytes = 0
+        # The current attempt.
+        self.attempt = 0
+        self.acknowledgements: dict[int, Acknowledgement] = {}
+        self.hold: Hold | None = None
+        self.rejected_groups: set[int] = set()
+        self.failed_links: dict[tuple[int, int], str] = {}
+        self.retry_at: float | None = None
+        self.failure_streak = 0
+        """Aborted attempts since the last commit, not counting removals."""
+        self.persistent_stall: tuple[StallKind, str] | None = None
+        self.tensor_digests: dict[int, dict[str, str]] = {}
+        # Membership.
+        self.causes: list[str] = []
+        """Non-empty if the epoch cannot save another step."""
+        self.losses = Debounce()
+        self.arrivals = Debounce()
+        self.first_position_at = math.inf
+        self.change_at = -math.inf
+        self.change_due_since: float | None = None
+        self.proposal: Proposal | None = None
+        self.epoch_started_at = -math.inf
+        # Failure detection.
+        self.suspects: set[int] = set()
+        self.suspects_changed_at = -math.inf
+        self.removable_since: float | None = None
+        self.unreachable_since: dict[tuple[int, int], float] = {}
+        # Checkpoints.
+        self.checkpoint: Snapshot | None = None
+        """The newest complete checkpoint."""
+        self.newest_snapshot: Snapshot | None = None
+        self.checkpoint_write: CheckpointWrite | None = None
+        self.checkpoint_count = 0
+        self.needs_repair = False
+        self.retention: tuple[tuple[int, ...], int] = ((), NO_STEP)
+        self.leases: dict[int, tuple[Snapshot, int] | None] = {}
+        """The snapshot and batch count granted to each export connection."""
+        self.transfer_count = 0
+        # Statistics.
+        self.commit_times: deque[float] = deque(maxlen=HISTORY_LENGTH)
+        self.recent_epochs: deque[tuple[EpochRecord, float]] = deque(maxlen=HISTORY_LENGTH)
+
+    @property
+    def saved_step(self) -> int:
+        return self.commit.value.step if self.commit else NO_STEP
+
+    @property
+    def epoch_number(self) -> int:
+        return self.epoch.number if self.epoch else 0
+
+    @property
+    def head(self) -> StepValue | None:
+        """The state that a group must hold to be admitted."""
+        if self.commit:
+            return self.commit.value
+        return self.carried.value if self.carried else None
+
+    def get_members(self) -> list[Group]:
+        return [group for group in self.groups if group.is_member]
+
+    def get_step_seconds(self) -> float | None:
+        intervals = [later - earlier for earlier, later in pairwise(self.commit_times)]
+        return statistics.median(intervals) if intervals else None
+
+    def get_directory(self, groups: Iterable[Group]) -> Directory:
+        return {group.id: group.addresses for group in groups if group.addresses}
+
+    def get_silence(self, group: Group) -> float:
+        return self.now - group.heard_at
+
+    def is_responsive(self, group: Group) -> bool:
+        return group.is_formed and self.get_silence(group) <= self.settings.heartbeat_timeout
+
+    def is_at_head(self, group: Group) -> bool:
+        """Return whether a group outside the epoch holds the head on every rank."""
+        head, position = self.head, group.position
+        return head is not None and position is not None and position.checksums == head.checksums
+
+    def is_waiting(self, group: Group) -> bool:
+        return (
+            group.heartbeat.waiting_step == self.saved_step + 1
+            and self.now - group.heartbeat_at <= self.settings.heartbeat_timeout
+        )
+
+    def has_reached(self, deadline: float) -> bool:
+        """Return whether `deadline` has passed. Otherwise request an advance at that time."""
+        if self.now < deadline:
+            self.wake_at = min(self.wake_at, deadline)
+        return self.now >= deadline
+
+    def request_advance(self) -> None:
+        self.wake_at = min(self.wake_at, self.now)
+
+    def create_directive(self, *, discards_gradients: bool = False) -> Directive:
+        return Directive(
+            self.epoch_number, self.attempt, self.commit, self.hold is not None, discards_gradients
+        )
+
+    def append_record(self, record: LogRecord) -> None:
+        self.effects.append(Append(record))
+
+    def send_message(self, groups: Iterable[Group], message: FromService) -> None:
+        """Send to the formed ones among `groups`. The others are updated when they report."""
+        connections = tuple(g.connection for g in groups if g.connection is not None and g.report)
+        if connections:
+            self.effects.append(Send(connections, message))
+
+    def send_reply(self, connection: int, message: FromService, *, is_last: bool = True) -> None:
+        self.effects.append(Send((connection,), message))
+        if is_last:
+            self.effects.append(Close(connection))
+
+    def add_notice(self, text: str, group: Group | None = None) -> None:
+        self.effects.append(Notice(text, group.id if group else None))
+
+
+def format_groups(group_ids: Iterable[int]) -> str:
+    ordered = sorted(group_ids)
+    text = ", ".join(map(str, ordered[:MAX_LISTED_GROUPS]))
+    if len(ordered) > MAX_LISTED_GROUPS:
+        text += f" and {len(ordered) - MAX_LISTED_GROUPS} more"
+    return f"group {text}" if len(ordered) == 1 else f"groups {text}"

@@ -1,0 +1,187 @@
+"""The asyncio shell of the quorum service. It performs the state machine's I/O."""
+
+import asyncio
+import itertools
+import logging
+import math
+import secrets
+import socket
+import time
+from pathlib import Path
+
+from epochfence.errors import EpochfenceError, ProtocolError
+from epochfence.protocol.connection import Connection, accept_clients, is_process_dead
+from epochfence.protocol.framing import encode_frame
+from epochfence.protocol.handshake import Channel
+from epochfence.protocol.history import HistoryWriter
+from epochfence.protocol.records import Address
+from epochfence.protocol.service_messages import ToService
+from epochfence.protocol.sockets import create_listener, raise_file_limit
+from epochfence.protocol.status import Status
+from epochfence.quorum.effects import Append, Close, Exit, Notice, Probe, Send
+from epochfence.quorum.log import ServiceLog
+from epochfence.quorum.machine import QuorumMachine
+from epochfence.quorum.settings import QuorumSettings
+
+logger = logging.getLogger(__name__)
+FIRST_MESSAGE_TIMEOUT_SECONDS = 10.0
+
+
+class ServiceFencedError(EpochfenceError):
+    """A live service with a higher term has taken over the job."""
+
+
+class QuorumServer:
+    """Listens from construction on. `serve_forever` runs until it is cancelled or fenced."""
+
+    def __init__(
+        self,
+        settings: QuorumSettings,
+        listen: Address,
+        data_directory: Path,
+        token: str = "",
+        history_directory: Path | None = None,
+    ) -> None:
+        raise_file_limit()
+        self._token = token
+        self._listener = create_listener(listen.host, [listen.port], token)
+        self.address = Address(*self._listener.getsockname()[:2])
+        try:
+            self._log = ServiceLog(data_directory)
+        except BaseException:
+            self._listener.close()
+            raise
+        service_id = secrets.randbits(63)
+        self._history = HistoryWriter.create(history_directory, f"service-{service_id:016x}")
+        self._machine = QuorumMachine(
+            settings, self._log.initial_records, service_id, time.monotonic()
+        )
+        self._connections: dict[int, Connection[ToService]] = {}
+        self._connection_ids = itertools.count()
+        self._idle_timers: dict[int, asyncio.TimerHandle] = {}
+        self._probes: set[asyncio.Task[None]] = set()
+        self._timer: asyncio.Handle | None = None
+        self._timer_at = math.inf
+
+    def get_status(self) -> Status:
+        """Call this on the server's event loop."""
+        return self._machine.get_status()
+
+    async def serve_forever(self) -> None:
+        """Raises ServiceFencedError or StorageError."""
+        self._loop = asyncio.get_running_loop()
+        self._failure: asyncio.Future[None] = self._loop.create_future()
+        self._loop.set_exception_handler(self._handle_loop_error)
+        acceptor = asyncio.create_task(
+            accept_clients(self._listener, self._token, self._attach, self._machine.count_refusal)
+        )
+        try:
+            self._execute_effects()
+            await self._failure
+        finally:
+            self._failure.cancel()
+            for task in (acceptor, *self._probes):
+                task.cancel()
+            await asyncio.gather(acceptor, *self._probes, return_exceptions=True)
+            for connection in list(self._connections.values()):
+                connection.close()
+            self._listener.close()
+            self._log.close()
+
+    def _stop(self, error: BaseException) -> None:
+        if not self._failure.done():
+            self._failure.set_exception(error)
+
+    def _handle_loop_error(
+        self, loop: asyncio.AbstractEventLoop, context: dict[str, object]
+    ) -> None:
+        # After an exception the machine's state is unknown, and a restart is a safe recovery.
+        error = context.get("exception")
+        if isinstance(error, Exception) and not isinstance(error, OSError):
+            self._stop(error)
+        else:
+            logger.debug("event loop: %s", context.get("message"))
+
+    async def _attach(self, client: socket.socket, channel: int) -> None:
+        if channel != Channel.SERVICE:
+            raise ProtocolError(f"channel {channel} is not served by the quorum service")
+        connection_id = next(self._connection_ids)
+
+        def handle_message(message: ToService) -> None:
+            if self._idle_timers and (timer := self._idle_timers.pop(connection_id, None)):
+                timer.cancel()
+            self._machine.handle_message(connection_id, message, time.monotonic())
+            self._execute_effects()
+
+        def handle_close() -> None:
+            del self._connections[connection_id]
+            self._idle_timers.pop(connection_id, None)
+            self._machine.handle_disconnect(connection_id, time.monotonic())
+            self._execute_effects()
+
+        connection: Connection[ToService] = Connection(ToService, handle_message, handle_close)
+        self._connections[connection_id] = connection
+        self._idle_timers[connection_id] = self._loop.call_later(
+            FIRST_MESSAGE_TIMEOUT_SECONDS, connection.close
+        )
+        await connection.attach_socket(client)
+
+    def _advance(self) -> None:
+        self._timer_at = math.inf
+        self._machine.advance(time.monotonic())
+        self._execute_effects()
+
+    def _execute_effects(self) -> None:
+        if self._failure.done():
+            return
+        machine = self._machine
+        if machine.state.effects:
+            self._execute_batch()
+        if machine.wake_at < self._timer_at:
+            if self._timer:
+                self._timer.cancel()
+            delay = machine.wake_at - time.monotonic()
+            # A request for an immediate advance covers all messages of this loop iteration.
+            self._timer_at = machine.wake_at if delay > 0 else -math.inf
+            self._timer = self._loop.call_later(max(0.0, delay), self._advance)
+
+    def _execute_batch(self) -> None:
+        effects = self._machine.take_effects()
+        if records := [effect.record for effect in effects if isinstance(effect, Append)]:
+            try:
+                self._log.append_records(records)
+            except EpochfenceError as error:
+                self._stop(error)
+                return
+            if self._history:
+                for record in records:
+                    self._history.write_event("log", record)
+        for effect in effects:
+            match effect:
+                case Send():
+                    frame = encode_frame(effect.message)
+                    for connection_id in effect.connections:
+                        if connection := self._connections.get(connection_id):
+                            connection.send_frame(frame)
+                case Close() if effect.connection in self._connections:
+                    self._connections[effect.connection].close()
+                case Probe():
+                    task = asyncio.create_task(self._probe(effect))
+                    self._probes.add(task)
+                    task.add_done_callback(self._probes.discard)
+                case Notice():
+                    self._log_notice(effect)
+                case Exit():
+                    self._stop(ServiceFencedError(effect.reason))
+                    return
+
+    def _log_notice(self, notice: Notice) -> None:
+        state = self._machine.state
+        fields = {"epoch": state.epoch_number, "step": state.saved_step, "cause": notice.text}
+        prefix = "" if notice.group is None else f"group {notice.group}: "
+        logger.info("%s%s", prefix, notice.text, extra={**fields, "group": notice.group})
+
+    async def _probe(self, probe: Probe) -> None:
+        if await is_process_dead(probe.address):
+            self._machine.handle_death(probe.group, probe.process_id, time.monotonic())
+            self._execute_effects()

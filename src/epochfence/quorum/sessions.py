@@ -1,0 +1,149 @@
+"""Sessions of group leaders: identity checks, reports, and the end of a session."""
+
+from msgspec.structs import replace
+
+from epochfence.protocol.service_messages import (
+    CommandResult,
+    Heartbeat,
+    Hello,
+    Refusal,
+    Report,
+    Welcome,
+)
+from epochfence.quorum import checkpoints, commit, departures, recovery, transfers
+from epochfence.quorum.effects import Close
+from epochfence.quorum.model import Counter, Group, JobState
+from epochfence.quorum.removal import remove_member, send_exclusion
+
+
+def refuse_connection(state: JobState, connection: int, refusal: Refusal) -> None:
+    state.counters[Counter.REFUSED_CONNECTIONS] += 1
+    state.add_notice(f"refused a connection: {refusal.reason}")
+    state.send_reply(connection, refusal)
+
+
+def _check_job_id(state: JobState, group: int, job_id: str | None) -> str | None:
+    job = state.job or (state.epoch.job if state.epoch else None)
+    if job is None or job_id in (None, job.job_id):
+        return None
+    return (
+        f"the data directory of group {group} belongs to job {job_id}, "
+        f"but the service runs job {job.job_id}"
+    )
+
+
+def check_hello(state: JobState, hello: Hello) -> str | None:
+    """Return why `hello` can never belong to this job."""
+    if not 0 <= hello.group < len(state.groups):
+        return f"group={hello.group} is outside 0..{len(state.groups) - 1}"
+    if state.job and hello.group_size != len(state.job.layouts):
+        return f"group_size={hello.group_size}, but the job has {len(state.job.layouts)}"
+    return _check_job_id(state, hello.group, hello.job_id)
+
+
+def is_duplicate(state: JobState, group: Group, hello: Hello) -> bool:
+    """Return whether another live process leads the group."""
+    return (
+        group.connection is not None
+        and group.hello is not None
+        and group.hello.process_id != hello.process_id
+        and state.now - max(group.heartbeat_at, group.heard_at) <= state.settings.heartbeat_timeout
+        and not (group.is_hung or group.has_left)
+    )
+
+
+def open_session(state: JobState, group: Group, connection: int, hello: Hello) -> None:
+    if group.connection is not None:
+        state.effects.append(Close(group.connection))
+        close_session(state, group)
+    if group.hello is not None and group.hello.process_id != hello.process_id:
+        end_incarnation(state, group, "was restarted")
+    group.connection, group.hello = connection, hello
+    group.heartbeat_at = state.now
+    welcome = Welcome(state.term, state.epoch_number, state.settings.heartbeat_timeout)
+    state.send_reply(connection, welcome, is_last=False)
+
+
+def close_session(state: JobState, group: Group) -> None:
+    """Forget the connection. The group's processes may be alive and come back."""
+    group.connection = group.report = group.position = None
+    group.heartbeat = Heartbeat()
+    if state.proposal:
+        state.proposal.recipients.discard(group.id)
+    checkpoints.end_write(state, group, is_written=False)
+    if group.leaving_since is not None:
+        group.has_left = True
+    state.request_advance()
+
+
+def end_incarnation(state: JobState, group: Group, cause: str) -> None:
+    """Forget the group's processes, or one formation of them."""
+    remove_member(state, group, cause)
+    transfers.end_heal(state, group, f"the learner {cause}")
+    departures.answer_drains(state, group, CommandResult(False, f"group {group.id} {cause}"))
+    group.is_draining = group.is_hung = False
+
+
+def _check_report(state: JobState, group: Group, report: Report) -> str | None:
+    assert state.job is not None
+    if reason := _check_job_id(state, group.id, report.job_id):
+        return reason
+    if report.layouts != state.job.layouts:
+        return (
+            f"the state of group {group.id} has another layout (ranks, tensor names, shapes or "
+            f"dtypes) than job {state.job.job_id}"
+        )
+    known = report.progress.commit
+    if report.epoch_number > state.epoch_number or (known and known.value.step > state.saved_step):
+        return (
+            f"group {group.id} remembers epoch {report.epoch_number} and saved step "
+            f"{known.value.step if known else None}, but the job was recovered without it and is "
+            f"at epoch {state.epoch_number}, step {state.saved_step}; export or move away its "
+            "data directory"
+        )
+    return None
+
+
+def handle_report(state: JobState, group: Group, report: Report) -> None:
+    if report.epoch_number and report.membership.epoch is None:
+        known = next((e for e, _ in state.recent_epochs if e.number == report.epoch_number), None)
+        report = replace(report, membership=replace(report.membership, epoch=known or state.epoch))
+    group.report, group.addresses, group.final_step = report, report.addresses, report.final_step
+    group.leaving_since, group.has_left = None, False
+    group.heard_at = max(group.heard_at, state.now)
+    state.reports[group.id] = report
+    state.has_new_reports = True
+    state.directory_version += 1
+    state.request_advance()
+    if state.is_recovered:
+        synchronize_group(state, group)
+
+
+def synchronize_group(state: JobState, group: Group) -> None:
+    """Answer the report of `group` with its role in the recovered history."""
+    report = group.report
+    assert report is not None and group.connection is not None
+    if reason := _check_report(state, group, report):
+        refuse_connection(state, group.connection, Refusal(reason))
+        close_session(state, group)
+        return
+    recovery.apply_evidence(state, group.id, report)
+    state.shard_bytes = report.shard_bytes
+    if report.attempt is None or report.epoch_number != state.epoch_number or not group.is_member:
+        state.counters[Counter.STALE_MESSAGES] += report.attempt is not None
+        if group.is_member:
+            cause = f"no longer has its membership of epoch {state.epoch_number}"
+            remove_member(state, group, cause, is_failure=False)
+        else:
+            send_exclusion(state, group)
+        transfers.resume_transfer(state, group, report.transfer)
+        return
+    state.environment = state.environment or report.environment
+    if report.attempt > state.attempt:
+        # An earlier term started an attempt that only this group heard of.
+        state.attempt = report.attempt
+        commit.start_attempt(state, discards_gradients=True)
+    else:
+        # The missed retry may have followed a checksum mismatch.
+        directive = state.create_directive(discards_gradients=report.attempt != state.attempt)
+        state.send_message([group], directive)

@@ -1,0 +1,51 @@
+"""Settings of the quorum service. No timeout has to be ordered against another."""
+
+import math
+from dataclasses import dataclass
+
+from epochfence.errors import ConfigurationError
+
+MAX_GROUP_COUNT = 65536
+
+
+def get_majority(group_count: int) -> int:
+    return group_count // 2 + 1
+
+
+@dataclass(frozen=True)
+class QuorumSettings:
+    group_count: int
+    min_replicas: int
+    contributors: int | None = None
+    """The most groups that contribute to a step. Other groups of the epoch are spares."""
+    heartbeat_timeout: float = 1.0
+    """Seconds of silence after which a group that blocks a step is removed."""
+    progress_timeout: float = 30.0
+    """Seconds for which most other groups wait for a group that heartbeats."""
+    link_timeout: float = 2.0
+    """Seconds for which two groups in an all-reduce may report each other as unreachable."""
+    reconfiguration_hold: float = 1.0
+    """Seconds for which a voluntary epoch change waits for open transfers."""
+    batch_lookahead: int = 4
+    """Steps for which a continuing group keeps its batches across an epoch change."""
+    checkpoint_interval: int = 256
+    """The most steps between checkpoints."""
+
+    def __post_init__(self) -> None:
+        integer_ranges = {
+            "groups": (self.group_count, 1, MAX_GROUP_COUNT),
+            "min_replicas": (self.min_replicas, 1, self.group_count),
+            "contributors": (self.contributors, 1, self.group_count),
+            "batch_lookahead": (self.batch_lookahead, 2, 1024),
+            "checkpoint_interval": (self.checkpoint_interval, 1, 1 << 20),
+        }
+        for name, (value, minimum, maximum) in integer_ranges.items():
+            if value is not None and not minimum <= value <= maximum:
+                raise ConfigurationError(f"{name}={value} is outside {minimum}..{maximum}")
+        for name in ("heartbeat_timeout", "progress_timeout", "link_timeout"):
+            if not 0 < getattr(self, name) < math.inf:
+                raise ConfigurationError(f"{name}={getattr(self, name)} is not a positive number")
+        if not 0 <= self.reconfiguration_hold < math.inf:
+            raise ConfigurationError(
+                f"reconfiguration_hold={self.reconfiguration_hold} is not a non-negative number"
+            )

@@ -1,0 +1,152 @@
+"""The status and the stall reason, derived from the service's state."""
+
+from epochfence.protocol.records import HealProgress
+from epochfence.protocol.schedule import count_batches_before, get_batch_indexes
+from epochfence.protocol.status import (
+    EpochStatus,
+    GroupState,
+    GroupStatus,
+    StallKind,
+    Status,
+    TransferStatus,
+)
+from epochfence.quorum import membership
+from epochfence.quorum.checkpoints import get_head_holders
+from epochfence.quorum.model import Group, JobState, format_groups
+
+REPORT_DELAY_SECONDS = 2.0
+
+
+def _is_finished(state: JobState) -> bool:
+    final_steps = [g.final_step for g in state.groups if g.is_formed or g.has_left]
+    return state.commit is not None and 0 <= max(final_steps, default=-1) <= state.saved_step
+
+
+def _describe_shortage(state: JobState, healthy: set[int]) -> tuple[StallKind, str]:
+    learners = [g for g in state.groups if g.is_learner and g.id not in healthy]
+    absent = set(range(len(state.groups))) - healthy - {group.id for group in learners}
+    suffix = f"; waiting for {format_groups(absent)}" if absent else ""
+    if not get_head_holders(state):
+        for group in learners:
+            if (progress := group.heartbeat.heal_progress) and progress.missing:
+                text = f"saved step {state.saved_step} cannot be rebuilt: {progress.missing}"
+                return "missing_data", text + suffix
+    if learners:
+        suffix += f"; {format_groups(group.id for group in learners)} healing or starting"
+    text = f"{len(healthy)} healthy groups are below min_replicas={state.settings.min_replicas}"
+    return "below_minimum", text + suffix
+
+
+def find_stall(state: JobState) -> tuple[StallKind, str] | None:
+    """Return why no step can be saved, or None if the job can progress or has finished."""
+    if not state.is_recovered:
+        return "recovering", f"recovering: {state.recovery_reason}"
+    if _is_finished(state):
+        return None
+    members = state.get_members()
+    healthy = {g.id for g in members if state.is_responsive(g)}
+    healthy.update(group.id for group in membership.get_ready_learners(state))
+    if len(healthy) < state.settings.min_replicas:
+        return _describe_shortage(state, healthy)
+    if (proposal := state.proposal) and state.now - proposal.proposed_at > REPORT_DELAY_SECONDS:
+        missing = membership.find_missing_confirmation(state, proposal)
+        return "unconfirmed_epoch", f"epoch {proposal.record.number} cannot start: {missing}"
+    if state.persistent_stall:
+        return state.persistent_stall
+    step = state.saved_step + 1
+    is_carrying = state.commit and state.carried and state.epoch and state.epoch.carried
+    if is_carrying and state.now - state.epoch_started_at > membership.OPTIONAL_STEP_SECONDS:
+        text = f"step {step} may have been saved, but the epoch's groups lack parts of its update"
+        return "missing_data", text
+    blocking = [
+        group.id
+        for group in members
+        if group.blocking_since and state.now - group.blocking_since > REPORT_DELAY_SECONDS
+    ]
+    return ("blocked", f"step {step} waits for {format_groups(blocking)}") if blocking else None
+
+
+def _get_group_state(state: JobState, group: Group, contributors: set[int]) -> GroupState:
+    conditions: tuple[tuple[object, GroupState], ...] = (
+        (group.leaving_since is not None and not group.is_draining, "finished"),
+        (group.connection is None and not group.is_member, "absent"),
+        (not group.is_formed and not group.is_member, "starting"),
+        (not state.is_responsive(group), "silent"),
+        (group.is_draining, "draining"),
+        (group.is_member and group.id in contributors, "training"),
+        (group.is_member, "spare"),
+        (group.is_hung, "hung"),
+        (group.heal.transfer, "healing"),
+        (state.now < group.eligible_at, "backoff"),
+        (state.is_at_head(group), "ready"),
+    )
+    return next((name for condition, name in conditions if condition), "starting")
+
+
+def _create_transfer_status(group: Group, step_seconds: float | None) -> TransferStatus:
+    transfer, samples = group.heal.transfer, group.heal.rate_samples
+    assert transfer is not None
+    progress = group.heartbeat.heal_progress or HealProgress()
+    rate = 0.0
+    if samples and samples[-1][0] > samples[0][0]:
+        rate = max(0, samples[-1][1] - samples[0][1]) / (samples[-1][0] - samples[0][0])
+    remaining_bytes = progress.total_bytes - progress.verified_bytes
+    replay_seconds = group.position.replay_seconds if group.position else 0.0
+    return TransferStatus(
+        transfer.transfer_id,
+        transfer.epoch,
+        group.id,
+        transfer.snapshot.step,
+        transfer.sources,
+        progress,
+        rate,
+        remaining_bytes / rate if rate else None,
+        step_seconds is not None and replay_seconds > step_seconds,
+    )
+
+
+def create_status(state: JobState) -> Status:
+    epoch = state.epoch
+    stall = find_stall(state)
+    step_seconds = state.get_step_seconds()
+    next_step = max(1, state.saved_step + 1)
+    contributors = set(epoch.schedule.contributors if epoch else ())
+    job = state.job or (epoch.job if epoch else None)
+    return Status(
+        job_id=job.job_id if job else None,
+        term=state.term.counter,
+        epoch=state.epoch_number,
+        saved_step=state.saved_step if state.commit else None,
+        groups=epoch.groups if epoch else (),
+        transfers=tuple(
+            _create_transfer_status(g, step_seconds) for g in state.groups if g.heal.transfer
+        ),
+        stall_reason=stall[1] if stall else None,
+        stall_kind=stall[0] if stall else None,
+        is_finished=_is_finished(state),
+        group_count=state.settings.group_count,
+        group_size=len(job.layouts) if job else 0,
+        min_replicas=state.settings.min_replicas,
+        contributor_count=len(get_batch_indexes(epoch.schedule, next_step)) if epoch else 0,
+        batch_count=count_batches_before(epoch.schedule, next_step) if epoch else 0,
+        checkpoint_step=state.checkpoint.step if state.checkpoint else None,
+        step_seconds=step_seconds,
+        group_details=tuple(
+            GroupStatus(
+                group.id,
+                _get_group_state(state, group, contributors),
+                group.hello.address.host if group.hello else "",
+                group.removal_cause,
+                group.failure_count,
+                group.compute_seconds,
+                group.slowest_rank,
+                group.sync_seconds,
+            )
+            for group in state.groups
+        ),
+        recent_epochs=tuple(
+            EpochStatus(e.number, e.schedule.first_step, len(e.groups), e.cause, state.now - time)
+            for e, time in state.recent_epochs
+        ),
+        counters={counter.value: count for counter, count in state.counters.items()},
+    )

@@ -1,0 +1,192 @@
+"""Registered transfers. Each belongs to one epoch and ends with a durable record."""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from epochfence.protocol.records import HealProgress, Snapshot, TransferRecord
+from epochfence.protocol.schedule import count_batches_before
+from epochfence.protocol.service_messages import (
+    AbortTransfers,
+    Follow,
+    OpenTransfer,
+    SnapshotGrant,
+    TransferFailed,
+)
+from epochfence.quorum import checkpoints
+from epochfence.quorum.model import Counter, Group, Heal, JobState
+
+SOURCE_UPDATE_SECONDS = 0.25
+RETRY_SECONDS = 0.1
+LEASE_SECONDS = 60.0
+
+
+def is_below_minimum(state: JobState) -> bool:
+    responsive_count = sum(map(state.is_responsive, state.get_members()))
+    return responsive_count < state.settings.min_replicas
+
+
+def abort_transfers(state: JobState, groups: Iterable[Group], reason: str) -> None:
+    transfer_ids = []
+    for group in groups:
+        if transfer := group.heal.transfer:
+            group.heal.transfer = None
+            transfer_ids.append(transfer.transfer_id)
+            state.append_record(replace(transfer, state="aborted", reason=reason))
+            state.counters[Counter.TRANSFERS_ABORTED] += 1
+            state.add_notice(f"transfer {transfer.transfer_id} aborted: {reason}", group)
+    if transfer_ids:
+        # Every group may be a source.
+        state.send_message(state.groups, AbortTransfers(tuple(transfer_ids), reason))
+        state.request_advance()
+
+
+def abort_all_transfers(state: JobState, reason: str) -> None:
+    abort_transfers(state, state.groups, reason)
+
+
+def end_heal(state: JobState, group: Group, reason: str) -> None:
+    abort_transfers(state, [group], reason)
+    group.heal = Heal()
+
+
+def complete_transfer(state: JobState, group: Group) -> None:
+    if transfer := group.heal.transfer:
+        group.heal.transfer = None
+        state.append_record(replace(transfer, state="completed"))
+        state.counters[Counter.TRANSFERS_COMPLETED] += 1
+
+
+def resume_transfer(state: JobState, group: Group, reported: TransferRecord | None) -> None:
+    """Reconcile the registered transfer of `group` with the one in its report."""
+    heal = group.heal
+    if heal.transfer != reported:
+        abort_transfers(state, [group], "the learner restarted or missed the transfer's start")
+    if reported is None:
+        return
+    # This term cannot know a transfer that an earlier term logged on a disk that is lost.
+    is_adoptable = (
+        reported.epoch == state.epoch_number
+        and not reported.transfer_id.startswith(_get_id_prefix(state))
+        and heal.snapshot is None
+        and state.commit is not None
+    )
+    if heal.transfer is None and is_adoptable:
+        heal.transfer = reported
+        state.append_record(reported)
+    heal.snapshot = heal.snapshot or reported.snapshot
+    if heal.transfer and state.head:
+        heal.progressed_at = state.now
+        state.send_message([group], Follow(state.head))
+    else:
+        reason = "the transfer ended while the learner was disconnected"
+        state.send_message([group], AbortTransfers((reported.transfer_id,), reason))
+
+
+def record_progress(state: JobState, group: Group, progress: HealProgress) -> None:
+    heal = group.heal
+    is_copied = progress.verified_bytes >= progress.total_bytes
+    marker = (int(is_copied), progress.step, progress.verified_bytes)
+    if marker != heal.progress_marker or state.is_at_head(group):
+        heal.progress_marker, heal.progressed_at = marker, state.now
+    heal.rate_samples.append((state.now, progress.verified_bytes))
+
+
+def handle_failure(state: JobState, group: Group, message: TransferFailed) -> None:
+    heal = group.heal
+    if heal.transfer is None or heal.transfer.transfer_id != message.transfer_id:
+        state.counters[Counter.STALE_MESSAGES] += 1
+        return
+    abort_transfers(state, [group], message.reason)
+    heal.failed_snapshot, heal.snapshot = heal.snapshot, None
+    heal.retry_at = state.now + RETRY_SECONDS
+
+
+def _get_id_prefix(state: JobState) -> str:
+    return f"{state.term.counter}-{state.term.service_id & 0xFFFF:04x}-"
+
+
+def _open_transfer(state: JobState, group: Group, snapshot: Snapshot) -> None:
+    state.transfer_count += 1
+    holders = checkpoints.get_head_holders(state) or [g for g in state.groups if g.is_formed]
+    transfer = TransferRecord(
+        f"{_get_id_prefix(state)}{state.transfer_count}",
+        state.epoch_number,
+        group.id,
+        snapshot,
+        tuple(holder.id for holder in holders if holder is not group),
+    )
+    heal = group.heal
+    heal.transfer, heal.snapshot, heal.progressed_at = transfer, snapshot, state.now
+    state.append_record(transfer)
+    state.counters[Counter.TRANSFERS_OPENED] += 1
+    state.add_notice(f"transfer {transfer.transfer_id} opened on step {snapshot.step}", group)
+    _announce_transfer(state, group)
+
+
+def _announce_transfer(state: JobState, group: Group) -> None:
+    heal = group.heal
+    assert heal.transfer is not None and state.job is not None and state.head is not None
+    heal.directory_version, heal.announced_at = state.directory_version, state.now
+    sources = state.get_directory(g for g in state.groups if g.is_formed and g is not group)
+    message = OpenTransfer(
+        heal.transfer, state.job.job_id, sources, state.head, state.checkpoint, state.environment
+    )
+    state.send_message([group], message)
+
+
+def _needs_transfer(state: JobState, group: Group) -> bool:
+    if not (group.is_learner and group.position and state.is_responsive(group)):
+        return False
+    if state.is_at_head(group):
+        # A learner that the job may leave behind follows the commits. One that has finished, or
+        # whose admission is imminent, does not.
+        is_job_running = state.commit is not None and not state.causes
+        if not is_job_running and group.final_step > state.saved_step:
+            return False
+        if group.final_step <= state.saved_step and group.heal.snapshot is not None:
+            return False
+    if not state.has_reached(group.heal.retry_at):
+        return False
+    return state.now >= group.eligible_at or is_below_minimum(state)
+
+
+def advance_transfers(state: JobState) -> None:
+    if state.head is None:
+        return
+    for group in state.groups:
+        if group.is_member:
+            continue
+        heal = group.heal
+        if heal.transfer is None:
+            if _needs_transfer(state, group):
+                snapshot = heal.snapshot or checkpoints.select_snapshot(state, group)
+                _open_transfer(state, group, snapshot)
+            elif heal.snapshot and state.now - heal.progressed_at > LEASE_SECONDS:
+                heal.snapshot = None
+        elif state.get_silence(group) > state.settings.heartbeat_timeout:
+            abort_transfers(state, [group], "the learner is silent")
+        elif state.now - heal.progressed_at > LEASE_SECONDS and group.position:
+            abort_transfers(state, [group], f"no progress for {LEASE_SECONDS:g} s")
+            heal.snapshot = None
+        elif heal.directory_version != state.directory_version and state.has_reached(
+            heal.announced_at + SOURCE_UPDATE_SECONDS
+        ):
+            _announce_transfer(state, group)
+    if None in state.leases.values():
+        renew_leases(state)
+
+
+def renew_leases(state: JobState) -> None:
+    """Grant each export connection its snapshot in the current epoch."""
+    if not (state.commit and state.epoch and state.job):
+        return
+    for connection, lease in state.leases.items():
+        if lease is None:
+            if not checkpoints.start_checkpoint(state) and checkpoints.get_head_holders(state):
+                continue
+            batch_count = count_batches_before(state.epoch.schedule, state.saved_step + 1)
+            lease = state.leases[connection] = (state.commit.value.snapshot, batch_count)
+        sources = state.get_directory(group for group in state.groups if group.is_formed)
+        grant = SnapshotGrant(state.job.job_id, state.epoch_number, *lease, sources)
+        state.send_reply(connection, grant, is_last=False)
