@@ -96,6 +96,7 @@ def run_member(
             for _ in range(WARM_UP_COUNT + arguments.repeats):
                 for variant, reducer in reducers.items():
                     output[:] = source
+                    time.sleep(arguments.pause_ms / 1000)
                     barrier.wait()
                     start = time.monotonic()
                     reducer(source, output)
@@ -113,12 +114,18 @@ def run_member(
 
 
 def summarize_samples(members: list[list[tuple[float, float]]]) -> dict[str, float]:
-    samples_ms = [
+    all_samples_ms = [
         1000 * (max(end for _, end in sample) - max(start for start, _ in sample))
-        for sample in list(zip(*members, strict=True))[WARM_UP_COUNT:]
+        for sample in zip(*members, strict=True)
     ]
-    summaries = {"median_ms": statistics.median, "min_ms": min, "max_ms": max}
-    return {name: round(summarize(samples_ms), 3) for name, summarize in summaries.items()}
+    samples_ms = all_samples_ms[WARM_UP_COUNT:]
+    return {
+        "median_ms": round(statistics.median(samples_ms), 3),
+        "mean_ms": round(statistics.fmean(samples_ms), 3),
+        "min_ms": round(min(samples_ms), 3),
+        "max_ms": round(max(samples_ms), 3),
+        "max_warm_up_ms": round(max(all_samples_ms[:WARM_UP_COUNT]), 3),
+    }
 
 
 def main() -> None:
@@ -126,6 +133,7 @@ def main() -> None:
     parser.add_argument("--groups", type=int, default=8)
     parser.add_argument("--kib", type=int, nargs="+", default=[1, 64, 1024, 16384])
     parser.add_argument("--repeats", type=int, default=15)
+    parser.add_argument("--pause-ms", type=float, default=0, help="idle time before a sample")
     parser.add_argument("--variants", nargs="+", default=["gloo", "default"])
     arguments = parser.parse_args()
     os.environ["GLOO_SOCKET_IFNAME"] = "lo"

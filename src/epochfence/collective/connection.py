@@ -8,6 +8,7 @@ from epochfence.collective.frames import HEADER_BYTES, Header, decode_header, is
 from epochfence.errors import ProtocolError
 
 DISCARD_BYTES = 256 << 10
+_TCP_QUICKACK: int | None = getattr(socket, "TCP_QUICKACK", None)
 
 
 class Connection:
@@ -65,6 +66,10 @@ class Connection:
             return False
         self._header_fill = byte_count - missing_bytes
         self._payload_fill = 0
+        if _TCP_QUICKACK is not None:
+            # BBR takes a delayed acknowledgement for a slow link, and then paces frames for over
+            # 100 ms. See journal/all-reduce.md.
+            self.socket.setsockopt(socket.IPPROTO_TCP, _TCP_QUICKACK, 1)
         destination = self.destination
         if destination is not None and xxh3_64_intdigest(destination) != header.payload_checksum:
             raise ProtocolError(f"a frame of {len(destination)} bytes has an incorrect checksum")

@@ -84,8 +84,8 @@ class Lane:
             return
         try:
             self._operation = Operation(reduction, blocks, window, self._scratch)
-        except MemoryError as error:
-            reduction.release_lane(False, CollectiveError((), f"no scratch memory: {error}"))
+        except Exception as error:
+            reduction.release_lane(False, CollectiveError((), f"cannot start: {error!r}"))
             return
         self._next_tick = time.monotonic() + TICK_SECONDS
         self._queue_frames(self._operation)

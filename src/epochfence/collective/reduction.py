@@ -49,7 +49,7 @@ class Reduction:
         self.future: Future[None] = Future()
         self.released = threading.Event()
         self.is_aborted = False
-        """Stops a lane whose start is queued behind the abort."""
+        """Stops a lane whose start is queued behind another lane's failure."""
         self._abort_lanes = abort_lanes
         self._lock = threading.Lock()
         self._running_lane_count = lane_count

@@ -6,20 +6,23 @@ from dataclasses import dataclass
 from enum import StrEnum
 from functools import lru_cache
 
-from epochfence.collective.frames import Kind
+from epochfence.collective.frames import MAX_PAYLOAD_BYTES, Kind
 from epochfence.collective.plans import Stage, build_grid_plan, build_ring_plan, split_rows
 
 MAX_SINGLE_LEVEL_GROUPS = 16
-MAX_UNSLICED_BYTES = 64 << 10
-MIN_LANE_BYTES = 2 << 20
+MAX_TWO_LANE_GROUPS = 32
+MAX_UNSLICED_BYTES = 32 << 10
 
 
 class Topology(StrEnum):
     DIRECT = "direct"
     TWO_LEVEL = "two_level"
-    THREE_LEVEL = "three_level"
     STAR = "star"
     TREE = "tree"
+    # The next two are never the default (journal/all-reduce.md). They need fewer connections, and
+    # are no faster on loopback, since they have more hops. Select THREE_LEVEL if connections are
+    # scarce at hundreds of groups, and RING if concurrent senders overflow a switch's buffers.
+    THREE_LEVEL = "three_level"
     RING = "ring"
 
 
@@ -43,7 +46,14 @@ class Tuning:
     """The largest payload of a frame."""
     window_blocks: int = 4
     """The blocks that a lane reduces concurrently."""
-    min_lane_bytes: int = MIN_LANE_BYTES
+    min_lane_bytes: int = 1 << 20
+    """An operation uses at most one lane per this many bytes."""
+
+    def __post_init__(self) -> None:
+        if not 8 <= self.frame_bytes <= MAX_PAYLOAD_BYTES // 2:
+            raise ValueError(f"frame_bytes {self.frame_bytes} must be from 8 bytes to 8 MiB")
+        if min(self.window_blocks, self.min_lane_bytes, self.get_lane_count(1)) < 1:
+            raise ValueError(f"the counts of {self} must be positive")
 
     def select_topology(self, group_count: int, byte_count: int) -> Topology:
         if self.topology is not None:
@@ -54,7 +64,7 @@ class Tuning:
         return Topology.TREE if is_small else Topology.TWO_LEVEL
 
     def get_lane_count(self, group_count: int) -> int:
-        return self.lane_count or 1
+        return self.lane_count or (2 if group_count <= MAX_TWO_LANE_GROUPS else 1)
 
     def get_block_bytes(self, topology: Topology, groups: Sequence[int]) -> int:
         if topology is Topology.RING:

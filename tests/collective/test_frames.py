@@ -1,0 +1,206 @@
+"""One member, group 1, against a scripted group 0 that sends invalid or misplaced frames."""
+
+import socket
+from collections.abc import Iterator
+from contextlib import closing
+from typing import Any
+
+import numpy as np
+import pytest
+from collective.cluster import JOB_ID, TIMEOUT_SECONDS, TOKEN, Cluster, Round, wait_until
+from xxhash import xxh3_64_intdigest
+
+from epochfence.collective import CollectiveError, Topology, Tuning
+from epochfence.collective.frames import (
+    HEADER_BYTES,
+    MAX_PAYLOAD_BYTES,
+    Header,
+    Kind,
+    decode_header,
+    encode_header,
+    hash_text,
+)
+from epochfence.protocol.handshake import Channel
+from epochfence.protocol.sockets import connect_blocking, receive_exactly
+
+EPOCH, STEP, ATTEMPT = 5, 7, 2
+HELLO = Header(Kind.HELLO, 0, 0, hash_text(JOB_ID), EPOCH, 0, 0, block=1)
+
+
+class ScriptedPeer:
+    """The root of a star: it receives group 1's input and sends it the result."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.member = cluster.members[1]
+        self.socket = self.connect_socket(HELLO)
+
+    def connect_socket(self, hello: Header) -> socket.socket:
+        address = self.cluster.addresses[1]
+        connection = connect_blocking(address, Channel.COLLECTIVE, TOKEN, TIMEOUT_SECONDS)
+        connection.sendall(encode_header(hello))
+        return connection
+
+    def start_round(self, attempt: int = ATTEMPT, size: int = 1000) -> None:
+        self.arrays = self.cluster.start_round(Round([0, 1], (size,)), STEP, attempt, [1])
+        self.future = self.arrays.futures[1]
+
+    def receive_contribution(self) -> Header:
+        while True:
+            header = decode_header(memoryview(receive_exactly(self.socket, HEADER_BYTES)))
+            payload = receive_exactly(self.socket, header.payload_bytes)
+            if payload:
+                assert xxh3_64_intdigest(payload) == header.payload_checksum
+                self.header = header
+                return header
+
+    def encode_result(self, payload: bytes | None = None, **changes: Any) -> bytes:
+        payload = self.arrays.expected[0].tobytes() if payload is None else payload
+        header = self.header._replace(
+            kind=Kind.RESULT,
+            sender=0,
+            payload_bytes=len(payload),
+            payload_checksum=xxh3_64_intdigest(payload),
+        )
+        return encode_header(header._replace(**changes)) + payload
+
+    def check_failure(self) -> None:
+        with pytest.raises(CollectiveError) as raised:
+            self.future.result(TIMEOUT_SECONDS)
+        assert raised.value.peers == (0,)
+
+
+@pytest.fixture
+def peer() -> Iterator[ScriptedPeer]:
+    with closing(Cluster([0, 1], Tuning(Topology.STAR, 1, frame_bytes=8 << 20))) as cluster:
+        cluster.members.pop(0).close()
+        cluster.set_epoch(EPOCH)
+        scripted = ScriptedPeer(cluster)
+        scripted.start_round()
+        scripted.receive_contribution()
+        yield scripted
+        scripted.socket.close()
+
+
+@pytest.mark.parametrize(
+    "changes", [{"job": 1}, {"epoch": EPOCH - 1}, {"step": STEP - 1}, {"attempt": ATTEMPT - 1}]
+)
+def test_stale_frame_is_counted_and_discarded(peer: ScriptedPeer, changes: dict[str, int]) -> None:
+    peer.socket.sendall(peer.encode_result(bytes(4000), **changes))
+    wait_until(lambda: peer.member.rejected_count == 1)
+    assert np.isnan(peer.arrays.outputs[1][0]).all()
+    peer.socket.sendall(peer.encode_result())
+    peer.arrays.check_group(1)
+
+
+def test_frame_of_completed_operation_is_discarded(peer: ScriptedPeer) -> None:
+    peer.socket.sendall(peer.encode_result() + peer.encode_result(bytes(4000)))
+    wait_until(lambda: peer.member.rejected_count == 1)
+    peer.arrays.check_group(1)
+
+
+def test_future_frame_is_kept_behind_an_abort(peer: ScriptedPeer) -> None:
+    peer.socket.sendall(peer.encode_result(attempt=ATTEMPT + 1))
+    superseded = peer.arrays
+    peer.start_round(ATTEMPT + 1)
+    peer.arrays.check_group(1)
+    assert superseded.futures[1].cancelled()
+    assert np.isnan(superseded.outputs[1][0]).all()
+
+
+def test_future_frames_are_not_buffered_without_bound(peer: ScriptedPeer) -> None:
+    frame = peer.encode_result(bytes(1 << 20), attempt=ATTEMPT + 1)
+    peer.socket.settimeout(0.5)
+    with pytest.raises(TimeoutError):
+        for _ in range(256):
+            peer.socket.sendall(frame)
+
+
+@pytest.mark.parametrize("index", [0, 5, 30, HEADER_BYTES - 1, HEADER_BYTES, -1])
+def test_flipped_bit_fails(peer: ScriptedPeer, index: int) -> None:
+    frame = bytearray(peer.encode_result())
+    frame[index] ^= 1
+    peer.socket.sendall(frame)
+    peer.check_failure()
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"payload_bytes": MAX_PAYLOAD_BYTES + 1},
+        {"payload_bytes": 4004},
+        {"payload_bytes": 0},
+        {"kind": 9},
+        {"kind": Kind.CONTRIBUTION},
+        {"sender": 3},
+        {"block": 1},
+        {"start": 1},
+        {"sequence": 1},
+        {"step": STEP + 1},
+    ],
+)
+def test_frame_outside_the_plan_fails(peer: ScriptedPeer, changes: dict[str, int]) -> None:
+    peer.socket.sendall(peer.encode_result(**changes))
+    peer.check_failure()
+    assert np.isnan(peer.arrays.outputs[1][0]).all()
+
+
+@pytest.mark.parametrize("byte_count", [10, HEADER_BYTES + 10])
+def test_truncated_stream_fails(peer: ScriptedPeer, byte_count: int) -> None:
+    peer.socket.sendall(peer.encode_result()[:byte_count])
+    peer.socket.close()
+    peer.check_failure()
+
+
+@pytest.mark.parametrize("byte_count", [0, 10, HEADER_BYTES + 10])
+def test_keepalive_after_lost_bytes_fails(peer: ScriptedPeer, byte_count: int) -> None:
+    keepalive = peer.encode_result(b"", kind=Kind.KEEPALIVE, sequence=1)
+    peer.socket.sendall(peer.encode_result()[:byte_count] + keepalive)
+    peer.check_failure()
+
+
+@pytest.mark.parametrize("changes", [{"job": 1}, {"epoch": EPOCH - 1}, {"block": 2}, {"sender": 9}])
+def test_foreign_connection_is_closed(peer: ScriptedPeer, changes: dict[str, Any]) -> None:
+    with peer.connect_socket(HELLO._replace(**changes)) as connection:
+        assert connection.recv(1) == b""
+    assert peer.member.rejected_count == 1
+    peer.socket.sendall(peer.encode_result())
+    peer.arrays.check_group(1)
+
+
+def test_abort_with_frozen_peer_keeps_the_stream_valid(peer: ScriptedPeer) -> None:
+    peer.start_round(ATTEMPT + 1, size=16 << 20)
+    wait_until(lambda: peer.member.get_unreachable() == (0,))
+    peer.member.abort()
+    assert peer.future.cancelled()
+    assert peer.member.get_unreachable() == ()
+    peer.arrays.inputs[1][0][:] = 1
+    peer.start_round(ATTEMPT + 2)
+    while peer.receive_contribution().attempt != ATTEMPT + 2:
+        assert peer.header.attempt == ATTEMPT + 1
+    peer.socket.sendall(peer.encode_result())
+    peer.arrays.check_group(1)
+
+
+def test_abort_during_a_frame_stops_writes_to_outputs(peer: ScriptedPeer) -> None:
+    frame, output = peer.encode_result(), peer.arrays.outputs[1][0]
+    peer.socket.sendall(frame[:2000])
+    wait_until(lambda: not np.isnan(output[0]))
+    peer.start_round(ATTEMPT + 1)
+    output[:] = 0
+    peer.receive_contribution()
+    peer.socket.sendall(frame[2000:] + peer.encode_result())
+    peer.arrays.check_group(1)
+    assert not output.any()
+
+
+def test_duplicate_frame_is_used_once(peer: ScriptedPeer) -> None:
+    peer.start_round(ATTEMPT + 1, size=3 << 20)
+    peer.receive_contribution()
+    peer.receive_contribution()
+    first, second = (half.tobytes() for half in np.split(peer.arrays.expected[0], 2))
+    peer.socket.sendall(peer.encode_result(first, block=0, sequence=0))
+    peer.socket.sendall(peer.encode_result(second, block=0, sequence=0))
+    peer.socket.sendall(peer.encode_result(second, block=1, sequence=1))
+    peer.arrays.check_group(1)
+    assert peer.member.rejected_count == 1
