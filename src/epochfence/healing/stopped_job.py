@@ -1,0 +1,84 @@
+"""Reads the newest saved step, and the stripes of each rank, from a stopped job's directories."""
+
+import re
+from collections.abc import Iterable
+from contextlib import ExitStack, closing
+from dataclasses import dataclass
+from pathlib import Path
+
+from epochfence.errors import ConfigurationError
+from epochfence.protocol.carry import find_carried_step, refute_claims
+from epochfence.protocol.records import (
+    NO_STEP,
+    EpochRecord,
+    MembershipMemory,
+    ProgressMemory,
+    Snapshot,
+    StepValue,
+)
+from epochfence.protocol.schedule import count_batches_before
+from epochfence.state import DiskStore, RecordFile
+
+_MEMBER_PATTERN = re.compile(r"group-(\d+)/rank-(\d+)")
+
+
+@dataclass(frozen=True)
+class StoppedJob:
+    epoch: EpochRecord
+    value: StepValue
+    checkpoint: Snapshot
+    stores: dict[int, list[DiskStore]]
+    """By rank."""
+
+    def count_batches(self, step: int) -> int | None:
+        schedule = self.epoch.schedule
+        return count_batches_before(schedule, step + 1) if step + 1 >= schedule.first_step else None
+
+
+def _find_member_directories(directories: Iterable[Path]) -> dict[Path, tuple[int, int]]:
+    members = {}
+    for directory in directories:
+        if not directory.is_dir():
+            raise ConfigurationError(f"data directory {directory} does not exist")
+        for path in sorted(directory.resolve().glob("group-*/rank-*")):
+            if match := _MEMBER_PATTERN.fullmatch(f"{path.parent.name}/{path.name}"):
+                members[path] = (int(match[1]), int(match[2]))
+    return members
+
+
+def _find_head(
+    epoch: EpochRecord, memories: list[tuple[int, ProgressMemory]]
+) -> tuple[StepValue, Snapshot] | None:
+    """Return the step and the checkpoint from which a cold start would resume."""
+    commits = [m.commit for group, m in memories if m.commit and group in epoch.groups]
+    commits += [epoch.base_commit] if epoch.base_commit else []
+    commit = max(commits, key=lambda commit: commit.value.step, default=None)
+    # A group records a commit with its next acknowledgement, so the last step may lack one.
+    saved_step = commit.value.step if commit else NO_STEP
+    carried = find_carried_step(epoch, saved_step, [memory for _, memory in memories])
+    for group, memory in memories:
+        carried = carried and refute_claims(carried, group, memory.acknowledgement, None)
+    if carried is not None and carried.claims:
+        return carried.value, commit.checkpoint if commit else carried.value.snapshot
+    return (commit.value, commit.checkpoint) if commit else None
+
+
+def open_stopped_job(directories: list[Path], stack: ExitStack) -> StoppedJob:
+    """`stack` releases the directories. Raises StorageError if a member still runs."""
+    stores: dict[int, list[DiskStore]] = {}
+    epochs, memories = [], []
+    for path, (group, rank) in _find_member_directories(directories).items():
+        store = stack.enter_context(closing(DiskStore(path, is_read_only=True)))
+        stores.setdefault(rank, []).append(store)
+        if rank == 0:
+            membership = RecordFile(path / "membership", MembershipMemory, is_read_only=True).load()
+            progress = RecordFile(path / "progress", ProgressMemory, is_read_only=True).load()
+            epochs += [membership.epoch] if membership and membership.epoch else []
+            memories += [(group, progress)] if progress else []
+    names = ", ".join(map(str, directories))
+    if len(job_ids := {epoch.job.job_id for epoch in epochs}) > 1:
+        raise ConfigurationError(f"{names} hold several jobs: {', '.join(sorted(job_ids))}")
+    epoch = max(epochs, key=lambda epoch: epoch.order, default=None)
+    if epoch is None or (head := _find_head(epoch, memories)) is None:
+        raise ConfigurationError(f"no group-G/rank-0 directory in {names} records a saved step")
+    return StoppedJob(epoch, *head, stores)
