@@ -121,6 +121,8 @@ class Lane:
         calls = self.poller.calls
         ready = self.poller.wait_for_events(0 if self._sendable or calls else timeout)
         for connection, events in ready:
+            if calls:
+                break  # The caller of an abort waits. The next poll repeats the remaining events.
             if events & selectors.EVENT_WRITE and not connection.is_closed:
                 self._write_unsent(connection)
             if events & selectors.EVENT_READ and not connection.is_closed:
@@ -277,8 +279,10 @@ class Lane:
 
     def _send_frames(self) -> None:
         """Send one frame on each link, so that receives and aborts are not delayed."""
-        links, self._sendable = self._sendable, {}
-        for link in links:
+        for link in list(self._sendable):
+            if self.poller.calls:
+                return
+            self._sendable.pop(link, None)
             connection = link.connection
             if link.queue and connection is not None and not connection.unsent:
                 payload = link.queue.popleft()

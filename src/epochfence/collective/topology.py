@@ -46,7 +46,7 @@ class Tuning:
     """The largest payload of a frame."""
     window_blocks: int = 4
     """The blocks that a lane reduces concurrently."""
-    min_lane_bytes: int = 1 << 20
+    min_lane_bytes: int = 2 << 20
     """An operation uses at most one lane per this many bytes."""
 
     def __post_init__(self) -> None:
