@@ -78,7 +78,7 @@ def set_kernel_timeouts(connection: socket.socket, receive_seconds: int, send_se
 
 def receive_frame(connection: socket.socket, record_type: type[RecordT], limit: int) -> RecordT:
     header = receive_exactly(connection, HEADER.size)
-    length, _ = HEADER.unpack(header)
+    length = HEADER.unpack(header)[0]
     if length > limit:
         raise ProtocolError(f"frame length {length} exceeds the limit {limit}")
     parser: FrameParser[RecordT] = FrameParser(record_type)

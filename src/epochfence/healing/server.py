@@ -40,6 +40,7 @@ UNSENT_LIMIT_BYTES = 256 << 10
 
 class ChunkServer:
     def __init__(self, shard: Shard, store: DiskStore) -> None:
+        self._store = store
         self.catalog = Catalog(shard, store)
         self.rejected_count = 0
         self.sent_bytes = 0
@@ -111,8 +112,10 @@ class ChunkServer:
             connection.close()
 
     def _check_fence(self, tag: TransferTag) -> str:
-        if tag.job_id != self._job_id:
-            return f"the source belongs to job {self._job_id}, not to {tag.job_id}"
+        # Before its first epoch, a blank member serves its initial state to any job id.
+        job_id = self._job_id if self._epoch > 0 else self._store.job_id
+        if job_id not in (None, tag.job_id):
+            return f"the source belongs to job {job_id}, not to {tag.job_id}"
         if tag.epoch < self._epoch:
             return f"epoch {tag.epoch} is older than the source's epoch {self._epoch}"
         if tag.transfer_id in self._aborted_transfers:

@@ -160,8 +160,8 @@ class GroupMachine:
                 epoch_number,
                 self._get_job_id(),
                 tuple(join.address for join in joins),
-                tuple(join.layout for join in joins),
-                max(join.shard_bytes for join in joins),
+                tuple(join.description.layout for join in joins),
+                max(join.description.shard_bytes for join in joins),
                 self._identity.environment,
                 self._identity.has_single_service_address,
                 context.final_step,
@@ -188,7 +188,9 @@ class GroupMachine:
         self.handle_rank_lost(join.rank, "was restarted", now)
         self.ranks.add_rank(join, now)
         self._update_formation()
-        self.context.has_computed = all(join.has_computed for join in self.ranks.get_joins())
+        self.context.has_computed = all(
+            join.description.has_computed for join in self.ranks.get_joins()
+        )
         self._advance_role()
         return None
 

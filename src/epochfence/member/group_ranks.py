@@ -59,7 +59,9 @@ class RankTable:
         return [self._ranks[rank].join for rank in self.get_ranks()]
 
     def get_job_id(self) -> str | None:
-        return next((join.job_id for join in self.get_joins() if join.job_id), None)
+        return next(
+            (join.description.job_id for join in self.get_joins() if join.description.job_id), None
+        )
 
     def get_final_step(self) -> int:
         return min((rank.final_step for rank in self._ranks.values()), default=NO_STEP)
@@ -72,8 +74,10 @@ class RankTable:
             return Refusal(
                 f"{name} has group_size={join.group_size}, but rank 0 has {self._group_size}"
             )
-        if job_id and join.job_id and join.job_id != job_id:
-            return Refusal(f"the data directory of {name} is of job {join.job_id}, not {job_id}")
+        if job_id and join.description.job_id and join.description.job_id != job_id:
+            return Refusal(
+                f"the data directory of {name} is of job {join.description.job_id}, not {job_id}"
+            )
         current = self._ranks.get(join.rank)
         if (
             current is not None
@@ -84,7 +88,7 @@ class RankTable:
         return None
 
     def add_rank(self, join: Join, now: float) -> None:
-        self._ranks[join.rank] = _Rank(join, join.final_step, now)
+        self._ranks[join.rank] = _Rank(join, join.description.final_step, now)
 
     def remove_rank(self, rank: int) -> bool:
         return self._ranks.pop(rank, None) is not None

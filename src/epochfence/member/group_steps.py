@@ -16,7 +16,7 @@ from epochfence.protocol.records import (
     StepValue,
     find_stripe,
 )
-from epochfence.protocol.schedule import get_batch_index
+from epochfence.protocol.schedule import count_batches_before, count_contributors, get_batch_index
 from epochfence.protocol.service_messages import (
     Acknowledge,
     Directive,
@@ -143,6 +143,7 @@ class StepDriver:
             self.repeat_outcome()
 
     def _start_compute(self, step: int, batch_index: int | None) -> Gradient:
+        schedule = self.epoch.schedule
         gradient = Gradient(step, batch_index, self._context.create_gather())
         command = ranks.Compute(
             gradient.computed.request_id,
@@ -150,6 +151,8 @@ class StepDriver:
             batch_index or 0,
             is_warmup=batch_index is None,
             is_speculative=self._is_applied,
+            contributor_count=count_contributors(schedule, step),
+            consumed_batch_count=count_batches_before(schedule, step),
         )
         self._context.broadcast_command(command)
         return gradient

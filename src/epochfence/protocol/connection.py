@@ -37,6 +37,10 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
         self._socket = authenticated
         await asyncio.get_running_loop().create_connection(lambda: self, sock=authenticated)
 
+    @property
+    def is_open(self) -> bool:
+        return self._transport is not None
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._transport.set_write_buffer_limits(MAX_WRITE_BUFFER_BYTES)

@@ -9,6 +9,7 @@ from epochfence.protocol.records import (
     Address,
     HealProgress,
     Message,
+    Record,
     Schedule,
     Snapshot,
     StepValue,
@@ -52,6 +53,8 @@ class Compute(Message, frozen=True):
     batch_index: int
     is_warmup: bool = False
     is_speculative: bool = False
+    contributor_count: int = 0
+    consumed_batch_count: int = 0
 
 
 class Reduce(Message, frozen=True):
@@ -142,17 +145,21 @@ class LogStack(Message, frozen=True):
 # Rank to leader.
 
 
+class RankDescription(Record, frozen=True):
+    job_id: str | None
+    layout: str
+    shard_bytes: int
+    final_step: int
+    has_computed: bool
+
+
 class Join(Message, frozen=True):
     group: int
     rank: int
     group_size: int
     process_id: int
     address: Address
-    job_id: str | None
-    layout: str
-    shard_bytes: int
-    final_step: int
-    has_computed: bool
+    description: RankDescription
 
 
 class RankHeartbeat(Message, frozen=True):

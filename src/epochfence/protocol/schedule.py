@@ -51,6 +51,11 @@ def get_batch_indexes(schedule: Schedule, step: int) -> dict[int, int]:
     }
 
 
+def count_contributors(schedule: Schedule, step: int) -> int:
+    row = _find_row(schedule, step)
+    return len(schedule.contributors if row is None else row)
+
+
 def count_batches_before(schedule: Schedule, step: int) -> int:
     """Return how many batches the steps before `step` >= `first_step` have consumed."""
     unused_rows = schedule.rows[max(0, step - schedule.first_step) :]

@@ -4,7 +4,7 @@ import statistics
 from collections import Counter as Tally
 
 from epochfence.protocol.records import CommitRecord, StepValue
-from epochfence.protocol.schedule import count_batches_before, get_batch_index, get_batch_indexes
+from epochfence.protocol.schedule import count_contributors, get_batch_index, get_batch_indexes
 from epochfence.protocol.service_messages import (
     Acknowledge,
     DescribeState,
@@ -82,9 +82,9 @@ def _commit_step(state: JobState, value: StepValue) -> None:
     state.commit = CommitRecord(value, state.epoch.number, state.attempt, state.checkpoint)
     state.append_record(state.commit)
     state.counters[Counter.COMMITS] += 1
-    state.counters[Counter.CONTRIBUTED_BATCHES] += count_batches_before(
-        state.epoch.schedule, value.step + 1
-    ) - count_batches_before(state.epoch.schedule, value.step)
+    state.counters[Counter.CONTRIBUTED_BATCHES] += count_contributors(
+        state.epoch.schedule, value.step
+    )
     state.commit_times.append(state.now)
     for group_id in state.acknowledgements:
         state.groups[group_id].last_commit = state.commit

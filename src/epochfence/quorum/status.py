@@ -1,7 +1,7 @@
 """The status and the stall reason, derived from the service's state."""
 
 from epochfence.protocol.records import HealProgress
-from epochfence.protocol.schedule import count_batches_before, get_batch_indexes
+from epochfence.protocol.schedule import count_batches_before, count_contributors
 from epochfence.protocol.status import (
     EpochStatus,
     GroupState,
@@ -127,7 +127,7 @@ def create_status(state: JobState) -> Status:
         group_count=state.settings.group_count,
         group_size=len(job.layouts) if job else 0,
         min_replicas=state.settings.min_replicas,
-        contributor_count=len(get_batch_indexes(epoch.schedule, next_step)) if epoch else 0,
+        contributor_count=count_contributors(epoch.schedule, next_step) if epoch else 0,
         batch_count=count_batches_before(epoch.schedule, next_step) if epoch else 0,
         checkpoint_step=state.checkpoint.step if state.checkpoint else None,
         step_seconds=step_seconds,

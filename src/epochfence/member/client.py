@@ -1,0 +1,245 @@
+"""A member's connections on an asyncio event loop: its port, and its link to its leader."""
+
+import asyncio
+import logging
+import secrets
+import socket
+import time
+from collections.abc import Callable
+from typing import Protocol
+
+from epochfence.errors import RefusedError
+from epochfence.member.dialer import Dialer, RefusalPolicy, find_local_host, sleep_with_jitter
+from epochfence.member.group import HEARTBEAT_SECONDS, LeaderIdentity
+from epochfence.member.leader import Leader, MemoryStore
+from epochfence.member.settings import MemberSettings
+from epochfence.protocol import rank_messages as ranks
+from epochfence.protocol.connection import Connection, accept_clients
+from epochfence.protocol.handshake import Channel
+from epochfence.protocol.history import HistoryWriter
+from epochfence.protocol.records import Address
+from epochfence.protocol.service_messages import Hello, Leave, Ping, Redirect, Refusal, Release
+from epochfence.protocol.sockets import connect_async, create_listener
+
+logger = logging.getLogger(__name__)
+LEADER_SILENCE_SECONDS = 2.0
+REDIRECT_TIMEOUT_SECONDS = 3.0
+
+
+class Executor(Protocol):
+    """The data plane of a rank. Its methods run on the event loop and must not block."""
+
+    def describe_rank(self) -> ranks.RankDescription: ...
+
+    def create_heartbeat(self) -> ranks.RankHeartbeat: ...
+
+    def count_stale_messages(self) -> dict[str, int]: ...
+
+    def accept_socket(self, client: socket.socket, channel: int) -> None: ...
+
+    def execute_command(self, command: ranks.RankCommand) -> None: ...
+
+    def fail(self, error: BaseException) -> None: ...
+
+
+class MemberClient:
+    """Listens from construction on. Many clients may share one event loop."""
+
+    def __init__(
+        self,
+        settings: MemberSettings,
+        executor: Executor,
+        memory: MemoryStore | None,
+        environment: dict[str, str],
+        on_heartbeat: Callable[[Address | None], None] = lambda _: None,
+    ) -> None:
+        """Rank 0 needs `memory`. `on_heartbeat` gets the receiver of this member's heartbeats."""
+        self._settings, self._executor, self._on_heartbeat = settings, executor, on_heartbeat
+        self.process_id = secrets.randbits(62)
+        host = settings.advertise_host or find_local_host(settings.quorum)
+        self._listener = create_listener(host, settings.ports, settings.token)
+        self.address = Address(*self._listener.getsockname()[:2])
+        name = f"group-{settings.group}-rank-{settings.rank}-{self.process_id:016x}"
+        self.history = HistoryWriter.create(settings.history_directory, name)
+        self._refusals = RefusalPolicy(executor.fail)
+        self._stale_counts: dict[str, int] = {}
+        self._leave: Leave | None = None
+        self._is_released = False
+        # Of a rank above 0.
+        self._link: Connection[ranks.RankCommand] | None = None
+        self._redirect: Redirect | None = None
+        self._leader_heard_at = 0.0
+        self._link_failure: str | None = None
+        self._link_lost = asyncio.Event()
+        self._leader: Leader | None = None
+        if settings.rank == 0:
+            assert memory is not None
+            identity = LeaderIdentity(
+                settings.group,
+                settings.group_size,
+                self.process_id,
+                self.address,
+                len(settings.quorum) == 1,
+                environment,
+            )
+            self._leader = Leader(
+                settings, identity, memory, self._handle_command, self._refusals, self.history
+            )
+
+    async def run(self) -> None:
+        """Serve until cancelled."""
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(
+                    accept_clients(self._listener, self._settings.token, self._accept)
+                )
+                if self._leader:
+                    self._leader.start(self._create_join())
+                tasks.create_task(self._leader.run() if self._leader else self._maintain_link())
+                tasks.create_task(self._send_heartbeats())
+        finally:
+            self._is_released = True
+            # The port closes first, so that the service's probe finds the member gone.
+            self._listener.close()
+            if self._link:
+                self._link.close()
+            if self._leader:
+                self._leader.close()
+
+    def send_reply(self, reply: ranks.RankReply) -> None:
+        if self.history and not isinstance(reply, ranks.RankHeartbeat):
+            self.history.write_event("reply", reply)
+        if isinstance(reply, Leave):
+            self._leave = reply
+        if self._leader:
+            self._leader.handle_reply(0, reply)
+        elif self._link:
+            self._link.send_message(reply)
+        else:
+            self._release_if_leaving()
+
+    def _handle_command(self, command: ranks.RankCommand) -> None:
+        if self.history and not isinstance(command, Ping):
+            self.history.write_event("command", command)
+        if isinstance(command, Refusal):
+            self._link_failure = f"rank 0 refuses this rank: {command.reason}"
+            self._refusals.handle_refusal(command)
+            return
+        if isinstance(command, ranks.Rollback | ranks.EnterEpoch):
+            self._refusals.record_acceptance()
+        self._is_released |= isinstance(command, Release)
+        self._executor.execute_command(command)
+
+    def _create_join(self) -> ranks.Join:
+        settings = self._settings
+        identity = (settings.group, settings.rank, settings.group_size, self.process_id)
+        return ranks.Join(*identity, self.address, self._executor.describe_rank())
+
+    async def _accept(self, client: socket.socket, channel: int) -> None:
+        if channel == Channel.GROUP and self._leader:
+            await self._leader.attach_rank(client)
+        else:
+            self._executor.accept_socket(client, channel)
+
+    async def _send_heartbeats(self) -> None:
+        while True:
+            self.send_reply(self._executor.create_heartbeat())
+            if self._leader:
+                self._on_heartbeat(self._leader.service_address)
+                self._leader.advance()
+            else:
+                self._on_heartbeat(self._redirect.leader if self._link and self._redirect else None)
+            if (
+                self.history
+                and (counts := self._executor.count_stale_messages()) != self._stale_counts
+            ):
+                self._stale_counts = counts
+                self.history.write_event("counters", counts)
+            await asyncio.sleep(HEARTBEAT_SECONDS)
+
+    # The link of a rank above 0 to its leader.
+
+    def _report_stall(self, reason: str) -> None:
+        self._executor.execute_command(Ping(reason))
+
+    def _release_if_leaving(self) -> None:
+        if self._leave and not self._is_released:
+            self._handle_command(Release("left the job without a connection to rank 0"))
+
+    async def _maintain_link(self) -> None:
+        dialer = Dialer(self._settings, self._refusals)
+        attempt_count = 0
+        while not self._is_released:
+            if self._link and time.monotonic() - self._leader_heard_at < LEADER_SILENCE_SECONDS:
+                attempt_count = 0
+                self._link_lost.clear()
+                try:
+                    async with asyncio.timeout(LEADER_SILENCE_SECONDS):
+                        await self._link_lost.wait()
+                except TimeoutError:
+                    continue
+            if self._link:
+                self._report_stall(f"rank 0 of group {self._settings.group} is silent")
+            await sleep_with_jitter(attempt_count)
+            attempt_count += 1
+            redirect = await self._find_leader(dialer)
+            if (
+                redirect
+                and not self._is_released
+                and not (self._link and redirect == self._redirect)
+            ):
+                await self._connect_leader(redirect)
+
+    async def _find_leader(self, dialer: Dialer) -> Redirect | None:
+        join = self._create_join()
+        hello = Hello(
+            join.group,
+            join.rank,
+            join.group_size,
+            join.process_id,
+            join.address,
+            join.description.job_id,
+        )
+        for address in self._settings.quorum:
+            answer = await dialer.exchange_hello(address, hello, REDIRECT_TIMEOUT_SECONDS)
+            if isinstance(answer, Redirect):
+                return answer
+            if isinstance(answer, Refusal):
+                self._refusals.handle_refusal(answer)
+        if self._link is None:
+            self._report_stall(f"rank 0 of group {join.group} is not found: {dialer.failure}")
+        return None
+
+    async def _connect_leader(self, redirect: Redirect) -> None:
+        try:
+            connected = await connect_async(redirect.leader, Channel.GROUP, self._settings.token)
+        except (OSError, RefusedError) as error:
+            self._report_stall(f"cannot connect to rank 0 at {redirect.leader}: {error!r}")
+            return
+        if old_link := self._link:
+            old_link.close()
+            self._handle_link_closed(old_link)
+
+        def handle_command(command: ranks.RankCommand) -> None:
+            self._leader_heard_at = time.monotonic()
+            self._handle_command(command)
+
+        link: Connection[ranks.RankCommand] = Connection(
+            ranks.RankCommand, handle_command, lambda: self._handle_link_closed(link)
+        )
+        await link.attach_socket(connected)
+        if link.is_open:
+            self._link, self._redirect, self._leader_heard_at = link, redirect, time.monotonic()
+            link.send_message(self._create_join())
+
+    def _handle_link_closed(self, link: Connection[ranks.RankCommand]) -> None:
+        if link is not self._link:
+            return
+        self._link = None
+        self._link_lost.set()
+        if not self._is_released:
+            self._executor.execute_command(ranks.CancelReduce())
+            lost = f"lost the connection to rank 0 of group {self._settings.group}"
+            self._report_stall(self._link_failure or lost)
+            self._link_failure = None
+            self._release_if_leaving()

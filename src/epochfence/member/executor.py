@@ -1,0 +1,440 @@
+"""Executes the leader's commands on one rank's state, gradient, disk and peers.
+
+`execute_command` runs on the event loop and never blocks. It hands work to three places:
+the training thread, which alone changes the state; one state thread, which reads the state while
+user code runs; and a pool for hashing and writing that does not touch the state.
+"""
+
+import logging
+import socket
+import sys
+import threading
+import time
+import traceback
+from collections.abc import Callable, Mapping, MutableMapping
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, TypeVar
+
+import numpy as np
+
+from epochfence.collective import Collective, CollectiveError
+from epochfence.errors import MemberReleased, ProtocolError
+from epochfence.healing import ChunkServer, Healer
+from epochfence.member.settings import MemberSettings
+from epochfence.member.steps import GROUP_SUM_KEY, SavedStep
+from epochfence.member.trainer_queue import TrainerQueue
+from epochfence.protocol import rank_messages as ranks
+from epochfence.protocol import service_messages as messages
+from epochfence.protocol.handshake import Channel
+from epochfence.protocol.records import NO_STEP, Snapshot, StepValue, Stripe
+from epochfence.protocol.schedule import count_contributors, get_batch_indexes
+from epochfence.state import DiskStore, GradientBuffer, Manifest, Shard, Update, UpdateLink
+from epochfence.state.memory import Array
+
+logger = logging.getLogger(__name__)
+POOL_THREAD_COUNT = 6
+
+ResultT = TypeVar("ResultT")
+State = MutableMapping[str, Array]
+Gradients = Mapping[str, Array]
+
+
+@dataclass(frozen=True)
+class Callbacks:
+    apply_update: Callable[[Any, Any, int], object]
+    on_saved: Callable[[SavedStep], object]
+    compute_summand: Callable[[Gradients], float] | None
+
+
+class RankExecutor:
+    def __init__(
+        self,
+        settings: MemberSettings,
+        state: State,
+        callbacks: Callbacks,
+        environment: dict[str, str],
+        send_reply: Callable[[ranks.RankReply], None],
+    ) -> None:
+        """`send_reply` must be thread-safe."""
+        self._rank, self._state, self._callbacks = settings.rank, state, callbacks
+        self._send_reply = send_reply
+        self.queue = TrainerQueue(settings.stall_timeout)
+        self.final_step = NO_STEP
+        self.extended_until = 0.0
+        self.released = threading.Event()
+        self.epoch: ranks.EnterEpoch | None = None
+        # Of the training thread.
+        self.has_unsaved_step = False
+        self.is_speculation_valid = False
+        self._gradients: GradientBuffer | None = None
+        # Of the event loop.
+        self._head: StepValue | None = None
+        self._update: Update | None = None
+        self._request_id: int | None = None
+        self._fetched: tuple[int, Update] | None = None
+        self._fetch_cancelled = threading.Event()
+        # Of the state thread.
+        self._applied: Manifest | None = None
+        self._state_task: Future[Any] | None = None
+        self._state_lock = threading.Lock()
+
+        with ExitStack() as resources:
+            self.shard = Shard(state)
+            resources.callback(self.shard.close)
+            self.store = DiskStore(settings.data_directory)
+            resources.callback(self.store.close)
+            self._pool = ThreadPoolExecutor(POOL_THREAD_COUNT, "epochfence-pool")
+            resources.callback(self._pool.shutdown, cancel_futures=True)
+            self._state_thread = ThreadPoolExecutor(1, "epochfence-state")
+            resources.callback(self._state_thread.shutdown)
+            self._server = ChunkServer(self.shard, self.store)
+            resources.callback(self._server.close)
+            self._collective = Collective(settings.group, settings.token)
+            resources.callback(self._collective.close)
+            self._healer = Healer(
+                self.shard,
+                self.store,
+                self._server,
+                rank=settings.rank,
+                token=settings.token,
+                rate_limit=settings.heal_rate_limit,
+                environment=environment,
+                apply_update=lambda update: self._call_apply_update(update, update.link),
+                run_on_trainer=self._run_on_trainer,
+                reply=send_reply,
+                fail=self.queue.fail,
+            )
+            resources.callback(self._healer.close)
+            resources.callback(lambda: self._fetch_cancelled.set())
+            self.close = resources.pop_all().close
+
+    # The interface of the member's connections.
+
+    def describe_rank(self) -> ranks.RankDescription:
+        return ranks.RankDescription(
+            self.store.job_id,
+            self.shard.layout_digest,
+            self.shard.byte_count,
+            self.final_step,
+            has_computed=self._gradients is not None,
+        )
+
+    def create_heartbeat(self) -> ranks.RankHeartbeat:
+        return ranks.RankHeartbeat(
+            self.queue.is_blocked,
+            max(0.0, self.extended_until - time.monotonic()),
+            self._collective.get_unreachable(),
+            self._healer.get_progress(),
+        )
+
+    def count_stale_messages(self) -> dict[str, int]:
+        return {
+            "collective": self._collective.rejected_count,
+            "chunks": self._server.rejected_count,
+        }
+
+    def accept_socket(self, client: socket.socket, channel: int) -> None:
+        if channel == Channel.COLLECTIVE:
+            self._collective.accept(client)
+        elif channel == Channel.CHUNKS:
+            self._server.accept(client)
+        else:
+            raise ProtocolError(f"channel {channel} is not served by this member")
+
+    def fail(self, error: BaseException) -> None:
+        self.queue.fail(error)
+        self.released.set()
+
+    def execute_command(self, command: ranks.RankCommand) -> None:
+        match command:
+            case ranks.Compute() | ranks.Finish():
+                self.queue.put_item(command)
+            case ranks.Reduce():
+                self._start_reduce(command)
+            case ranks.Apply():
+                self._start_apply(command)
+            case ranks.Promote():
+                self._promote_step(command)
+            case messages.Ping():
+                self.queue.stall_reason = command.stall_reason
+            case ranks.EnterEpoch():
+                self._enter_epoch(command)
+            case ranks.FetchUpdate():
+                self._cancel_reduce()
+                self._request_id = command.request_id
+                self._run_in_pool(partial(self._fetch_update, command, self._fetch_cancelled))
+            case ranks.CancelReduce():
+                self._cancel_reduce()
+            case ranks.Reaffirm():
+                self._reaffirm_step(command)
+            case ranks.Rollback():
+                self._healer.stop()
+                self._run_on_trainer(partial(self._roll_back, command.request_id))
+            case ranks.Heal():
+                self._healer.start(command)
+            case messages.Follow():
+                self._healer.follow(command.target)
+            case messages.AbortTransfers():
+                self._server.abort_transfers(command.transfer_ids)
+                self._healer.abort_transfers(command.transfer_ids)
+            case ranks.WriteStripe():
+                written = messages.CheckpointWritten(command.checkpoint_id)
+                self._write_checkpoint(command.snapshot, command.stripe, written)
+            case messages.Retain():
+                self.store.retain(command.checkpoint_steps, command.log_floor)
+            case messages.DescribeState():
+                digest = self.shard.compute_tensor_digests
+                self._read_state(lambda: self._send_reply(messages.TensorDigests(digest())))
+            case ranks.LogStack():
+                _log_stacks(command.reason)
+            case messages.Release():
+                self.queue.put_item(partial(self._raise_released, command.reason))
+                self.released.set()
+
+    # Threads.
+
+    def _check_future(self, future: Future[Any]) -> None:
+        if not future.cancelled() and (error := future.exception()) is not None:
+            self.fail(error)
+
+    def _run_in_pool(self, function: Callable[[], ResultT]) -> Future[ResultT]:
+        future = self._pool.submit(function)
+        future.add_done_callback(self._check_future)
+        return future
+
+    def _read_state(self, function: Callable[[], ResultT]) -> Future[ResultT]:
+        """Run `function` in the background. The state does not change before it returns."""
+        with self._state_lock:
+            future = self._state_task = self._state_thread.submit(function)
+        future.add_done_callback(self._check_future)
+        return future
+
+    def wait_for_readers(self) -> None:
+        if (task := self._state_task) is not None:
+            task.result()
+
+    def _run_on_trainer(self, function: Callable[[], ResultT]) -> Future[ResultT]:
+        def change_state() -> ResultT:
+            self.wait_for_readers()
+            return function()
+
+        return self.queue.submit_task(change_state)
+
+    # A step.
+
+    def store_gradients(self, gradients: Gradients) -> bool:
+        """Copy `gradients` on the training thread. Returns whether they are finite."""
+        if self._gradients is None:
+            self._gradients = GradientBuffer(gradients)
+        return self._gradients.store(gradients)
+
+    def _enter_epoch(self, command: ranks.EnterEpoch) -> None:
+        self._healer.stop()
+        self.epoch, self._head = command, command.value
+        self._server.set_epoch(command.job_id, command.epoch)
+        self._collective.set_epoch(command.job_id, command.epoch, command.peers)
+
+        def save_healed_state() -> None:
+            # Admission compares checksums, and an initial state may equal a later step's.
+            self.shard.position = (command.value.step, self.shard.position[1])
+            self.shard.ensure_saved()
+
+        self._read_state(save_healed_state)
+
+    def _cancel_reduce(self) -> None:
+        self._request_id = None
+        self._collective.abort()
+        self._fetch_cancelled.set()
+        self._fetch_cancelled = threading.Event()
+
+    def _start_reduce(self, command: ranks.Reduce) -> None:
+        gradients = self._gradients
+        assert gradients is not None and self.epoch is not None
+        update = self._update = gradients.create_update()
+        self._request_id = command.request_id
+
+        def finish_reduce(future: Future[None]) -> None:
+            error = None if future.cancelled() else future.exception()
+            if future.cancelled() or self._request_id != command.request_id:
+                return
+            if isinstance(error, CollectiveError):
+                self._send_reply(ranks.ReduceError(command.request_id, error.peers, error.reason))
+            elif error is not None:
+                self.fail(error)
+            elif compute := self._callbacks.compute_summand:
+                self._run_in_pool(
+                    lambda: self._send_reply(
+                        ranks.Reduced(command.request_id, float(compute(update.gradients)))
+                    )
+                )
+            else:
+                self._send_reply(ranks.Reduced(command.request_id))
+
+        self._collective.start_reduce(
+            command.step,
+            command.attempt,
+            gradients.segments if command.is_contributor else None,
+            update.segments,
+            frozenset(get_batch_indexes(self.epoch.schedule, command.step)),
+            gradients.layout_digest,
+        ).add_done_callback(finish_reduce)
+
+    def _fetch_update(self, command: ranks.FetchUpdate, cancelled: threading.Event) -> None:
+        assert self.epoch is not None
+        checksum = command.value.update_checksums[self._rank]
+        update = self._healer.fetch_update(
+            checksum, self.epoch.job_id, self.epoch.epoch, command.sources, cancelled
+        )
+        if update is not None:
+            self._fetched = (command.request_id, update)
+            self._send_reply(ranks.Reduced(command.request_id))
+
+    def _call_apply_update(self, update: Update, link: UpdateLink) -> None:
+        gradients = dict(update.gradients)
+        if link.group_sum is not None:
+            gradients[GROUP_SUM_KEY] = np.array(link.group_sum)
+        self._callbacks.apply_update(self._state, gradients, link.step)
+        self.shard.check_bindings()
+
+    def _start_apply(self, command: ranks.Apply) -> None:
+        assert self._head is not None and self.epoch is not None
+        if self._fetched and self._fetched[0] == self._request_id:
+            update = self._update = self._fetched[1]
+            link = update.link
+        else:
+            assert self._update is not None
+            update = self._update
+            link = UpdateLink(
+                command.step,
+                self._head.checksums[self._rank],
+                self._head.update_checksums[self._rank],
+                count_contributors(self.epoch.schedule, command.step),
+                command.group_sum,
+            )
+        self._fetched = None
+
+        def seal_and_store() -> float | None:
+            update.seal(link)
+            self._server.add_update(update)
+            return self._store_update(update, command.stripe)
+
+        stored = self._run_in_pool(seal_and_store)
+
+        def compute_checksum() -> None:
+            manifest = self._applied = self.shard.compute_manifest()
+            stored.add_done_callback(
+                partial(self._reply_applied, command.request_id, manifest, update)
+            )
+
+        def apply_update() -> None:
+            self.has_unsaved_step = self.is_speculation_valid = True
+            self._call_apply_update(update, link)
+            self._read_state(compute_checksum)
+
+        self._run_on_trainer(apply_update)
+
+    def _write_durably(self, write: Callable[[], None]) -> bool:
+        try:
+            if self.epoch is not None:
+                self.store.bind_job(self.epoch.job_id)
+            write()
+        except OSError as error:
+            logger.warning("cannot write a stripe: %s", error, extra={"cause": str(error)})
+            self._send_reply(messages.StorageFailed(f"rank {self._rank}: {error}"))
+            return False
+        return True
+
+    def _store_update(self, update: Update, stripe: Stripe | None) -> float | None:
+        """Return the seconds that the write took, or None if it failed."""
+        started_at = time.monotonic()
+        if stripe and not self._write_durably(partial(self.store.write_update, update, stripe)):
+            return None
+        return time.monotonic() - started_at
+
+    def _reply_applied(
+        self, request_id: int, manifest: Manifest, update: Update, stored: Future[float | None]
+    ) -> None:
+        if stored.cancelled() or stored.exception() or (seconds := stored.result()) is None:
+            return
+        checksums = (manifest.checksum, update.manifest.checksum)
+        self._send_reply(ranks.Applied(request_id, *checksums, update.byte_count, seconds))
+
+    def _reaffirm_step(self, command: ranks.Reaffirm) -> None:
+        assert self._head is not None
+        if command.step == 0:
+            applied = ranks.Applied(command.request_id, self._head.checksums[self._rank], "")
+            self._write_checkpoint(self._head.snapshot, command.stripe, applied)
+            return
+        manifest, update = self._applied, self._update
+        assert manifest is not None and update is not None
+        stored = self._run_in_pool(partial(self._store_update, update, command.stripe))
+        stored.add_done_callback(partial(self._reply_applied, command.request_id, manifest, update))
+
+    def _write_checkpoint(
+        self, snapshot: Snapshot, stripe: Stripe | None, reply: ranks.RankReply
+    ) -> None:
+        def write_pin(write: Callable[[], None]) -> None:
+            if self._write_durably(write):
+                self._send_reply(reply)
+
+        def pin_stripe() -> None:
+            if stripe is None:
+                self._send_reply(reply)
+            elif pin := self.shard.pin(snapshot.checksums[self._rank], stripe):
+                write = partial(self.store.write_checkpoint, pin, snapshot.step)
+                self._run_in_pool(partial(write_pin, write)).add_done_callback(
+                    lambda _: pin.release()
+                )
+            else:
+                reason = f"rank {self._rank} no longer holds step {snapshot.step}"
+                self._send_reply(messages.StorageFailed(reason))
+
+        self._read_state(pin_stripe)
+
+    def _promote_step(self, command: ranks.Promote) -> None:
+        value, manifest = command.value, self._applied
+        self._head = value
+        # A rank that joined after the step was applied has nothing to promote.
+        if manifest is None or manifest.checksum != value.checksums[self._rank]:
+            return
+        assert self.epoch is not None
+        schedule, self._applied = self.epoch.schedule, None
+        update_checksum = value.update_checksums[self._rank]
+        self._read_state(partial(self.shard.save, manifest, value.step, update_checksum))
+
+        def announce_step() -> None:
+            self.has_unsaved_step = False
+            batch_indexes = get_batch_indexes(schedule, value.step)
+            saved = SavedStep(value.step, command.epoch, manifest.checksum, batch_indexes)
+            self._callbacks.on_saved(saved)
+
+        self.queue.put_item(announce_step)
+
+    def _roll_back(self, request_id: int) -> None:
+        shard = self.shard
+        if shard.position[0] == NO_STEP:
+            shard.save(shard.compute_manifest(), 0, "")
+        elif self.has_unsaved_step or shard.compute_manifest().checksum != shard.position[1]:
+            shard.restore()
+        if self.has_unsaved_step:
+            self.has_unsaved_step = self.is_speculation_valid = False
+        self._applied = None
+        self._send_reply(ranks.RankPosition(*shard.position, request_id))
+
+    @staticmethod
+    def _raise_released(reason: str) -> None:
+        logger.info("released: %s", reason, extra={"cause": reason})
+        raise MemberReleased(reason)
+
+
+def _log_stacks(reason: str) -> None:
+    frames = sys._current_frames()
+    stacks = [
+        f"thread {thread.name}:\n{''.join(traceback.format_stack(frames[thread.ident]))}"
+        for thread in threading.enumerate()
+        if thread.ident in frames and not thread.name.startswith("epochfence")
+    ]
+    logger.error("removed as hung: %s\n%s", reason, "".join(stacks), extra={"cause": reason})

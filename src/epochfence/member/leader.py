@@ -1,0 +1,230 @@
+"""The asyncio shell of the group leader. It performs the state machine's I/O."""
+
+import asyncio
+import itertools
+import socket
+import time
+from collections import deque
+from collections.abc import Callable
+from typing import Protocol
+
+from epochfence.member.dialer import Dialer, RefusalPolicy, sleep_with_jitter
+from epochfence.member.group import GroupMachine, LeaderIdentity
+from epochfence.member.group_context import (
+    CloseSession,
+    GroupEffect,
+    Persist,
+    SendToRanks,
+    SendToService,
+)
+from epochfence.member.settings import MemberSettings
+from epochfence.protocol.connection import Connection
+from epochfence.protocol.framing import encode_frame
+from epochfence.protocol.history import HistoryWriter
+from epochfence.protocol.rank_messages import Join, RankCommand, RankReply
+from epochfence.protocol.records import Address, MembershipMemory, ProgressMemory
+from epochfence.protocol.service_messages import FromService, Heartbeat, KeepAlive, Ping, Refusal
+
+WELCOME_TIMEOUT_SECONDS = 10.0
+JOIN_TIMEOUT_SECONDS = 10.0
+PROBE_SECONDS = 1.0
+STORAGE_RETRY_SECONDS = 1.0
+
+
+class MemoryStore(Protocol):
+    def load_memory(self) -> tuple[MembershipMemory, ProgressMemory]: ...
+
+    def write_memory(
+        self, memory: MembershipMemory | ProgressMemory, on_done: Callable[[str | None], None]
+    ) -> None:
+        """Write in order, then call `on_done` on the event loop with the error, if any."""
+
+
+class Leader:
+    def __init__(
+        self,
+        settings: MemberSettings,
+        identity: LeaderIdentity,
+        memory: MemoryStore,
+        execute_locally: Callable[[RankCommand], None],
+        refusals: RefusalPolicy,
+        history: HistoryWriter | None,
+    ) -> None:
+        self._addresses, self._memory, self._history = settings.quorum, memory, history
+        self._execute_locally, self._refusals = execute_locally, refusals
+        self._machine = GroupMachine(identity, *memory.load_memory(), time.monotonic())
+        self._dialer = Dialer(settings, refusals)
+        self._session_ids = itertools.count()
+        self._sessions: dict[int, tuple[Connection[FromService], Address]] = {}
+        self._session_changed = {address: asyncio.Event() for address in settings.quorum}
+        self._ranks: dict[int, Connection[RankReply]] = {}
+        self._effects: deque[GroupEffect] = deque()
+        self._is_executing = self._is_closed = False
+        self._reconnect_at = 0.0
+
+    @property
+    def service_address(self) -> Address | None:
+        session = self._machine.context.session
+        return self._sessions[session][1] if session in self._sessions else None
+
+    def start(self, join: Join) -> None:
+        if refusal := self._machine.handle_join(join, time.monotonic()):
+            self._refusals.handle_refusal(refusal)
+
+    def close(self) -> None:
+        self._is_closed = True
+        for session, _ in list(self._sessions.values()):
+            session.close()
+        for connection in list(self._ranks.values()):
+            connection.close()
+
+    def advance(self) -> None:
+        self._machine.advance(time.monotonic())
+        self._execute_effects()
+
+    def handle_reply(self, rank: int, reply: RankReply) -> None:
+        self._machine.handle_rank_message(rank, reply, time.monotonic())
+        self._execute_effects()
+
+    def _execute_effects(self) -> None:
+        self._effects += self._machine.take_effects()
+        # Rank 0 may reply from within a command. Other ranks must still see commands in order.
+        if self._is_executing or self._is_closed:
+            return
+        self._is_executing = True
+        try:
+            while self._effects:
+                self._execute_effect(self._effects.popleft())
+        finally:
+            self._is_executing = False
+
+    def _execute_effect(self, effect: GroupEffect) -> None:
+        match effect:
+            case SendToRanks():
+                frame = encode_frame(effect.command) if effect.ranks != (0,) else b""
+                for rank in effect.ranks:
+                    if connection := self._ranks.get(rank):
+                        connection.send_frame(frame)
+                if 0 in effect.ranks:
+                    self._execute_locally(effect.command)
+            case SendToService() if effect.session in self._sessions:
+                if self._history and not isinstance(effect.message, Heartbeat):
+                    self._history.write_event("sent", effect.message)
+                self._sessions[effect.session][0].send_message(effect.message)
+            case CloseSession() if effect.session in self._sessions:
+                self._sessions[effect.session][0].close()
+            case Persist():
+                self._memory.write_memory(effect.memory, self._handle_persisted)
+
+    def _handle_persisted(self, error: str | None) -> None:
+        if error is not None:
+            self._reconnect_at = time.monotonic() + STORAGE_RETRY_SECONDS
+        self._machine.handle_persisted(error, time.monotonic())
+        self._execute_effects()
+
+    # The ranks.
+
+    async def attach_rank(self, client: socket.socket) -> None:
+        rank: int | None = None
+
+        def handle_message(message: RankReply) -> None:
+            nonlocal rank
+            timer.cancel()
+            if rank is not None:
+                self.handle_reply(rank, message)
+            elif isinstance(message, KeepAlive):
+                self.handle_reply(message.rank, message)
+            elif isinstance(message, Join) and self._admit_rank(message, connection):
+                rank = message.rank
+            else:
+                connection.close()
+
+        def handle_close() -> None:
+            if rank is not None and self._ranks.get(rank) is connection:
+                del self._ranks[rank]
+                self._machine.handle_rank_lost(rank, "its connection closed", time.monotonic())
+                self._execute_effects()
+
+        connection: Connection[RankReply] = Connection(RankReply, handle_message, handle_close)
+        timer = asyncio.get_running_loop().call_later(JOIN_TIMEOUT_SECONDS, connection.close)
+        await connection.attach_socket(client)
+
+    def _admit_rank(self, join: Join, connection: Connection[RankReply]) -> bool:
+        if refusal := self._machine.handle_join(join, time.monotonic()):
+            connection.send_message(refusal)
+            return False
+        if replaced := self._ranks.get(join.rank):
+            replaced.close()
+        self._ranks[join.rank] = connection
+        self._execute_effects()
+        return True
+
+    # The service.
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for address in self._addresses:
+                tasks.create_task(self._maintain_session(address))
+
+    def _is_served_by(self, address: Address) -> bool:
+        return self.service_address == address and self._machine.is_service_responsive
+
+    async def _maintain_session(self, address: Address) -> None:
+        """Keep a session with `address`, or probe it for a service that has taken over."""
+        changed, attempt_count = self._session_changed[address], 0
+        while not self._machine.is_released:
+            changed.clear()
+            if self._machine.is_service_responsive:
+                await self._wait_for_event(changed, PROBE_SECONDS)
+                attempt_count = 0 if self._machine.context.is_synchronized else attempt_count
+            await asyncio.sleep(max(0.0, self._reconnect_at - time.monotonic()))
+            if self._is_served_by(address) or self._machine.is_released:
+                continue
+            await sleep_with_jitter(attempt_count)
+            attempt_count += 1
+            connected = await self._dialer.connect_service(address)
+            if connected is None:
+                self._machine.connection_failure = self._dialer.failure
+            elif self._is_served_by(address):
+                connected.close()  # The service was only paused.
+            else:
+                await self._open_session(connected, address)
+
+    @staticmethod
+    async def _wait_for_event(event: asyncio.Event, timeout: float) -> None:
+        timer = asyncio.get_running_loop().call_later(timeout, event.set)
+        await event.wait()
+        timer.cancel()
+
+    async def _open_session(self, connected: socket.socket, address: Address) -> None:
+        machine, session, answered = self._machine, next(self._session_ids), asyncio.Event()
+
+        def handle_message(message: FromService) -> None:
+            answered.set()
+            if self._history and not isinstance(message, Ping):
+                self._history.write_event("received", message)
+            if isinstance(message, Refusal):
+                machine.connection_failure = f"{address} refuses this group: {message.reason}"
+                if machine.context.session in (None, session):
+                    self._refusals.handle_refusal(message)
+            machine.handle_service_message(session, message, time.monotonic())
+            self._execute_effects()
+
+        def handle_close() -> None:
+            answered.set()
+            del self._sessions[session]
+            machine.handle_session_closed(session, time.monotonic())
+            if machine.context.session is None:
+                for changed in self._session_changed.values():
+                    changed.set()
+
+        connection: Connection[FromService] = Connection(FromService, handle_message, handle_close)
+        self._sessions[session] = (connection, address)
+        await connection.attach_socket(connected)
+        hello = machine.create_hello()
+        if self._history:
+            self._history.write_event("sent", hello)
+        connection.send_message(hello)
+        await self._wait_for_event(answered, WELCOME_TIMEOUT_SECONDS)
+        if machine.context.session != session:
+            connection.close()

@@ -1,0 +1,41 @@
+"""The group's durable memory, in the data directory of rank 0."""
+
+import asyncio
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from epochfence.protocol.records import MembershipMemory, ProgressMemory
+from epochfence.state import RecordFile
+
+
+class MemoryFiles:
+    def __init__(self, directory: Path) -> None:
+        self._membership = RecordFile(directory / "membership", MembershipMemory)
+        self._progress = RecordFile(directory / "progress", ProgressMemory)
+        self._thread = ThreadPoolExecutor(1, "epochfence-memory")
+
+    def load_memory(self) -> tuple[MembershipMemory, ProgressMemory]:
+        membership, progress = self._membership.load(), self._progress.load()
+        if membership is None:
+            return MembershipMemory(), ProgressMemory()
+        return membership, progress or ProgressMemory()
+
+    def _write_record(self, memory: MembershipMemory | ProgressMemory) -> str | None:
+        try:
+            if isinstance(memory, MembershipMemory):
+                self._membership.write(memory)
+            else:
+                self._progress.write(memory)
+        except OSError as error:
+            return str(error)
+        return None
+
+    def write_memory(
+        self, memory: MembershipMemory | ProgressMemory, on_done: Callable[[str | None], None]
+    ) -> None:
+        written = asyncio.wrap_future(self._thread.submit(self._write_record, memory))
+        written.add_done_callback(lambda future: on_done(future.result()))
+
+    def close(self) -> None:
+        self._thread.shutdown()

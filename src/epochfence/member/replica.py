@@ -1,0 +1,232 @@
+"""The public interface of a member."""
+
+import operator
+import signal
+import threading
+import time
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
+from types import FrameType, TracebackType
+from typing import Any, Self, Unpack
+
+from epochfence.errors import ConfigurationError, MemberReleased, StepRefusedError
+from epochfence.healing import describe_environment
+from epochfence.member.executor import Callbacks, Gradients, RankExecutor, State
+from epochfence.member.runtime import MemberRuntime
+from epochfence.member.settings import SettingKeywords, load_settings
+from epochfence.member.steps import GROUP_SUM_KEY, SavedStep, Step
+from epochfence.protocol.rank_messages import Compute, Computed, Finish, SetFinalStep
+from epochfence.protocol.records import NO_STEP
+from epochfence.protocol.schedule import get_batch_index
+from epochfence.protocol.service_messages import Leave
+
+__all__ = ["GROUP_SUM_KEY", "Replica", "SavedStep", "Step"]
+
+LAST_COMMIT_TIMEOUT_SECONDS = 10.0
+RELEASE_TIMEOUT_SECONDS = 90.0
+MAX_STEP = 1 << 62
+
+
+class Replica:
+    """One member of a training job. Use it as a context manager, from one thread.
+
+    `state` maps names to numpy arrays. It may change only in `apply_update(state, gradients,
+    step_index)`, which must be deterministic and run no collective, since heals replay it.
+    `on_saved` runs inside a Replica call, while `state` equals the step that it is told of.
+
+    With `compute_summand`, `gradients[GROUP_SUM_KEY]` is the sum over the group's ranks of
+    `compute_summand(gradients)`, such as a squared norm. `environment` lists further versions and
+    settings that a replay mismatch should compare.
+    """
+
+    def __init__(
+        self,
+        state: State,
+        apply_update: Callable[[Any, Any, int], object],
+        *,
+        on_saved: Callable[[SavedStep], object] | None = None,
+        compute_summand: Callable[[Gradients], float] | None = None,
+        environment: Mapping[str, str] | None = None,
+        **settings: Unpack[SettingKeywords],
+    ) -> None:
+        if not callable(apply_update):
+            raise ConfigurationError(
+                f"apply_update is a {type(apply_update).__name__}, not callable"
+            )
+        self.settings = load_settings(**settings)
+        self._state, self._on_saved = state, on_saved
+        self._callbacks = Callbacks(apply_update, self._announce_saved_step, compute_summand)
+        self._environment = {**describe_environment(), **(environment or {})}
+        self._runtime: MemberRuntime | None = None
+        self._unsubmitted: Compute | None = None
+        self._is_submission_interrupted = False
+        self._step_started_at = 0.0
+        self._finished_step = NO_STEP
+
+    def __enter__(self) -> Self:
+        if self._runtime is not None:
+            raise RuntimeError("the Replica is already open")
+        self._runtime = MemberRuntime(
+            self.settings, self._state, self._callbacks, self._environment
+        )
+        is_main_thread = threading.current_thread() is threading.main_thread()
+        if is_main_thread and signal.getsignal(signal.SIGTERM) is signal.SIG_DFL:
+            signal.signal(signal.SIGTERM, self._handle_sigterm)
+        return self
+
+    def __exit__(
+        self,
+        error_type: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        runtime = self._get_runtime()
+        try:
+            is_clean = error is None or (isinstance(error, SystemExit) and not error.code)
+            if is_clean and not runtime.executor.queue.has_failed:
+                self._leave_job(runtime)
+        finally:
+            if signal.getsignal(signal.SIGTERM) == self._handle_sigterm:
+                signal.signal(signal.SIGTERM, signal.SIG_DFL)
+            self._runtime = None
+            runtime.close()
+
+    def _leave_job(self, runtime: MemberRuntime) -> None:
+        executor = runtime.executor
+        with suppress(StepRefusedError, MemberReleased):
+            while executor.has_unsaved_step and not executor.released.is_set():
+                executor.queue.run_next_task(LAST_COMMIT_TIMEOUT_SECONDS)
+        runtime.send_reply(Leave(can_step=False))
+        executor.released.wait(RELEASE_TIMEOUT_SECONDS)
+
+    def _get_runtime(self) -> MemberRuntime:
+        if self._runtime is None:
+            raise RuntimeError("the Replica is not open; use it in a `with` statement")
+        return self._runtime
+
+    @property
+    def _executor(self) -> RankExecutor:
+        return self._get_runtime().executor
+
+    def _handle_sigterm(self, signal_number: int, frame: FrameType | None) -> None:
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)  # A second SIGTERM ends the process.
+        self.request_drain()
+
+    def _announce_saved_step(self, saved: SavedStep) -> None:
+        if history := self._get_runtime().client.history:
+            history.write_event("saved", saved)
+        if self._on_saved:
+            self._on_saved(saved)
+
+    def request_drain(self) -> None:
+        """Leave the job at a step boundary. The iteration then raises MemberReleased."""
+        self._get_runtime().send_reply(Leave(can_step=True))
+
+    def iter_steps(self, final_step: int) -> Iterator[Step]:
+        """Yield the steps to compute, until step `final_step` is saved and `state` equals it.
+
+        The iterator can be resumed after a StepRefusedError.
+        """
+        if not 0 <= (final_step := operator.index(final_step)) <= MAX_STEP:
+            raise ConfigurationError(f"final_step={final_step} is outside 0..{MAX_STEP}")
+        runtime = self._get_runtime()
+        runtime.executor.final_step = final_step
+        runtime.send_reply(SetFinalStep(final_step))
+        # A step that an abandoned iterator yielded is yielded once more.
+        self._is_submission_interrupted = self._unsubmitted is not None
+        return iter(lambda: self._get_next_step(final_step), None)
+
+    def _get_next_step(self, final_step: int) -> Step | None:
+        executor = self._executor
+        if self._unsubmitted is not None and not self._is_submission_interrupted:
+            raise RuntimeError(
+                f"step {self._unsubmitted.step} was not submitted; call submit_gradients once "
+                "per step, also in a warm-up step"
+            )
+        self._is_submission_interrupted = False
+        while self._unsubmitted is None:
+            if self._finished_step >= final_step:
+                executor.wait_for_readers()
+                return None
+            command = executor.queue.run_until_step(remove=True)
+            if isinstance(command, Finish):
+                self._finished_step = command.step
+            else:
+                self._unsubmitted = command
+        self._step_started_at = time.monotonic()
+        return self._create_step(self._unsubmitted)
+
+    def _create_step(self, command: Compute) -> Step:
+        executor = self._executor
+        is_discarded = command.is_speculative and not executor.is_speculation_valid
+        return Step(
+            command.step,
+            command.batch_index,
+            command.is_warmup or is_discarded,
+            command.contributor_count,
+            command.consumed_batch_count,
+        )
+
+    def submit_gradients(self, gradients: Gradients) -> None:
+        """Contribute to the current step, and return once the next step can be computed.
+
+        The arrays may be reused at once. After a StepRefusedError, call this again or go on
+        iterating.
+        """
+        executor = self._executor
+        if command := self._unsubmitted:
+            compute_seconds = time.monotonic() - self._step_started_at
+            # The one gradient buffer holds the previous step's gradient until that is saved.
+            self._is_submission_interrupted = True
+            self._wait_for_outcome()
+            self._is_submission_interrupted = False
+            if executor.is_speculation_valid or not command.is_speculative:
+                is_finite = executor.store_gradients(gradients)
+                reply = Computed(command.request_id, is_finite, compute_seconds)
+                self._get_runtime().send_reply(reply)
+            self._unsubmitted = None
+        elif not self._is_submission_interrupted:
+            raise RuntimeError("submit_gradients needs a step from iter_steps, and only one call")
+        self._is_submission_interrupted = True
+        executor.queue.run_until_step(remove=False)
+        self._is_submission_interrupted = False
+
+    def _wait_for_outcome(self) -> None:
+        """Wait until the applied step is saved or rolled back."""
+        executor = self._executor
+        while executor.has_unsaved_step:
+            executor.queue.run_next_task()
+
+    @contextmanager
+    def extend_deadline(self, timeout: float) -> Iterator[None]:
+        """Suspend the progress timeout for up to `timeout` seconds."""
+        executor = self._executor
+        previous = executor.extended_until
+        executor.extended_until = max(previous, time.monotonic() + timeout)
+        try:
+            yield
+        finally:
+            executor.extended_until = previous
+
+    @contextmanager
+    def use_saved_state(self, timeout: float = 600.0) -> Iterator[int]:
+        """Wait until `state` is a saved step, yield its index and extend the deadline.
+
+        The index is the last submitted step's, or the one before if that step was aborted.
+        """
+        self._wait_for_outcome()
+        self._executor.wait_for_readers()
+        with self.extend_deadline(timeout):
+            yield self._executor.shard.position[0]
+
+    def predict_batch_indexes(self, first_step: int, count: int) -> list[int]:
+        """Return this group's batches in `count` steps from `first_step`, for prefetching.
+
+        An epoch change may alter the entries beyond the service's `--batch-lookahead`.
+        """
+        epoch = self._executor.epoch
+        if epoch is None:
+            return []
+        steps = range(first_step, min(first_step + count, self._executor.final_step + 1))
+        indexes = (get_batch_index(epoch.schedule, step, self.settings.group) for step in steps)
+        return [index for index in indexes if index is not None]

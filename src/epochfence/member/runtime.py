@@ -1,0 +1,74 @@
+"""Runs one member's executor, connections and watchdog beside the training thread."""
+
+import asyncio
+import threading
+from contextlib import ExitStack, suppress
+
+import uvloop
+
+from epochfence.member.client import MemberClient
+from epochfence.member.executor import Callbacks, RankExecutor, State
+from epochfence.member.memory_files import MemoryFiles
+from epochfence.member.settings import MemberSettings
+from epochfence.member.watchdog import Watchdog
+from epochfence.protocol.rank_messages import RankReply
+from epochfence.protocol.records import Address
+from epochfence.protocol.service_messages import KeepAlive
+from epochfence.protocol.sockets import raise_file_limit
+
+
+class MemberRuntime:
+    def __init__(
+        self,
+        settings: MemberSettings,
+        state: State,
+        callbacks: Callbacks,
+        environment: dict[str, str],
+    ) -> None:
+        raise_file_limit()
+        self._settings = settings
+        with ExitStack() as resources:
+            self._loop = uvloop.new_event_loop()
+            resources.callback(self._loop.close)
+            self.executor = RankExecutor(settings, state, callbacks, environment, self.send_reply)
+            resources.callback(self.executor.close)
+            memory = MemoryFiles(settings.data_directory) if settings.rank == 0 else None
+            if memory:
+                resources.callback(memory.close)
+            self.client = MemberClient(
+                settings, self.executor, memory, environment, self._record_heartbeat
+            )
+            if self.client.history:
+                resources.callback(self.client.history.close)
+            self._watchdog = Watchdog(settings.token)
+            resources.callback(self._watchdog.close)
+            self._loop.set_exception_handler(self._handle_loop_error)
+            self._task = self._loop.create_task(self.client.run())
+            thread = threading.Thread(target=self._run_loop, name="epochfence-loop", daemon=True)
+            thread.start()
+            resources.callback(thread.join)
+            resources.callback(self._loop.call_soon_threadsafe, self._task.cancel)
+            self.close = resources.pop_all().close
+
+    def send_reply(self, reply: RankReply) -> None:
+        """Send to the leader from any thread."""
+        with suppress(RuntimeError):  # The loop is closed.
+            self._loop.call_soon_threadsafe(self.client.send_reply, reply)
+
+    def _record_heartbeat(self, receiver: Address | None) -> None:
+        message = KeepAlive(self._settings.group, self._settings.rank, self.client.process_id)
+        self._watchdog.record_heartbeat(message, receiver)
+
+    def _handle_loop_error(self, _: asyncio.AbstractEventLoop, context: dict[str, object]) -> None:
+        error = context.get("exception")
+        if isinstance(error, Exception) and not isinstance(error, OSError):
+            self.executor.fail(error)
+
+    def _run_loop(self) -> None:
+        try:
+            self._loop.run_until_complete(self._task)
+        except asyncio.CancelledError:
+            # Transports close in the next iteration.
+            self._loop.run_until_complete(asyncio.sleep(0))
+        except Exception as error:
+            self.executor.fail(error)

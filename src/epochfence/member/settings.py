@@ -1,0 +1,116 @@
+"""A member's settings, from keywords or the environment."""
+
+import math
+import os
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import TypedDict, TypeVar, Unpack
+
+from epochfence.errors import ConfigurationError
+from epochfence.protocol.handshake import load_token
+from epochfence.protocol.records import Address, parse_addresses
+
+ValueT = TypeVar("ValueT")
+DEFAULT_DATA_DIRECTORY = Path(".epochfence")
+MAX_GROUP_SIZE = 4096
+
+
+class SettingKeywords(TypedDict, total=False):
+    """Each keyword overrides the environment variable EPOCHFENCE_<KEYWORD>."""
+
+    quorum: str | None
+    group: int | None
+    rank: int | None
+    group_size: int | None
+    data_dir: str | Path | None
+    token: str | None
+    token_file: str | Path | None
+    advertise_host: str | None
+    port_range: str | None
+    heal_rate_limit: float | None
+    stall_timeout: float | None
+    history_dir: str | Path | None
+
+
+@dataclass(frozen=True)
+class MemberSettings:
+    quorum: tuple[Address, ...]
+    group: int
+    rank: int = 0
+    group_size: int = 1
+    data_directory: Path = DEFAULT_DATA_DIRECTORY
+    """This member's own directory: `<data_dir>/group-<group>/rank-<rank>`."""
+    token: str = field(default="", repr=False)
+    advertise_host: str | None = None
+    ports: range = range(1)
+    heal_rate_limit: float | None = None
+    stall_timeout: float | None = None
+    history_directory: Path | None = None
+
+
+def parse_port_range(text: str) -> range:
+    first, _, last = text.partition("-")
+    ports = range(int(first), int(last or first) + 1)
+    if not (ports and ports.start >= 1 and ports.stop <= 65536):
+        raise ValueError("expected FIRST-LAST with 1 <= FIRST <= LAST <= 65535")
+    return ports
+
+
+def _parse_index(text: str) -> int:
+    if int(text) < 0:
+        raise ValueError("expected a non-negative integer")
+    return int(text)
+
+
+def _parse_positive(text: str) -> float:
+    if not 0 < float(text) < math.inf:
+        raise ValueError("expected a positive number")
+    return float(text)
+
+
+def load_settings(**keywords: Unpack[SettingKeywords]) -> MemberSettings:
+    if unknown := keywords.keys() - SettingKeywords.__optional_keys__:
+        raise ConfigurationError(
+            f"unknown setting {min(unknown)!r}; the settings are "
+            + ", ".join(sorted(SettingKeywords.__optional_keys__))
+        )
+
+    def read_setting(name: str, parse: Callable[[str], ValueT]) -> ValueT | None:
+        value, source = keywords.get(name), name
+        if value is None:
+            source = f"EPOCHFENCE_{name.upper()}"
+            value = os.environ.get(source) or None
+        try:
+            return None if value is None else parse(str(value))
+        except ValueError as error:
+            raise ConfigurationError(f"{source}={value!r} is invalid: {error}") from error
+
+    quorum, group = read_setting("quorum", parse_addresses), read_setting("group", _parse_index)
+    if quorum is None or group is None:
+        name = "quorum" if quorum is None else "group"
+        raise ConfigurationError(
+            f"set EPOCHFENCE_{name.upper()} or pass {name}=, or start the program with "
+            "`epochfence run`"
+        )
+    rank, group_size = read_setting("rank", _parse_index), read_setting("group_size", _parse_index)
+    rank, group_size = rank or 0, 1 if group_size is None else group_size
+    if not rank < group_size <= MAX_GROUP_SIZE:
+        raise ConfigurationError(
+            f"rank={rank} and group_size={group_size} violate rank < group_size <= {MAX_GROUP_SIZE}"
+        )
+    default_root = DEFAULT_DATA_DIRECTORY / f"{quorum[0].host}-{quorum[0].port}"
+    root = read_setting("data_dir", Path) or default_root
+    return MemberSettings(
+        quorum,
+        group,
+        rank,
+        group_size,
+        root.absolute() / f"group-{group}" / f"rank-{rank}",
+        load_token(keywords.get("token"), keywords.get("token_file")),
+        read_setting("advertise_host", str),
+        read_setting("port_range", parse_port_range) or range(1),
+        read_setting("heal_rate_limit", _parse_positive),
+        read_setting("stall_timeout", _parse_positive),
+        read_setting("history_dir", Path),
+    )

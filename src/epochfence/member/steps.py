@@ -1,0 +1,29 @@
+"""The values that a training program gets from its Replica."""
+
+from dataclasses import dataclass
+
+GROUP_SUM_KEY = "epochfence.group_sum"
+
+
+@dataclass(frozen=True, slots=True)
+class Step:
+    index: int
+    """Counts from 1, and may repeat after an abort."""
+    batch_index: int
+    """Equal on all ranks of a group. No batch index goes into two saved steps."""
+    is_warmup: bool
+    """The gradient will be discarded."""
+    contributor_count: int
+    """The groups that contribute to this step, as the current epoch plans it."""
+    consumed_batch_count: int
+    """The batches in all earlier steps."""
+
+
+@dataclass(frozen=True, slots=True)
+class SavedStep:
+    index: int
+    epoch: int
+    checksum: str
+    """The checksum of this rank's state, as hex."""
+    batch_indexes: dict[int, int]
+    """The batch of each contributing group."""

@@ -1,0 +1,119 @@
+"""The commands that wait for the training thread, which runs them only inside library calls."""
+
+import logging
+import threading
+import time
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import Future
+from typing import TypeVar
+
+from epochfence.errors import StepRefusedError
+from epochfence.protocol.rank_messages import Compute, Finish
+
+logger = logging.getLogger(__name__)
+STALL_LOG_DELAY_SECONDS = 2.0
+STALL_LOG_INTERVAL_SECONDS = 30.0
+POLL_SECONDS = 0.1
+
+ResultT = TypeVar("ResultT")
+Task = Callable[[], None]
+Item = Compute | Finish | Task
+
+
+class TrainerQueue:
+    def __init__(self, stall_timeout: float | None) -> None:
+        self._stall_timeout = stall_timeout
+        self._condition = threading.Condition()
+        self._items: deque[Item] = deque()
+        self._error: BaseException | None = None
+        self._logged_stall: tuple[float, str | None] = (0.0, None)
+        self.stall_reason: str | None = "not connected to the group yet"
+        self.is_blocked = False
+
+    @property
+    def has_failed(self) -> bool:
+        return self._error is not None
+
+    def put_item(self, item: Item) -> None:
+        with self._condition:
+            self._items.append(item)
+            self._condition.notify()
+
+    def submit_task(self, function: Callable[[], ResultT]) -> Future[ResultT]:
+        """Queue `function`. Its exception reaches the caller of the library too."""
+        future: Future[ResultT] = Future()
+
+        def run_function() -> None:
+            if future.set_running_or_notify_cancel():
+                try:
+                    future.set_result(function())
+                except BaseException as error:
+                    future.set_exception(error)
+                    self.fail(error)
+                    raise
+
+        self.put_item(run_function)
+        return future
+
+    def fail(self, error: BaseException) -> None:
+        """Make this and every later wait of the training thread raise `error`."""
+        with self._condition:
+            self._error = self._error or error
+            self._condition.notify()
+
+    def run_until_step(self, *, remove: bool) -> Compute | Finish:
+        """Run tasks until a step or the end of the iteration is next, and return it."""
+        while True:
+            with self._condition:
+                self._wait_for_item(lambda _: True, None)
+                item = self._items[0]
+                if isinstance(item, Compute | Finish) and not remove:
+                    return item
+                self._items.popleft()
+            if isinstance(item, Compute | Finish):
+                return item
+            item()
+
+    def run_next_task(self, timeout: float | None = None) -> None:
+        """Run the first task, even if steps precede it."""
+        with self._condition:
+            index = self._wait_for_item(callable, timeout)
+            task = self._items[index]
+            del self._items[index]
+        assert callable(task)
+        task()
+
+    def _wait_for_item(self, is_match: Callable[[Item], bool], timeout: float | None) -> int:
+        started_at = progressed_at = time.monotonic()
+        try:
+            while True:
+                if self._error is not None:
+                    raise self._error
+                for index, item in enumerate(self._items):
+                    if is_match(item):
+                        return index
+                now, reason = time.monotonic(), self.stall_reason
+                if timeout is not None and now - started_at > timeout:
+                    raise StepRefusedError(reason or f"no step was saved for {timeout:g} s")
+                if reason is None:
+                    progressed_at = now
+                else:
+                    self._report_stall(reason, now - progressed_at, now)
+                self.is_blocked = True
+                self._condition.wait(POLL_SECONDS)
+        finally:
+            self.is_blocked = False
+
+    def _report_stall(self, reason: str, stalled_seconds: float, now: float) -> None:
+        if self._stall_timeout is not None and stalled_seconds > self._stall_timeout:
+            raise StepRefusedError(reason)
+        logged_at, logged_reason = self._logged_stall
+        interval = (
+            STALL_LOG_INTERVAL_SECONDS if reason == logged_reason else STALL_LOG_DELAY_SECONDS
+        )
+        if stalled_seconds > STALL_LOG_DELAY_SECONDS and now - logged_at > interval:
+            self._logged_stall = (now, reason)
+            logger.warning(
+                "stalled for %.0f s: %s", stalled_seconds, reason, extra={"cause": reason}
+            )

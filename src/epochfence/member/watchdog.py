@@ -1,0 +1,100 @@
+"""A child process that heartbeats for a member whose interpreter is busy.
+
+A thread cannot do this, since it needs the GIL. The member's event loop writes to the watchdog on
+every heartbeat. When those writes stop although the member is not stopped, the watchdog sends
+KeepAlive messages in its place.
+"""
+
+import os
+import signal
+import socket
+import subprocess
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from epochfence.errors import RefusedError
+from epochfence.protocol.framing import encode_frame
+from epochfence.protocol.handshake import Channel
+from epochfence.protocol.records import Address, Record
+from epochfence.protocol.service_messages import KeepAlive
+from epochfence.protocol.sockets import connect_blocking, register_socket
+
+SILENCE_SECONDS = 0.2
+MAX_DATAGRAM_BYTES = 1 << 16
+
+
+class Watch(Record, frozen=True):
+    receiver: Address | None
+    token: str
+    message: KeepAlive
+
+
+class Watchdog:
+    """The member's side. The child exits when the member does."""
+
+    def __init__(self, token: str) -> None:
+        self._token = token
+        self._socket, child_socket = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        register_socket(self._socket).setblocking(False)
+        with child_socket:
+            self._process = subprocess.Popen(
+                [sys.executable, "-P", "-m", __name__, str(os.getpid())],
+                stdin=child_socket.fileno(),
+                stdout=subprocess.DEVNULL,
+                env={**os.environ, "PYTHONPATH": os.pathsep.join(filter(None, sys.path))},
+                process_group=0,
+            )
+
+    def record_heartbeat(self, message: KeepAlive, receiver: Address | None) -> None:
+        with suppress(OSError):
+            self._socket.send(msgspec.msgpack.encode(Watch(receiver, self._token, message)))
+
+    def close(self) -> None:
+        self._socket.close()
+        self._process.kill()
+        self._process.wait()
+
+
+def _is_running(pid: int) -> bool:
+    """Return False for a stopped or dead process."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2][:1] not in b"TtZX"
+    except OSError:
+        return False
+
+
+def _watch_member(pid: int) -> None:
+    member = socket.socket(fileno=sys.stdin.fileno())
+    member.settimeout(SILENCE_SECONDS)
+    watch: Watch | None = None
+    connection: socket.socket | None = None
+    while os.getppid() == pid:
+        try:
+            data = member.recv(MAX_DATAGRAM_BYTES)
+        except TimeoutError:
+            if watch and watch.receiver and _is_running(pid):
+                channel = Channel.GROUP if watch.message.rank else Channel.SERVICE
+                try:
+                    connection = connection or connect_blocking(
+                        watch.receiver, channel, watch.token
+                    )
+                    connection.sendall(encode_frame(watch.message))
+                except (OSError, RefusedError):
+                    connection = None
+            continue
+        if not data:
+            return
+        watch = msgspec.msgpack.decode(data, type=Watch)
+        if connection is not None:
+            connection.close()
+            connection = None
+
+
+if __name__ == "__main__":
+    # A scheduler signals every process of a job, and the member needs heartbeats while it drains.
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    with suppress(ConnectionError):
+        _watch_member(int(sys.argv[1]))
