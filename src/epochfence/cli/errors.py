@@ -1,0 +1,54 @@
+"""Exit codes, and the conversion of expected errors to a one-line message."""
+
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from enum import IntEnum
+
+from epochfence.errors import ConfigurationError, EpochfenceError, RefusedError, StorageError
+
+
+class ExitCode(IntEnum):
+    SUCCESS = 0
+    FAILURE = 1
+    CONFIGURATION = 2
+    UNREACHABLE = 3
+    REFUSED = 4
+    STORAGE = 5
+    FENCED = 6
+    TIMEOUT = 7
+
+
+class CommandError(EpochfenceError):
+    """Ends a command with a message and a chosen exit code."""
+
+    def __init__(self, message: str, exit_code: int = ExitCode.FAILURE) -> None:
+        super().__init__(message)
+        self.exit_code = exit_code
+
+
+_EXIT_CODES: tuple[tuple[type[Exception], ExitCode], ...] = (
+    (ConfigurationError, ExitCode.CONFIGURATION),
+    (RefusedError, ExitCode.REFUSED),
+    (TimeoutError, ExitCode.TIMEOUT),
+    (ConnectionError, ExitCode.UNREACHABLE),
+    (StorageError, ExitCode.STORAGE),
+    (OSError, ExitCode.STORAGE),
+)
+
+
+def get_exit_code(error: Exception) -> int:
+    if isinstance(error, CommandError):
+        return error.exit_code
+    return next((code for kind, code in _EXIT_CODES if isinstance(error, kind)), ExitCode.FAILURE)
+
+
+@contextmanager
+def exit_on_error() -> Iterator[None]:
+    """Print an EpochfenceError or OSError as plain text, never as markup, and exit."""
+    try:
+        yield
+    except (EpochfenceError, OSError) as error:
+        message = " ".join(str(error).splitlines()) or type(error).__name__
+        print(f"epochfence: error: {message}", file=sys.stderr, flush=True)
+        raise SystemExit(get_exit_code(error)) from None

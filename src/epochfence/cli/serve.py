@@ -1,0 +1,81 @@
+"""`epochfence serve`: the quorum service."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from epochfence.cli import options
+from epochfence.cli.errors import CommandError, ExitCode
+from epochfence.quorum.settings import QuorumSettings, get_majority
+
+if TYPE_CHECKING:
+    from epochfence.protocol.records import Address
+    from epochfence.quorum.server import QuorumServer
+
+
+def run_service(
+    groups: Annotated[int, typer.Option(help="The number of replica groups.")],
+    data_directory: Annotated[
+        Path, typer.Option("--data-dir", help="Directory of the service's log.")
+    ],
+    listen: Annotated[
+        str, typer.Option(metavar="HOST:PORT", help="Listening address. Port 0 picks a free port.")
+    ] = "127.0.0.1:29510",
+    min_replicas: options.MinReplicasOption = None,
+    contributors: options.ContributorsOption = None,
+    heartbeat_timeout: options.HeartbeatTimeoutOption = QuorumSettings.heartbeat_timeout,
+    progress_timeout: options.ProgressTimeoutOption = QuorumSettings.progress_timeout,
+    link_timeout: options.LinkTimeoutOption = QuorumSettings.link_timeout,
+    reconfiguration_hold: options.ReconfigurationHoldOption = QuorumSettings.reconfiguration_hold,
+    batch_lookahead: options.BatchLookaheadOption = QuorumSettings.batch_lookahead,
+    checkpoint_interval: options.CheckpointIntervalOption = QuorumSettings.checkpoint_interval,
+    http: options.HttpOption = None,
+    history_directory: options.HistoryDirectoryOption = None,
+    token_file: options.TokenFileOption = None,
+    log_format: options.LogFormatOption = options.LogFormat.TEXT,
+) -> None:
+    """Run the quorum service until SIGTERM or SIGINT."""
+    import logging
+
+    import uvloop
+
+    from epochfence.protocol.handshake import load_token
+    from epochfence.protocol.records import parse_address
+    from epochfence.quorum.server import QuorumServer, ServiceFencedError
+
+    settings = QuorumSettings(
+        groups,
+        get_majority(groups) if min_replicas is None else min_replicas,
+        contributors,
+        heartbeat_timeout,
+        progress_timeout,
+        link_timeout,
+        reconfiguration_hold,
+        batch_lookahead,
+        checkpoint_interval,
+    )
+    http_address = None if http is None else parse_address(http)
+    token = load_token(token_file=token_file)
+    logging.basicConfig(level=logging.INFO)
+    server = QuorumServer(settings, parse_address(listen), data_directory, token, history_directory)
+    try:
+        uvloop.run(_serve_until_signal(server, http_address, token))
+    except ServiceFencedError as error:
+        raise CommandError(str(error), ExitCode.FENCED) from error
+
+
+async def _serve_until_signal(
+    server: "QuorumServer", http_address: "Address | None", token: str
+) -> None:
+    import asyncio
+    import signal
+    from contextlib import AsyncExitStack, suppress
+
+    async with AsyncExitStack() as stack:
+        serving = asyncio.create_task(server.serve_forever())
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, serving.cancel)
+        print(f"listening on {server.address}", flush=True)
+        with suppress(asyncio.CancelledError):
+            await serving
