@@ -1,0 +1,28 @@
+"""`epochfence check`: checks a history directory against the promises."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+
+def run_check(
+    history: Annotated[Path, typer.Argument(help="The directory with the history files.")],
+    as_json: Annotated[bool, typer.Option("--json", help="Print the report as JSON.")] = False,
+) -> None:
+    """Check a recorded history against promises P1 to P8.
+
+    Exits with 0 if all promises hold, 1 on a violation and 2 if the history is unreadable.
+    """
+    import msgspec
+
+    from epochfence.errors import ConfigurationError
+    from epochfence.testing.checker import check_history, format_report
+
+    try:
+        report = check_history(history)
+    except ConfigurationError as error:
+        typer.echo(f"error: {error}", err=True)
+        raise typer.Exit(2) from error
+    typer.echo(msgspec.json.encode(report).decode() if as_json else format_report(report))
+    raise typer.Exit(1 if report.violations else 0)
