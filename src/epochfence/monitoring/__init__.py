@@ -1,0 +1,1 @@
+"""Logs, metrics, the web dashboard and the terminal view. All of them only read the job."""

@@ -1,0 +1,138 @@
+"""The read-only HTTP endpoints: dashboard, status, metrics and health."""
+
+import asyncio
+import base64
+import hmac
+import ipaddress
+import logging
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, closing
+from importlib.resources import files
+from pathlib import PurePath
+
+from aiohttp import web
+from aiohttp.http_exceptions import HttpProcessingError
+
+from epochfence.monitoring.sampler import Document, Sample, StatusSampler
+from epochfence.protocol.records import Address
+from epochfence.protocol.sockets import create_listener
+from epochfence.protocol.status import Status
+
+logger = logging.getLogger(__name__)
+# A client's malformed request is no error of the service.
+logger.addFilter(
+    lambda record: not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
+)
+
+KEEPALIVE_TIMEOUT_SECONDS = 75.0
+SHUTDOWN_TIMEOUT_SECONDS = 0.5
+ASSET_CONTENT_TYPES = {
+    ".html": "text/html; charset=utf-8",
+    ".css": "text/css; charset=utf-8",
+    ".js": "text/javascript; charset=utf-8",
+    ".svg": "image/svg+xml",
+}
+COMMON_HEADERS = {
+    "Cache-Control": "no-store",
+    "Content-Security-Policy": "default-src 'self'; base-uri 'none'; form-action 'none'",
+    "X-Content-Type-Options": "nosniff",
+}
+SAMPLE_ROUTES: dict[str, Callable[[Sample], Document]] = {
+    "/api/dashboard": lambda sample: sample.dashboard_document,
+    "/api/status": lambda sample: sample.status_document,
+    "/metrics": lambda sample: sample.metrics_document,
+}
+
+
+def _load_assets() -> dict[str, Document]:
+    assets = {
+        f"/{path.name}": Document(path.read_bytes(), content_type)
+        for path in (files("epochfence.monitoring") / "assets").iterdir()
+        if (content_type := ASSET_CONTENT_TYPES.get(PurePath(path.name).suffix))
+    }
+    assets["/"] = assets.pop("/index.html")
+    return assets
+
+
+def _parse_credential(authorization: str) -> bytes:
+    """Return the Bearer token or the Basic password, or no bytes if the header is malformed."""
+    scheme, _, value = authorization.partition(" ")
+    credential = value.strip().encode(errors="surrogateescape")
+    if scheme.lower() == "bearer":
+        return credential
+    try:
+        return base64.b64decode(credential).partition(b":")[2] if scheme.lower() == "basic" else b""
+    except ValueError:
+        return b""
+
+
+def _create_text_response(status_code: int, text: str, **headers: str) -> web.Response:
+    return web.Response(status=status_code, text=text + "\n", headers=COMMON_HEADERS | headers)
+
+
+class _RequestHandler:
+    def __init__(self, sampler: StatusSampler, required_token: str) -> None:
+        self._sampler = sampler
+        self._required_token = required_token.encode()
+        self._assets = _load_assets()
+
+    async def handle_request(self, request: web.BaseRequest) -> web.Response:
+        if request.method not in ("GET", "HEAD"):
+            return _create_text_response(405, "only GET and HEAD are allowed", Allow="GET, HEAD")
+        if request.path == "/healthz":
+            # A restart ends no stall, so this reports only that the event loop runs.
+            return _create_text_response(200, "ok")
+        if self._required_token and not hmac.compare_digest(
+            _parse_credential(request.headers.get("Authorization", "")), self._required_token
+        ):
+            response = _create_text_response(
+                401, "send the job's token as a Bearer token, or as the password of any user name"
+            )
+            response.headers["WWW-Authenticate"] = 'Basic realm="epochfence", charset="UTF-8"'
+            return response
+        if get_document := SAMPLE_ROUTES.get(request.path):
+            if self._sampler.sample is None:
+                return _create_text_response(503, "the status is unavailable; see the service log")
+            return self._create_response(request, get_document(self._sampler.sample))
+        if asset := self._assets.get(request.path):
+            return self._create_response(request, asset)
+        return _create_text_response(404, f"the paths are /, {', '.join(SAMPLE_ROUTES)}, /healthz")
+
+    @staticmethod
+    def _create_response(request: web.BaseRequest, document: Document) -> web.Response:
+        headers = COMMON_HEADERS | {"Content-Type": document.content_type}
+        if "gzip" not in request.headers.get("Accept-Encoding", ""):
+            return web.Response(body=document.body, headers=headers)
+        headers["Content-Encoding"] = "gzip"
+        return web.Response(body=document.compressed_body, headers=headers)
+
+
+@asynccontextmanager
+async def serve_http(
+    get_status: Callable[[], Status], address: Address, token: str
+) -> AsyncIterator[Address]:
+    """Serve on the running event loop, and yield the bound address.
+
+    On a non-loopback `address`, every path but /healthz requires `token`. Raises
+    ConfigurationError if that token is empty or the address cannot be bound.
+    """
+    with closing(create_listener(address.host, [address.port], token)) as listener:
+        bound_address = Address(*listener.getsockname()[:2])
+        is_loopback = ipaddress.ip_address(bound_address.host).is_loopback
+        sampler = StatusSampler(get_status)
+        sampler.take_sample()
+        server = web.Server(
+            _RequestHandler(sampler, "" if is_loopback else token).handle_request,
+            access_log=None,
+            logger=logger,
+            keepalive_timeout=KEEPALIVE_TIMEOUT_SECONDS,
+        )
+        runner = web.ServerRunner(server, shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS)
+        await runner.setup()
+        sampling = asyncio.create_task(sampler.sample_forever())
+        try:
+            await web.SockSite(runner, listener).start()
+            yield bound_address
+        finally:
+            sampling.cancel()
+            await runner.cleanup()

@@ -1,0 +1,107 @@
+"""Prometheus metrics. No label holds a group id or job text, so the series count is constant."""
+
+from collections.abc import Iterator
+
+from prometheus_client import generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from epochfence.monitoring.summary import STALL_KINDS, Summary
+from epochfence.protocol.status import Status
+
+COUNTER_DESCRIPTIONS = {
+    "commits": "Saved steps.",
+    "contributed_batches": "Batches in saved steps. Its rate is the goodput.",
+    "epochs": "Epochs started.",
+    "aborted_attempts": "Attempts at a step that were aborted.",
+    "removals": "Groups removed from an epoch after a failure.",
+    "checksum_mismatches": "Attempts whose checksums differed between groups.",
+    "rejected_gradients": "Non-finite gradients that were left out.",
+    "stale_messages": "Messages rejected for an old epoch, attempt or session.",
+    "refused_connections": "Connections refused for their token, version, job or identity.",
+    "transfers_opened": "Transfers opened.",
+    "transfers_completed": "Transfers completed.",
+    "transfers_aborted": "Transfers aborted.",
+    "checkpoints": "Checkpoints completed.",
+    "service_pauses": "Times that the service itself did not run for over 0.4 s.",
+}
+
+
+def _list_gauges(status: Status, summary: Summary) -> list[tuple[str, float | None, str]]:
+    transfers, slowest = status.transfers, summary.slowest_groups
+    sync_seconds = [
+        g.sync_seconds for g in status.group_details if g.state in ("training", "spare")
+    ]
+    return [
+        ("term", status.term, "The term of the service."),
+        ("uptime_seconds", status.uptime_seconds, "Time since the term began."),
+        ("epoch", status.epoch, "The current epoch."),
+        ("saved_step", status.saved_step, "The last saved step."),
+        ("saved_step_age_seconds", status.saved_step_age_seconds, "Time since the last commit."),
+        ("checkpoint_step", status.checkpoint_step, "The step of the newest complete checkpoint."),
+        ("consumed_batches", status.batch_count, "Batches in all saved steps of the job."),
+        ("step_seconds", status.step_seconds, "Median of the recent intervals between commits."),
+        ("finished", status.is_finished, "1 once the final step is saved."),
+        ("configured_groups", status.group_count, "The value of --groups."),
+        ("min_replicas", status.min_replicas, "The value of --min-replicas."),
+        ("group_size", status.group_size, "Members per group."),
+        ("epoch_groups", len(status.groups), "Groups in the current epoch."),
+        ("contributors", status.contributor_count, "Groups that contribute to the next step."),
+        (
+            "compute_median_seconds",
+            summary.median_compute_seconds,
+            "Last gradient computation of the median contributor.",
+        ),
+        (
+            "compute_max_seconds",
+            slowest[0].compute_seconds if slowest else None,
+            "Last gradient computation of the slowest contributor.",
+        ),
+        ("slowest_group", slowest[0].group if slowest else None, "Id of the slowest contributor."),
+        ("sync_max_seconds", max(sync_seconds, default=None), "Slowest last disk sync of a group."),
+        ("open_transfers", len(transfers), "Open transfers."),
+        (
+            "transfers_falling_behind",
+            sum(transfer.is_falling_behind for transfer in transfers),
+            "Open transfers whose learner replays more slowly than the job saves steps.",
+        ),
+        (
+            "transfer_remaining_bytes",
+            sum(t.progress.total_bytes - t.progress.verified_bytes for t in transfers),
+            "Snapshot bytes that the open transfers still need.",
+        ),
+        (
+            "transfer_bytes_per_second",
+            sum(transfer.bytes_per_second for transfer in transfers),
+            "Combined snapshot rate of the open transfers.",
+        ),
+    ]
+
+
+class _StatusCollector(Collector):
+    def __init__(self, status: Status, summary: Summary) -> None:
+        self._status, self._summary = status, summary
+
+    def collect(self) -> Iterator[Metric]:
+        status, summary = self._status, self._summary
+        for name, value, description in _list_gauges(status, summary):
+            # A value of None gives a family without a sample.
+            yield GaugeMetricFamily(f"epochfence_{name}", description, value)
+
+        stalled = GaugeMetricFamily("epochfence_stalled", "1 during a stall.", labels=["kind"])
+        for kind in STALL_KINDS:
+            stalled.add_metric([kind], kind == status.stall_kind)
+        yield stalled
+
+        groups = GaugeMetricFamily("epochfence_groups", "Groups by state.", labels=["state"])
+        for state, count in summary.state_counts.items():
+            groups.add_metric([state], count)
+        yield groups
+
+        for name, count in status.counters.items():
+            description = COUNTER_DESCRIPTIONS.get(name, name)
+            yield CounterMetricFamily(f"epochfence_{name}", description, count)
+
+
+def encode_metrics(status: Status, summary: Summary) -> bytes:
+    return generate_latest(_StatusCollector(status, summary))

@@ -1,0 +1,83 @@
+"""Samples the status at a fixed interval, and encodes each sample at most once per format."""
+
+import asyncio
+import gzip
+import logging
+from collections.abc import Callable
+from functools import cached_property
+
+import msgspec
+
+from epochfence.monitoring.metrics import encode_metrics
+from epochfence.monitoring.series import ProgressSeries
+from epochfence.monitoring.summary import Summary, create_summary
+from epochfence.protocol.status import Status
+
+logger = logging.getLogger(__name__)
+SAMPLE_INTERVAL_SECONDS = 1.0
+
+
+class Document:
+    """A response body that all viewers share."""
+
+    def __init__(self, body: bytes, content_type: str) -> None:
+        self.body = body
+        self.content_type = content_type
+
+    @cached_property
+    def compressed_body(self) -> bytes:
+        return gzip.compress(self.body, compresslevel=1)
+
+
+class Sample:
+    """One status. A format that nobody requests is never encoded."""
+
+    def __init__(self, status: Status, series: ProgressSeries) -> None:
+        self._status, self._series = status, series
+
+    @cached_property
+    def _summary(self) -> Summary:
+        return create_summary(self._status)
+
+    @cached_property
+    def status_document(self) -> Document:
+        return Document(msgspec.json.encode(self._status), "application/json")
+
+    @cached_property
+    def dashboard_document(self) -> Document:
+        content = {
+            "status": msgspec.Raw(self.status_document.body),
+            "summary": self._summary,
+            "points": self._series.get_points(),
+            "stalls": list(self._series.stalls),
+        }
+        return Document(msgspec.json.encode(content), "application/json")
+
+    @cached_property
+    def metrics_document(self) -> Document:
+        body = encode_metrics(self._status, self._summary)
+        return Document(body, "text/plain; version=0.0.4; charset=utf-8")
+
+
+class StatusSampler:
+    def __init__(self, get_status: Callable[[], Status]) -> None:
+        self._get_status = get_status
+        self._series = ProgressSeries()
+        self.sample: Sample | None = None
+        """None while `get_status` fails, so that no stale sample is served as current."""
+
+    def take_sample(self) -> None:
+        try:
+            status = self._get_status()
+            self._series.add_status(status)
+        except Exception:
+            # An exception that reached the event loop would stop the service.
+            logger.exception("cannot sample the status")
+            self.sample = None
+        else:
+            self.sample = Sample(status, self._series)
+
+    async def sample_forever(self) -> None:
+        while True:
+            await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
+            self.take_sample()
