@@ -23,7 +23,7 @@ if TYPE_CHECKING:
 
 TICK_SECONDS = 0.005
 MAX_EXCHANGE_COUNT = 32
-PROBE_CONCURRENCY = 4
+FIRST_PROBE_COUNT, PROBE_CONCURRENCY = 2, 6
 MIN_BACKOFF_SECONDS, MAX_BACKOFF_SECONDS = 0.01, 0.25
 REFRESH_SECONDS = 0.1
 MAX_CORRUPTION_COUNT = 3
@@ -163,6 +163,12 @@ class Download:
         manifest = self._staging.manifest
         stalled = {exchange.address for exchange in overdue}
         ready = [s for s in offering if s.request_time <= now and s.address not in stalled]
+        # The first source to answer does not get all the work while others are yet to be asked.
+        has_unprobed = any(
+            not (source.is_probed or source.address in stalled) for source in self._sources.values()
+        )
+        is_spread = has_unprobed and len(offering) < self._link.stream_count
+        load_limit = 2 if is_spread else MAX_EXCHANGE_COUNT
         while len(self._exchanges) < MAX_EXCHANGE_COUNT:
             streams = [each for each in self._exchanges if each.request.chunks]
             timely = [each for each in streams if each not in overdue]
@@ -175,7 +181,7 @@ class Download:
             if len(timely) >= self._link.stream_count or count <= 0 or not claimable:
                 return False
             loads = Counter(each.address for each in streams)
-            usable = [s for s in ready if not (s.is_contended and loads[s.address])]
+            usable = [s for s in ready if loads[s.address] < (1 if s.is_contended else load_limit)]
             pool = unclaimed
             if not (candidates := [source for source in usable if source.available & pool]):
                 pool = claimable
@@ -232,9 +238,13 @@ class Download:
         probe_count = sum(not e.request.chunks and e not in overdue for e in self._exchanges)
         busy = {exchange.address for exchange in self._exchanges}
         due = [s for s in self._sources.values() if s.probe_time <= now and s.address not in busy]
-        is_exploring = is_starved or offering_count + probe_count < self._link.stream_count
+        has_unclaimed = self._needed.difference(*(e.request.chunks for e in self._exchanges))
+        lacks_sources = offering_count + probe_count < self._link.stream_count
+        is_exploring = is_starved or (lacks_sources and bool(has_unclaimed))
+        has_answer = any(source.is_probed for source in self._sources.values())
+        probe_limit = PROBE_CONCURRENCY if has_answer else FIRST_PROBE_COUNT
         for source in sorted(due, key=lambda source: source.probe_time):
-            if probe_count >= PROBE_CONCURRENCY or len(self._exchanges) >= MAX_EXCHANGE_COUNT:
+            if probe_count >= probe_limit or len(self._exchanges) >= MAX_EXCHANGE_COUNT:
                 return
             if source.is_probed or not is_exploring:
                 if now - self._last_probe_time < (TICK_SECONDS if is_starved else REFRESH_SECONDS):

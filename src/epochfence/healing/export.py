@@ -252,7 +252,8 @@ def _replay_rank(
     with closing(Shard(state)) as shard:
         for step in range(job.checkpoint.step + 1, job.value.step + 1):
             checksum = history.resolve_step(step, scope).update_checksum
-            apply_update(state, fetcher.fetch_update(checksum, step, scope)[0].gradients, step)
+            update, _ = fetcher.fetch_update(checksum, step, scope)
+            apply_update(state, update.create_apply_argument(update.link), step)
             shard.check_bindings()
         manifest = shard.compute_manifest()
     if manifest.checksum != job.value.checksums[rank]:

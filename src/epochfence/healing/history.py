@@ -8,6 +8,10 @@ from epochfence.healing.messages import MAX_MANIFEST_COUNT
 from epochfence.protocol.records import StepValue
 
 
+class ForeignBaseError(Exception):
+    """A state is not in the job's history."""
+
+
 class HistoryEntry(NamedTuple):
     step: int
     checksum: str
@@ -44,6 +48,13 @@ class History:
     def get_entry(self, step: int) -> HistoryEntry:
         """Return the entry of a step that is resolved."""
         return self._entries[step]
+
+    def resolve_base(self, step: int, checksum: str, scope: FetchScope) -> HistoryEntry:
+        """Return the entry of `step`. Raises ForeignBaseError unless it has `checksum`."""
+        entry = self.resolve_step(step, scope)
+        if entry.checksum != checksum:
+            raise ForeignBaseError(f"step {step} has checksum {entry.checksum}, not {checksum}")
+        return entry
 
     def forget_step(self, step: int) -> None:
         """Bound memory during a long replay. A later lookup walks the chain again."""

@@ -49,8 +49,9 @@ class LinkEstimate:
         if median_seconds > SLOW_REQUEST_SECONDS:
             self.stream_count = max(MIN_STREAM_COUNT, self.stream_count - 1)
             self.batch_bytes = max(MIN_BATCH_BYTES, self.batch_bytes // 2)
-        elif max(seconds, median_seconds) < FAST_REQUEST_SECONDS:
+        elif median_seconds < SLOW_REQUEST_SECONDS / 2:
             self.stream_count = min(MAX_STREAM_COUNT, self.stream_count + 1)
+        if max(seconds, median_seconds) < FAST_REQUEST_SECONDS:
             self.batch_bytes = min(MAX_BATCH_BYTES, max(self.batch_bytes, 2 * byte_count))
 
     def count_batch_chunks(self, chunk_bytes: int, object_bytes: int) -> int:

@@ -11,10 +11,6 @@ BATCH_SECONDS = 0.5
 """A learner that is behind hashes its state, and yields the training thread, this often."""
 
 
-class ForeignBaseError(Exception):
-    """The live state is not a state of the job's history."""
-
-
 class ChecksumMismatchError(Exception):
     """A replay gave another state than the job saved."""
 
@@ -29,12 +25,10 @@ def replay_batch(
 
     The position is invalid while the state is unverified, and stays so after an error.
     """
-    base_step, base_checksum = shard.position
+    base_step = shard.position[0]
     deadline = time.monotonic() + BATCH_SECONDS
     reached = None
     while (update := feed.take_update()) is not None:
-        if reached is None and update.link.base_checksum != base_checksum:
-            raise ForeignBaseError
         reached = history.get_entry(update.link.step)
         shard.invalidate_position()
         apply_update(update)

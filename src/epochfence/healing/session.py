@@ -15,10 +15,10 @@ from epochfence.healing.download import DownloadCancelledError
 from epochfence.healing.environment import describe_differences
 from epochfence.healing.feed import UpdateFeed
 from epochfence.healing.fetcher import Fetcher, FetchScope, MissingDataError, Transfer
-from epochfence.healing.history import History
+from epochfence.healing.history import ForeignBaseError, History
 from epochfence.healing.messages import TransferTag
 from epochfence.healing.planner import Plan, Position, choose_plan
-from epochfence.healing.replay import ChecksumMismatchError, ForeignBaseError, replay_batch
+from epochfence.healing.replay import ChecksumMismatchError, replay_batch
 from epochfence.healing.spool import Spool
 from epochfence.protocol.rank_messages import Heal, RankPosition, RankReply
 from epochfence.protocol.records import NO_STEP, HealProgress, Snapshot, StepValue
@@ -199,8 +199,6 @@ class HealSession:
         snapshot = self._get_base(command.snapshot)
         with self._learner.state_lock:
             position = self._shard.position
-        if position[0] == history.target.step and position != history.target[:2]:
-            self._unusable.add(position)
         plan = choose_plan(
             self._shard,
             self._fetcher,
@@ -227,6 +225,8 @@ class HealSession:
 
     def _run_plan(self, plan: Plan, history: History, scope: FetchScope) -> None:
         base_step = plan.base[0]
+        if plan.manifest is None:
+            history.resolve_base(*plan.base, scope)
         self._spool.discard_through(base_step)
         self._spool.can_spill = True
         feed = UpdateFeed(
@@ -261,7 +261,7 @@ class HealSession:
             raise DownloadCancelledError
         self._staging, self._total_bytes = staging, manifest.byte_count
         self._fetcher.fetch_state(staging, step, scope)
-        update_checksum = history.resolve_step(step, scope).update_checksum
+        update_checksum = history.resolve_base(step, manifest.checksum, scope).update_checksum
         if not self._mutate_state(
             lambda: self._shard.install(staging, step, update_checksum), scope
         ):

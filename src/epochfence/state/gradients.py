@@ -21,9 +21,12 @@ from epochfence.state.manifest import (
 )
 from epochfence.state.memory import Array, BufferPool, allocate_buffer, map_parallel
 
+GROUP_SUM_KEY = "epochfence.group_sum"
 MAX_GROUP_COUNT = 65536
-BLOCK_BYTES = 512 << 10
-"""A block is copied and then range-checked while it is in the L2 cache."""
+BLOCK_BYTES = 4 << 20
+"""A block is copied and then range-checked while it is in the cache."""
+MIN_PARALLEL_PIECE_BYTES = 256 << 10
+"""With smaller pieces, threads spend their time handing over the GIL."""
 _WIDE_DTYPES = ("float64", "complex128")
 
 
@@ -101,6 +104,12 @@ class Update:
     def chunks(self) -> list[memoryview]:
         return split_chunks(self._buffer.data, choose_chunk_bytes(self.byte_count, is_update=True))
 
+    def create_apply_argument(self, link: UpdateLink) -> dict[str, Array]:
+        """Return the `gradients` argument of `apply_update`."""
+        if link.group_sum is None:
+            return dict(self.gradients)
+        return {**self.gradients, GROUP_SUM_KEY: np.array(link.group_sum)}
+
     def create_chunk_set(self) -> ChunkSet:
         return ChunkSet(self.manifest, dict(enumerate(self.chunks)))
 
@@ -149,6 +158,9 @@ class GradientBuffer:
         buffer = allocate_buffer(self.byte_count)
         self.segments = _split_segments(buffer, self._wide_bytes)
         self._blocks = self._plan_blocks(buffer)
+        piece_count = sum(len(block.pieces) for block in self._blocks)
+        is_parallel = self.byte_count >= piece_count * MIN_PARALLEL_PIECE_BYTES
+        self._parallel_bytes = self.byte_count if is_parallel else 0
         self._pool = BufferPool()
 
     def _plan_blocks(self, buffer: Array) -> list[_Block]:
@@ -199,7 +211,7 @@ class GradientBuffer:
                         copy_elements(array, start, destination, to_flat=True)
                 return bool(block.values.max() <= block.limit >= -block.values.min())
 
-        return all(map_parallel(store_block, self._blocks, self.byte_count))
+        return all(map_parallel(store_block, self._blocks, self._parallel_bytes))
 
     def create_update(self) -> Update:
         """Return an update with uninitialized segments of the same sizes."""

@@ -18,10 +18,8 @@ from epochfence.state.manifest import (
 )
 from epochfence.state.memory import Array, count_threads, map_parallel
 
-# Each release of the GIL can cost a switch interval (5 ms) while the trainer runs Python code.
-# Copies below this size keep the GIL, and a chunk of more pieces is joined and hashed once.
 MIN_UNLOCKED_COPY_BYTES = 128 << 10
-MAX_HASHED_PIECE_COUNT = 4
+"""A smaller copy keeps the GIL, since handing it to another thread takes longer."""
 _X87_MANTISSA_BITS = 63
 
 
@@ -154,7 +152,7 @@ class Layout:
 
     def _hash_chunk(self, pieces: list[tuple[int, int, int]]) -> bytes:
         views = [self._tensors[index].read_bytes(start, stop) for index, start, stop in pieces]
-        return compute_digest(views if len(views) <= MAX_HASHED_PIECE_COUNT else [b"".join(views)])
+        return compute_digest(views)
 
     def compute_manifest(self) -> Manifest:
         digests = map_parallel(self._hash_chunk, self._chunk_pieces, self.byte_count)

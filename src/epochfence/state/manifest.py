@@ -14,6 +14,10 @@ MAX_CHUNK_BYTES = 8 << 20
 MIN_CHUNK_BYTES = 16 << 10
 STATE_CHUNK_COUNT = 128
 UPDATE_CHUNK_COUNT = 256
+# Each release of the GIL can cost a switch interval (5 ms) while the trainer runs Python code.
+# Smaller pieces are hashed in slices for which xxhash keeps the GIL.
+MIN_UNLOCKED_HASH_BYTES = 512 << 10
+LOCKED_SLICE_BYTES = 64 << 10
 
 
 class TensorSpec(Record, frozen=True, array_like=True):
@@ -96,12 +100,16 @@ class ChunkSet:
 def compute_digest(pieces: Iterable[memoryview | bytes]) -> bytes:
     hasher = xxhash.xxh3_128()
     for piece in pieces:
-        hasher.update(piece)
+        if len(piece) >= MIN_UNLOCKED_HASH_BYTES:
+            hasher.update(piece)
+        else:
+            for start in range(0, len(piece), LOCKED_SLICE_BYTES):
+                hasher.update(piece[start : start + LOCKED_SLICE_BYTES])
     return hasher.digest()
 
 
 def compute_digests(chunks: Sequence[memoryview]) -> bytes:
-    byte_count = sum(map(len, chunks))
+    byte_count = sum(len(chunk) for chunk in chunks if len(chunk) >= MIN_UNLOCKED_HASH_BYTES)
     return b"".join(map_parallel(lambda chunk: compute_digest((chunk,)), chunks, byte_count))
 
 

@@ -1,0 +1,99 @@
+import socket
+import threading
+from contextlib import ExitStack, closing
+
+import pytest
+from healing.healing_cluster import JOB_ID, TOKEN, wait_until
+
+from epochfence.healing.messages import Request, Response, TransferTag, receive_frame
+from epochfence.healing.uploads import MAX_CLIENT_COUNT, UploadScheduler
+from epochfence.protocol.framing import MAX_FRAME_BYTES, encode_frame
+from epochfence.protocol.handshake import Channel
+from epochfence.protocol.sockets import connect_blocking
+
+
+class FaultySocket(socket.socket):
+    """A source's socket that misbehaves whenever it sends chunks."""
+
+    def __init__(self, connection, fault, triggered, released):
+        super().__init__(fileno=connection.detach())
+        self.fault, self.triggered, self.released = fault, triggered, released
+
+    def sendmsg(self, views):
+        data = bytearray(b"".join(views))
+        middle = len(data) // 2
+        self.sendall(data[:middle])
+        self.triggered.set()
+        if self.fault == "truncate":
+            raise ConnectionResetError
+        if self.fault == "freeze":
+            self.released.wait(60)
+        data[middle] ^= 1
+        self.sendall(data[middle:])
+        return len(data)
+
+
+@pytest.mark.parametrize("fault", ["corrupt", "truncate", "freeze"])
+def test_faulty_source_costs_only_its_chunks(create_job, fault):
+    job = create_job(2)
+    faulty, learner = job.holders[0], job.add_member(9)
+    triggered, released = threading.Event(), threading.Event()
+    faulty.wrap_connection = lambda each: FaultySocket(each, fault, triggered, released)
+    learner.healer.start(job.create_command(sources=[faulty]))
+    assert triggered.wait(60)
+    if fault == "corrupt":
+        wait_until(lambda: learner.healer.get_progress().rejected_chunk_count)
+    learner.healer.start(job.create_command())
+    learner.wait_for_step(job.value)
+    released.set()
+    assert learner.healer.get_progress().received_bytes < 2 * learner.shard.byte_count
+    assert learner.shard.restore()
+
+
+def test_dead_source_is_skipped(create_job):
+    job = create_job(4)
+    job.write_checkpoint()
+    job.run_steps(2)
+    learner = job.add_member(9)
+    job.holders[1].close()
+    learner.healer.start(job.create_command())
+    learner.wait_for_step(job.value)
+
+
+def test_old_epochs_other_jobs_and_aborted_transfers_are_rejected(create_job):
+    job = create_job(1)
+    (source,) = job.holders
+    source.server.set_epoch(JOB_ID, 5)
+    source.server.set_epoch(JOB_ID, 3)
+    source.server.abort_transfers(["aborted"])
+    tags = [(JOB_ID, 4, "t"), ("other", 5, "t"), (JOB_ID, 5, "aborted"), (JOB_ID, 5, "t")]
+    served = []
+    with closing(connect_blocking(source.address, Channel.CHUNKS, TOKEN)) as connection:
+        for tag in tags:
+            request = Request(TransferTag(*tag), 1, job.value.checksums[0], chunks=(0, 9999))
+            connection.sendall(encode_frame(request))
+            served.append(receive_frame(connection, Response, MAX_FRAME_BYTES).chunks)
+    assert served == [(), (), (), (0,)]
+    assert source.server.rejected_count == 3
+
+
+@pytest.mark.parametrize("frame", [b"\xff" * 12, encode_frame({"checksum": 1})])
+def test_invalid_frame_closes_the_connection(create_job, frame):
+    (source,) = create_job(1).holders
+    with closing(connect_blocking(source.address, Channel.CHUNKS, TOKEN)) as connection:
+        connection.sendall(frame)
+        assert connection.recv(1) == b""
+
+
+def test_seed_sends_each_chunk_once_and_to_few_clients_at_a_time():
+    uploads, available = UploadScheduler(), set(range(10))
+    with ExitStack() as stack:
+
+        def request_chunks(client_id, indexes):
+            grant = uploads.grant_chunks(client_id, "c", indexes, available, is_conditional=True)
+            return stack.enter_context(grant)[0]
+
+        assert request_chunks(0, [0, 1]) == [0, 1]
+        assert request_chunks(1, [1, 2]) == [2]
+        assert request_chunks(2, [3]) == [3]
+        assert request_chunks(MAX_CLIENT_COUNT, [4]) == []

@@ -1,0 +1,71 @@
+import ml_dtypes
+import numpy as np
+import pytest
+
+from epochfence.errors import ConfigurationError
+from epochfence.state import GradientBuffer, UpdateLink
+
+
+def create_gradients():
+    generator = np.random.default_rng(0)
+    return {
+        "large": generator.random((1100, 2100), np.float32).T,
+        "narrow": generator.random(7).astype(ml_dtypes.bfloat16),
+        "half": generator.random(3).astype(np.float16),
+        "integer": np.array(1 << 40),
+        "complex": np.array([1 + 2j], np.complex64),
+        "double": generator.random((3, 2)),
+        "empty": np.zeros(0, np.float32),
+    }
+
+
+def test_update_has_the_stored_values_as_read_only_views():
+    gradients = create_gradients()
+    buffer = GradientBuffer(gradients)
+    assert buffer.store(gradients)
+    update = buffer.create_update()
+    assert [segment.dtype for segment in update.segments] == [np.float32, np.float64]
+    for destination, source in zip(update.segments, buffer.segments, strict=True):
+        destination[:] = source
+    for name, array in gradients.items():
+        view = update.gradients[name]
+        assert np.array_equal(view, array.astype(view.dtype)) and not view.flags.writeable
+    assert update.gradients["narrow"].dtype == np.float32
+    checksums = {update.seal(UpdateLink(1, "a", "", 2, each)).checksum for each in (None, 1, 1.0)}
+    assert len(checksums) == 2
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("large", np.nan),
+        ("large", -1e35),
+        ("narrow", np.inf),
+        ("double", 1e305),
+        ("complex", complex(0, np.nan)),
+    ],
+)
+def test_non_finite_or_overflowing_value_is_reported(name, value):
+    gradients = create_gradients()
+    buffer = GradientBuffer(gradients)
+    gradients[name].flat[-1] = value
+    assert not buffer.store(gradients)
+    assert buffer.store(create_gradients())
+
+
+@pytest.mark.parametrize(
+    "gradients", [{}, {"a": np.zeros(3)}, {"a": np.zeros(2, np.float32)}, {"a": np.array(["x"])}]
+)
+def test_other_layout_names_the_tensor(gradients):
+    with pytest.raises(ConfigurationError, match="'a'"):
+        GradientBuffer({"a": np.zeros(2)}).store(gradients)
+
+
+def test_buffer_is_reused_only_when_no_view_references_it():
+    buffer = GradientBuffer({"a": np.zeros(1 << 18, np.float32)})
+    view = memoryview(buffer.create_update().segments[0][5:])
+    view[0] = 7.0
+    other = buffer.create_update()
+    assert not np.shares_memory(other.segments[0], np.asarray(view))
+    del view
+    assert buffer.create_update().segments[0][5] == 7.0

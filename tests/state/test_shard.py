@@ -1,0 +1,144 @@
+import ml_dtypes
+import numpy as np
+import pytest
+
+from epochfence.errors import ConfigurationError
+from epochfence.protocol.records import Stripe
+from epochfence.state import Shard, get_stripe_chunks, saved_copy
+
+PADDED = np.dtype([("flag", "u1"), ("value", "f8"), ("pair", "i2", (2,))], align=True)
+
+
+def create_mixed_state():
+    generator = np.random.default_rng(0)
+    records = np.zeros(5000, PADDED)
+    records["value"] = generator.random(5000)
+    return {
+        "scalar": np.array(3),
+        "empty": np.zeros((0, 4), np.float32),
+        "flags": generator.random(1001) > 0.5,
+        "complex": generator.random(77).astype(np.complex64),
+        "bfloat16": generator.random(999).astype(ml_dtypes.bfloat16),
+        "float8": generator.random(33).astype(ml_dtypes.float8_e4m3fn),
+        "records": records,
+        "fortran": np.asfortranarray(generator.random((300, 70))),
+        "permuted": generator.random((20, 30, 40)).transpose(1, 2, 0),
+        "strided": generator.random((40, 61, 51))[::-1, 1::2, ::3],
+        "large": generator.random((1500, 2001))[:, 1:],
+    }
+
+
+def save_shard(state, step=0):
+    shard = Shard(state)
+    shard.save(shard.compute_manifest(), step, "")
+    return shard
+
+
+def test_restore_recovers_every_kind_of_array():
+    state, expected = create_mixed_state(), create_mixed_state()
+    shard = save_shard(state)
+    for array in state.values():
+        array[...] = np.ones((), array.dtype)
+    assert shard.restore()
+    for name, array in state.items():
+        assert np.array_equal(array, expected[name]), name
+
+
+@pytest.mark.parametrize("name", sorted(create_mixed_state().keys() - {"empty", "flags"}))
+def test_checksum_and_tensor_digest_cover_the_last_element(name):
+    state = create_mixed_state()
+    shard = Shard(state)
+    checksum, digests = shard.compute_manifest().checksum, shard.compute_tensor_digests()
+    state[name][(-1,) * state[name].ndim] = np.ones((), state[name].dtype)
+    assert shard.compute_manifest().checksum != checksum
+    assert [key for key, _ in shard.compute_tensor_digests().items() - digests.items()] == [name]
+
+
+def test_checksum_ignores_key_order_strides_and_padding():
+    state, other = create_mixed_state(), dict(reversed(create_mixed_state().items()))
+    other["strided"] = other["strided"].copy()
+    other["records"].view(np.uint8)[1 :: PADDED.itemsize] = 255
+    assert Shard(state).compute_manifest() == Shard(other).compute_manifest()
+
+
+def test_checksum_covers_names_shapes_and_dtypes():
+    zeros = np.zeros(6, np.float32)
+    states = [{"a": zeros}, {"b": zeros}, {"a": zeros.reshape(2, 3)}, {"a": zeros.view("i4")}, {}]
+    assert len({Shard(state).compute_manifest().checksum for state in states}) == len(states)
+
+
+@pytest.mark.parametrize("value", [[1.0], np.array([None]), np.frombuffer(b"abcd", np.uint8)])
+def test_unsupported_tensor_is_named(value):
+    with pytest.raises(ConfigurationError, match="'bad'"):
+        Shard({"bad": value})
+
+
+def test_restore_detects_a_corrupt_saved_copy():
+    shard = save_shard({"a": np.zeros(10)}, step=4)
+    shard.find_chunk_sets(shard.position[1])[0].chunks[0][3] ^= 1
+    assert not shard.restore()
+    assert shard.position == (4, "")
+
+
+def test_rebound_and_swapped_arrays_are_copied_into_the_originals():
+    first, second, count = np.zeros(3), np.ones(3), np.array(1)
+    state = {"first": first, "second": second, "count": count}
+    shard = Shard(state)
+    state.update(first=second, second=first, count=count + 1)
+    shard.check_bindings()
+    assert state["first"] is first and state["count"] is count
+    assert (first.tolist(), second.tolist(), count) == ([1] * 3, [0] * 3, 2)
+
+
+@pytest.mark.parametrize("change", [{"new": np.zeros(1)}, {"a": np.zeros(4)}, {"a": np.arange(3)}])
+def test_layout_change_is_refused(change):
+    state = {"a": np.zeros(3)}
+    shard = Shard(state)
+    state.update(change)
+    with pytest.raises(ConfigurationError, match=repr(next(iter(change)))):
+        shard.check_bindings()
+
+
+def test_pin_keeps_its_stripe_across_saves():
+    state = {"a": np.arange(500_000.0)}
+    shard = save_shard(state)
+    assert shard.pin("0" * 32, Stripe(0, 1)) is None
+    pin = shard.pin(shard.position[1], Stripe(1, 8))
+    state["a"] += 1
+    shard.save(shard.compute_manifest(), 1, "")
+    assert sorted(pin.chunks) == get_stripe_chunks(pin.manifest.chunk_count, Stripe(1, 8))
+    assert all(pin.manifest.verify_chunk(*entry) for entry in pin.chunks.items())
+
+
+def test_pins_hold_at_most_one_shard(monkeypatch):
+    monkeypatch.setattr(saved_copy, "PIN_BUDGET_SLACK_BYTES", 0)
+    state = {"a": np.arange(500_000.0)}
+    shard, pins = save_shard(state), []
+    for step in (1, 2):
+        pins.append(shard.pin(shard.position[1], Stripe(0, 1)))
+        state["a"] += 1
+        shard.save(shard.compute_manifest(), step, "")
+    assert [bool(pin.chunks) for pin in pins] == [False, True]
+
+
+def test_staging_leaves_the_position_valid_and_is_revoked_by_a_save():
+    state = {"a": np.zeros(100_000)}
+    shard = save_shard(state)
+    staging = shard.begin_staging(Shard({"a": np.ones(100_000)}).compute_manifest(), lambda: False)
+    staging.targets[0][0] = 9
+    assert not shard.install(staging, 5, "")
+    assert shard.restore() and not state["a"].any()
+    shard.ensure_saved()
+    with pytest.raises(InterruptedError), staging.register_writer(lambda: None):
+        pass
+    state["a"] += 1
+    assert shard.restore() and not state["a"].any()
+
+
+@pytest.mark.parametrize("holder_count", [1, 2, 3, 4, 7, 256])
+@pytest.mark.parametrize("chunk_count", [1, 5, 129, 256])
+def test_each_chunk_is_on_three_holders_evenly(holder_count, chunk_count):
+    stripes = [get_stripe_chunks(chunk_count, Stripe(i, holder_count)) for i in range(holder_count)]
+    stored = sorted(index for stripe in stripes for index in stripe)
+    assert stored == sorted(list(range(chunk_count)) * min(3, holder_count))
+    assert max(map(len, stripes)) - min(map(len, stripes)) <= 1

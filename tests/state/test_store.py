@@ -1,0 +1,199 @@
+import errno
+import os
+import signal
+import time
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from epochfence.errors import StorageError
+from epochfence.protocol.records import Stripe
+from epochfence.state import DiskStore, GradientBuffer, RecordFile, Shard, UpdateLink, files
+from epochfence.state.record_file import MIN_REGION_BYTES
+
+
+def create_update(step, value=1.0):
+    update = GradientBuffer({"a": np.zeros(50_000, np.float32)}).create_update()
+    update.segments[0][:] = np.arange(50_000) * value
+    update.seal(UpdateLink(step, "base", "", 1))
+    return update
+
+
+def read_valid_chunks(store, checksum):
+    manifest, indexes = store.read_manifest(checksum), set()
+    for entry in store.find_stripe_files(checksum):
+        data = memoryview(entry.path.read_bytes())
+        for index, offset in entry.get_chunk_offsets(manifest).items():
+            if manifest.verify_chunk(index, data[offset:][: manifest.get_chunk_bytes(index)]):
+                indexes.add(index)
+    return indexes
+
+
+def create_saved_shard(state):
+    shard = Shard(state)
+    shard.save(shard.compute_manifest(), 0, "")
+    return shard
+
+
+def count_file_bytes(directory):
+    return sum(path.stat().st_size for path in directory.rglob("*.stripe"))
+
+
+def flip_bit(path, offset):
+    data = bytearray(path.read_bytes())
+    data[offset] ^= 1
+    path.write_bytes(data)
+
+
+@pytest.fixture
+def store(tmp_path):
+    with closing(DiskStore(tmp_path)) as opened:
+        yield opened
+
+
+def test_all_stripes_and_attempts_are_readable_after_reopening(store):
+    first, second = create_update(1), create_update(1, 2.0)
+    store.bind_job("job")
+    store.write_update(first, Stripe(2, 6))
+    store.write_update(first, Stripe(5, 6))
+    store.write_update(second, Stripe(0, 1))
+    store.close()
+    with closing(DiskStore(store.directory)) as reopened:
+        for update in (first, second):
+            assert read_valid_chunks(reopened, update.manifest.checksum) == set(range(13))
+        reopened.bind_job("job")
+        with pytest.raises(StorageError, match="belongs to job job"):
+            reopened.bind_job("other")
+
+
+def test_an_update_takes_one_sync(store, monkeypatch):
+    store.write_update(create_update(1), Stripe(0, 1))
+    calls = []
+    monkeypatch.setattr(files, "sync_data", calls.append)
+    monkeypatch.setattr(files, "sync_directory", calls.append)
+    store.write_update(create_update(2), Stripe(0, 1))
+    assert len(calls) == 1
+
+
+def test_retain_bounds_disk_use_and_keeps_newer_data(store):
+    state = {"a": np.zeros(1000)}
+    shard, checksums = Shard(state), {}
+    for step in range(1, 101):
+        update = create_update(step)
+        store.write_update(update, Stripe(0, 1))
+        if step % 10 == 0:
+            state["a"] += 1
+            shard.save(shard.compute_manifest(), step, "")
+            checksums[step] = shard.position[1]
+            store.write_checkpoint(shard.pin(shard.position[1], Stripe(0, 1)), step)
+            store.retain((10, step - 10), step - 10).result()
+    assert [step for step in checksums if store.read_manifest(checksums[step])] == [10, 90, 100]
+    assert store.read_manifest(create_update(90).manifest.checksum) is None
+    assert len(read_valid_chunks(store, create_update(91).manifest.checksum)) == 13
+    assert count_file_bytes(store.directory) < 22 * update.byte_count
+
+
+def test_damage_loses_only_the_affected_chunks(store):
+    updates = [create_update(step) for step in (1, 2)]
+    for update in updates:
+        store.write_update(update, Stripe(0, 1))
+    torn, headless = (store.find_stripe_files(each.manifest.checksum)[0] for each in updates)
+    store.close()
+    flip_bit(torn.path, torn.data_offset)
+    os.truncate(torn.path, torn.end_offset - 1)
+    flip_bit(headless.path, 8)
+    with closing(DiskStore(store.directory)) as reopened:
+        assert read_valid_chunks(reopened, torn.checksum) == set(range(1, 12))
+        assert reopened.read_manifest(headless.checksum) is None
+
+
+def test_unknown_version_is_refused(store, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(files, "FORMAT_VERSION", 2)
+        store.write_update(create_update(1), Stripe(0, 1))
+    store.close()
+    with pytest.raises(StorageError, match="format version 2"):
+        DiskStore(store.directory)
+
+
+def test_full_disk_leaves_no_garbage(store, monkeypatch):
+    def fail_sync(descriptor):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(files, "sync_data", fail_sync)
+    shard = create_saved_shard({"a": np.zeros(1000)})
+    with pytest.raises(OSError, match="No space"):
+        store.write_update(create_update(1), Stripe(0, 1))
+    with pytest.raises(OSError, match="No space"):
+        store.write_checkpoint(shard.pin(shard.position[1], Stripe(0, 1)), 0)
+    assert count_file_bytes(store.directory) == 0
+    assert store.find_stripe_files(shard.position[1]) == []
+
+
+def test_corrupt_saved_copy_is_not_checkpointed(store):
+    shard = create_saved_shard({"a": np.zeros(10_000)})
+    pin = shard.pin(shard.position[1], Stripe(0, 1))
+    pin.chunks[2][0] ^= 1
+    with pytest.raises(OSError, match="chunk 2"):
+        store.write_checkpoint(pin, 0)
+    assert store.read_manifest(shard.position[1]) is None
+
+
+def test_checkpoint_is_intact_when_a_save_interrupts_a_write(store, monkeypatch):
+    state = {"a": np.arange(10_000.0)}
+    shard = create_saved_shard(state)
+    pin, write_at = shard.pin(shard.position[1], Stripe(0, 1)), files.write_at
+
+    def save_then_write(descriptor, offset, views):
+        if offset:
+            state["a"] += 1
+            shard.save(shard.compute_manifest(), 1, "")
+        write_at(descriptor, offset, views)
+
+    monkeypatch.setattr(files, "write_at", save_then_write)
+    store.write_checkpoint(pin, 0)
+    assert len(read_valid_chunks(store, pin.manifest.checksum)) == pin.manifest.chunk_count
+    assert not pin.chunks
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_lock_is_exclusive_and_not_kept_by_a_forked_child(store, monkeypatch):
+    with monkeypatch.context() as patch, pytest.raises(StorageError, match=str(store.directory)):
+        patch.setattr(files, "LOCK_TIMEOUT_SECONDS", 0.05)
+        DiskStore(store.directory, is_read_only=True)
+    if (child := os.fork()) == 0:
+        time.sleep(30)
+        os._exit(0)
+    try:
+        store.close()
+        DiskStore(store.directory).close()
+    finally:
+        os.kill(child, signal.SIGKILL)
+        os.waitpid(child, 0)
+
+
+def test_record_file_grows_and_survives_any_flipped_bit(tmp_path):
+    path = tmp_path / "record"
+    assert RecordFile(path, str).load() is None
+    for record in ("a", "b", "c" * 1_000_000, "d", "newest"):
+        RecordFile(path, str).write(record)
+        assert RecordFile(path, str).load() == record
+    region_bytes = path.stat().st_size // 4
+    for offset in (region * region_bytes + each for region in range(4) for each in (0, 9, 20, 46)):
+        flip_bit(path, offset)
+        assert RecordFile(path, str).load() == "newest"
+        flip_bit(path, offset)
+
+
+def test_torn_record_leaves_the_previous_one(tmp_path):
+    path = tmp_path / "record"
+    record_file = RecordFile(path, str)
+    record_file.write("previous")
+    record_file.write("torn")
+    for region in (0, 1):
+        flip_bit(path, region * MIN_REGION_BYTES + 46)
+    assert RecordFile(path, str).load() == "previous"
+    RecordFile(path, str).write("next")
+    assert RecordFile(path, str).load() == "next"
+    assert path.stat().st_size == 4 * MIN_REGION_BYTES
