@@ -1,0 +1,1 @@
+"""Fault scenarios against a cluster of real processes."""
