@@ -10,11 +10,12 @@ import msgspec
 
 from epochfence.monitoring.metrics import encode_metrics
 from epochfence.monitoring.series import ProgressSeries
-from epochfence.monitoring.summary import Summary, create_summary
+from epochfence.monitoring.summary import Summary, create_summary, select_transfers
 from epochfence.protocol.status import Status
 
 logger = logging.getLogger(__name__)
 SAMPLE_INTERVAL_SECONDS = 1.0
+MAX_DASHBOARD_TRANSFERS = 32
 
 
 class Document:
@@ -45,8 +46,11 @@ class Sample:
 
     @cached_property
     def dashboard_document(self) -> Document:
+        # Each transfer lists its sources, so a mass heal would make the size quadratic.
+        transfers = select_transfers(self._status, MAX_DASHBOARD_TRANSFERS)
         content = {
-            "status": msgspec.Raw(self.status_document.body),
+            "status": msgspec.structs.replace(self._status, transfers=transfers),
+            "transfer_count": len(self._status.transfers),
             "summary": self._summary,
             "points": self._series.get_points(),
             "stalls": list(self._series.stalls),

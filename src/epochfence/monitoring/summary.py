@@ -6,7 +6,7 @@ from collections import Counter
 from typing import Literal, get_args
 
 from epochfence.protocol.records import Record
-from epochfence.protocol.status import GroupState, GroupStatus, StallKind, Status
+from epochfence.protocol.status import GroupState, GroupStatus, StallKind, Status, TransferStatus
 
 JobPhase = Literal["training", "starting", "stalled", "finished"]
 GROUP_STATES: tuple[GroupState, ...] = get_args(GroupState)
@@ -79,3 +79,11 @@ def create_summary(status: Status) -> Summary:
         tuple(heapq.nlargest(SLOWEST_GROUP_COUNT, timed, key=lambda g: g.compute_seconds)),
         statistics.median(group.compute_seconds for group in timed) if timed else None,
     )
+
+
+def select_transfers(status: Status, limit: int) -> tuple[TransferStatus, ...]:
+    """Return at most `limit` transfers, starting with those that cannot finish."""
+    ordered = sorted(
+        status.transfers, key=lambda t: not (t.is_falling_behind or t.progress.missing)
+    )
+    return tuple(ordered[:limit])

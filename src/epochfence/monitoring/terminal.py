@@ -8,7 +8,7 @@ from rich.panel import Panel
 from rich.table import Table
 from rich.text import Text
 
-from epochfence.monitoring.summary import JobPhase, Summary, create_summary
+from epochfence.monitoring.summary import JobPhase, Summary, create_summary, select_transfers
 from epochfence.monitoring.text import escape_control_characters, format_bytes, format_duration
 from epochfence.protocol.status import GroupState, Status, TransferStatus
 
@@ -125,7 +125,6 @@ def _describe_transfer(transfer: TransferStatus) -> tuple[object, ...]:
 
 def render_status(status: Status) -> RenderableType:
     summary = create_summary(status)
-    transfers = sorted(status.transfers, key=lambda transfer: not transfer.is_falling_behind)
     inactive = [g for g in status.group_details if g.state not in ("training", "spare", "finished")]
     return Group(
         *_render_header(status, summary),
@@ -133,8 +132,8 @@ def render_status(status: Status) -> RenderableType:
         *_create_table(
             "Transfers",
             ("group", "snapshot", "sources", "rate", "ETA", "progress"),
-            [_describe_transfer(transfer) for transfer in transfers[:MAX_TABLE_ROWS]],
-            len(transfers),
+            [_describe_transfer(transfer) for transfer in select_transfers(status, MAX_TABLE_ROWS)],
+            len(status.transfers),
         ),
         *_create_table(
             "Groups that are not training",
