@@ -1,0 +1,180 @@
+"""Properties of the batch schedule under random epoch changes."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from epochfence.protocol.records import Schedule
+from epochfence.protocol.schedule import (
+    count_batches_before,
+    count_contributors,
+    get_batch_index,
+    get_batch_indexes,
+    plan_schedule,
+)
+
+ALL_GROUPS = range(6)
+many_examples = settings(max_examples=300)
+
+
+@dataclass(frozen=True)
+class Epoch:
+    previous: Schedule
+    schedule: Schedule
+    groups: frozenset[int]
+    admitted: frozenset[int]
+    rejected: frozenset[int]
+    lookahead: int
+    contributor_limit: int | None
+    is_first_row_fixed: bool
+    saved_step_count: int
+
+    @property
+    def saved_steps(self) -> range:
+        return range(self.schedule.first_step, self.schedule.first_step + self.saved_step_count)
+
+
+def create_subsets(groups: frozenset[int]) -> st.SearchStrategy[frozenset[int]]:
+    empty = st.just(frozenset[int]())
+    return empty | st.frozensets(st.sampled_from(sorted(groups))) if groups else empty
+
+
+@st.composite
+def create_histories(draw: st.DrawFn) -> list[Epoch]:
+    """A restarted service may change `lookahead` and `contributor_limit` between epochs."""
+    epochs: list[Epoch] = []
+    previous, old_groups, step = Schedule(), frozenset[int](), 1
+    options = st.tuples(st.integers(2, 5), st.none() | st.integers(1, len(ALL_GROUPS)))
+    usual_options = draw(options)
+    for _ in range(draw(st.integers(1, 8))):
+        lookahead, limit = draw(st.just(usual_options) | options)
+        groups = draw(st.frozensets(st.sampled_from(ALL_GROUPS), min_size=1))
+        admitted = (groups - old_groups) | draw(create_subsets(groups))
+        is_fixed = bool(epochs) and draw(st.booleans())
+        candidates = (groups - admitted).intersection(get_batch_indexes(previous, step))
+        rejected = frozenset() if is_fixed else draw(create_subsets(candidates))
+        schedule = plan_schedule(
+            previous,
+            step,
+            sorted(groups),
+            lookahead=lookahead,
+            contributor_limit=limit,
+            admitted=admitted,
+            rejected=rejected,
+            is_first_row_fixed=is_fixed,
+        )
+        count = draw(st.integers(0, 8))
+        epochs.append(
+            Epoch(previous, schedule, groups, admitted, rejected, lookahead, limit, is_fixed, count)
+        )
+        previous, old_groups, step = schedule, groups, step + count
+    return epochs
+
+
+def iterate_saved_batches(epochs: list[Epoch]) -> Iterator[int]:
+    for epoch in epochs:
+        for step in epoch.saved_steps:
+            yield from get_batch_indexes(epoch.schedule, step).values()
+
+
+def get_inspected_steps(epoch: Epoch) -> range:
+    """Return the steps with explicit rows and two that follow, except a carried first step."""
+    first_step = epoch.schedule.first_step
+    return range(first_step + epoch.is_first_row_fixed, first_step + len(epoch.schedule.rows) + 2)
+
+
+@many_examples
+@given(epochs=create_histories())
+def test_no_batch_is_repeated_or_skipped(epochs):
+    schedule, step = epochs[-1].schedule, epochs[-1].saved_steps.stop
+    batches = list(iterate_saved_batches(epochs))
+    for later_step in range(step, step + len(schedule.rows) + len(schedule.returned) + 1):
+        batches += get_batch_indexes(schedule, later_step).values()
+    assert sorted(batches) == list(range(len(batches)))
+
+
+@many_examples
+@given(epochs=create_histories())
+def test_count_batches_before_equals_the_saved_batches(epochs):
+    batch_count = 0
+    for epoch in epochs:
+        for step in epoch.saved_steps:
+            assert count_batches_before(epoch.schedule, step) == batch_count
+            batch_count += len(get_batch_indexes(epoch.schedule, step))
+        assert count_batches_before(epoch.schedule, epoch.saved_steps.stop) == batch_count
+
+
+@many_examples
+@given(epochs=create_histories())
+def test_every_step_has_consistent_contributors_of_its_epoch(epochs):
+    for epoch in epochs:
+        for step in get_inspected_steps(epoch):
+            row = get_batch_indexes(epoch.schedule, step)
+            assert row and row.keys() <= epoch.groups
+            assert count_contributors(epoch.schedule, step) == len(row)
+            for group in ALL_GROUPS:
+                assert get_batch_index(epoch.schedule, step, group) == row.get(group)
+
+
+@many_examples
+@given(epochs=create_histories())
+def test_continuing_contributor_keeps_its_batches_for_the_lookahead(epochs):
+    for epoch in epochs:
+        first_step = epoch.schedule.first_step
+        for group in set(epoch.schedule.contributors) - epoch.admitted:
+            for step in range(first_step + (group in epoch.rejected), first_step + epoch.lookahead):
+                if (batch_index := get_batch_index(epoch.previous, step, group)) is not None:
+                    assert get_batch_index(epoch.schedule, step, group) == batch_index
+
+
+@many_examples
+@given(epochs=create_histories())
+def test_contributor_limit_is_exact_and_prefers_current_contributors(epochs):
+    for epoch in epochs:
+        expected_count = min(len(epoch.groups), epoch.contributor_limit or len(ALL_GROUPS))
+        for step in get_inspected_steps(epoch):
+            if epoch.contributor_limit or step > epoch.schedule.first_step:
+                assert count_contributors(epoch.schedule, step) == expected_count
+        current = (epoch.groups - epoch.admitted).intersection(epoch.previous.contributors)
+        retained = current.intersection(epoch.schedule.contributors)
+        assert len(retained) == min(len(current), expected_count)
+
+
+@many_examples
+@given(epochs=create_histories())
+def test_admitted_group_has_weight_zero_in_its_first_step(epochs):
+    """A contributor limit fixes the batch size, which takes precedence."""
+    for epoch in epochs:
+        if epoch.contributor_limit is None and not epoch.is_first_row_fixed:
+            step = epoch.schedule.first_step
+            retaining = epoch.groups - epoch.admitted - epoch.rejected
+            expected = retaining.intersection(get_batch_indexes(epoch.previous, step))
+            assert get_batch_indexes(epoch.schedule, step).keys() == (expected or epoch.groups)
+
+
+@many_examples
+@given(epochs=create_histories())
+def test_rejected_batch_is_not_in_the_repeated_step(epochs):
+    for epoch in epochs:
+        step = epoch.schedule.first_step
+        rejected = {get_batch_index(epoch.previous, step, group) for group in epoch.rejected}
+        assert rejected.isdisjoint(get_batch_indexes(epoch.schedule, step).values())
+
+
+@many_examples
+@given(epochs=create_histories())
+def test_carried_step_keeps_the_batches_of_removed_groups(epochs):
+    for epoch in epochs:
+        if epoch.is_first_row_fixed:
+            step = epoch.schedule.first_step
+            expected = get_batch_indexes(epoch.previous, step)
+            assert get_batch_indexes(epoch.schedule, step) == expected
+
+
+def test_batches_of_a_removed_group_are_dealt_first():
+    first = plan_schedule(Schedule(), 1, [0, 1, 2], lookahead=2, admitted=[0, 1, 2])
+    second = plan_schedule(first, 2, [0, 1], lookahead=2)
+    rows = [get_batch_indexes(second, step) for step in range(2, 6)]
+    assert rows == [{0: 3, 1: 4}, {0: 6, 1: 7}, {0: 5, 1: 8}, {0: 9, 1: 10}]

@@ -1,0 +1,137 @@
+"""The service's log across restarts, corruption and concurrent use."""
+
+import random
+import sqlite3
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from epochfence.errors import StorageError
+from epochfence.protocol.records import (
+    CommitRecord,
+    EpochRecord,
+    JobRecord,
+    LogRecord,
+    Schedule,
+    StepValue,
+    Term,
+    TermRecord,
+    TransferRecord,
+)
+from epochfence.quorum import log as log_module
+from epochfence.quorum.log import FORMAT_VERSION, LOG_FILE_NAME, ServiceLog
+
+
+def create_commit(step: int) -> CommitRecord:
+    value = StepValue(step, (f"{step:032x}",), ("update",))
+    return CommitRecord(value, 1, 0, value.snapshot)
+
+
+def create_epoch(number: int) -> EpochRecord:
+    job = JobRecord("job", 3, 2, ("layout",))
+    return EpochRecord(job, number, Term(1, 7), (0, 1), (0, 1), Schedule(), "test")
+
+
+def create_transfer(epoch: int) -> TransferRecord:
+    return TransferRecord(f"transfer-{epoch}", epoch, 2, create_commit(1).checkpoint, (0, 1))
+
+
+RECORDS = [TermRecord(Term(1, 7)), create_epoch(1), create_commit(1)]
+
+
+def write_records(directory: Path, records: list[LogRecord]) -> None:
+    with closing(ServiceLog(directory)) as log:
+        for record in records:
+            log.append_records([record])
+
+
+def read_records(directory: Path) -> list[LogRecord]:
+    with closing(ServiceLog(directory)) as log:
+        return log.initial_records
+
+
+def execute_sql(directory: Path, statement: str) -> list[tuple]:
+    with closing(sqlite3.connect(directory / LOG_FILE_NAME)) as database, database:
+        return database.execute(statement).fetchall()
+
+
+def test_restart_returns_the_newest_records_and_the_transfers_of_the_epoch(tmp_path):
+    write_records(tmp_path, [*RECORDS, create_transfer(1)])
+    current = [
+        TermRecord(Term(2, 7)),
+        create_epoch(2),
+        create_transfer(2),
+        create_commit(2),
+        replace(create_transfer(2), state="aborted", reason="test"),
+    ]
+    write_records(tmp_path, current)
+    assert read_records(tmp_path) == current
+
+
+def test_pruning_bounds_the_commits_and_keeps_the_other_records(tmp_path, monkeypatch):
+    monkeypatch.setattr(log_module, "RETAINED_RECORD_COUNT", 5)
+    monkeypatch.setattr(log_module, "PRUNE_INTERVAL", 10)
+    write_records(tmp_path, [*RECORDS, *map(create_commit, range(2, 100))])
+    assert execute_sql(tmp_path, "SELECT count(*) FROM records")[0][0] < 20
+    assert read_records(tmp_path) == [*RECORDS[:2], create_commit(99)]
+
+
+@pytest.mark.parametrize("corruption", ["overwritten", "truncated", "wrong_crc", "null_payload"])
+def test_corrupt_log_is_moved_aside_and_replaced(tmp_path, corruption, caplog):
+    write_records(tmp_path, RECORDS)
+    path = tmp_path / LOG_FILE_NAME
+    if corruption == "overwritten":
+        path.write_bytes(random.Random(0).randbytes(8192))
+    elif corruption == "truncated":
+        path.write_bytes(path.read_bytes()[:4096])
+    else:
+        assignment = "crc = crc + 1" if corruption == "wrong_crc" else "payload = NULL"
+        execute_sql(tmp_path, f"UPDATE records SET {assignment}")
+    assert read_records(tmp_path) == []
+    assert f"{path} is corrupt" in caplog.text
+    assert list(tmp_path.glob(f"{LOG_FILE_NAME}.corrupt-*"))
+    write_records(tmp_path, RECORDS)
+    assert read_records(tmp_path) == RECORDS
+
+
+def test_flipped_bit_never_yields_a_record_that_was_not_written(tmp_path):
+    write_records(tmp_path / "original", RECORDS)
+    original = (tmp_path / "original" / LOG_FILE_NAME).read_bytes()
+    generator = random.Random(0)
+    used_offsets = [offset for offset, byte in enumerate(original) if byte]
+    for offset in generator.sample(used_offsets, 300):
+        directory, contents = tmp_path / str(offset), bytearray(original)
+        contents[offset] ^= 1 << generator.randrange(8)
+        directory.mkdir()
+        (directory / LOG_FILE_NAME).write_bytes(contents)
+        try:
+            records = read_records(directory)
+        except StorageError as error:
+            assert str(directory) in str(error)
+        else:
+            assert all(record in RECORDS for record in records), offset
+
+
+def test_unknown_format_version_is_refused_and_left_unchanged(tmp_path):
+    write_records(tmp_path, RECORDS)
+    execute_sql(tmp_path, f"PRAGMA user_version = {FORMAT_VERSION + 1}")
+    with pytest.raises(StorageError, match=f"format {FORMAT_VERSION + 1}, expected"):
+        ServiceLog(tmp_path)
+    execute_sql(tmp_path, f"PRAGMA user_version = {FORMAT_VERSION}")
+    assert read_records(tmp_path) == RECORDS
+
+
+def test_directory_is_locked_until_the_log_is_closed(tmp_path):
+    with closing(ServiceLog(tmp_path)) as log:
+        with pytest.raises(StorageError, match="another service uses data directory"):
+            ServiceLog(tmp_path)
+        log.append_records(RECORDS)
+    assert read_records(tmp_path) == RECORDS
+
+
+def test_regular_file_as_data_directory_is_refused(tmp_path):
+    (tmp_path / "file").touch()
+    with pytest.raises(StorageError, match="cannot open data directory"):
+        ServiceLog(tmp_path / "file")
