@@ -421,8 +421,10 @@ class RankExecutor:
             shard.restore()
         if self.has_unsaved_step:
             self.has_unsaved_step = self.is_speculation_valid = False
-        self._applied = None
-        self._send_reply(ranks.RankPosition(*shard.position, request_id))
+        aborted_checksum, self._applied = self._applied.checksum if self._applied else "", None
+        self._send_reply(
+            ranks.RankPosition(*shard.position, request_id, aborted_checksum=aborted_checksum)
+        )
 
     @staticmethod
     def _raise_released(reason: str) -> None:

@@ -18,6 +18,7 @@ from epochfence.protocol.records import (
 )
 from epochfence.protocol.schedule import count_batches_before, count_contributors, get_batch_index
 from epochfence.protocol.service_messages import (
+    AbortedResult,
     Acknowledge,
     Directive,
     GradientRejected,
@@ -62,6 +63,8 @@ class StepDriver:
         self._value: StepValue | None = None
         """The result of the applied step, once every rank has its checksum."""
         self._outcome: ToService | None = None
+        self._rollbacks: dict[tuple[int, int], Gather[ranks.RankPosition]] = {}
+        """By the epoch and attempt that they undid, since the gradients were computed."""
         self._enter_epoch(epoch, directory)
 
     @property
@@ -99,7 +102,7 @@ class StepDriver:
 
     def promote_step(self, commit: CommitRecord | None) -> None:
         """Adopt `commit` if it saves the step that this group has acknowledged."""
-        if commit is None or commit.value != self._value or commit.epoch != self.epoch.number:
+        if commit is None or commit.value != self._value:
             return
         self.commit = commit
         # The next acknowledgement syncs it. Until then the last one stands for this step.
@@ -107,6 +110,7 @@ class StepDriver:
         self._context.broadcast_command(ranks.Promote(commit.value, commit.epoch))
         self._gradient, self._next_gradient = self._next_gradient, None
         self._is_applied, self._value = False, None
+        self._rollbacks.clear()
         self._reset_attempt()
 
     def _reset_attempt(self) -> None:
@@ -119,6 +123,7 @@ class StepDriver:
         self._is_held = directive.is_held
         if (epoch.number, directive.attempt) == (self.epoch.number, self.attempt):
             return
+        aborted = (self.epoch.number, self.attempt)
         self.attempt = directive.attempt
         self._reset_attempt()
         carried = epoch.carried.value if epoch.carried else None
@@ -126,10 +131,12 @@ class StepDriver:
             directive.discards_gradients or self._value != carried or not carried
         ):
             gather: Gather[ranks.RankPosition] = self._context.create_gather()
+            self._rollbacks[aborted] = gather
             self._context.broadcast_command(ranks.Rollback(gather.request_id))
             self._is_applied, self._value, self._next_gradient = False, None, None
         if directive.discards_gradients:
             self._gradient = None
+            self._rollbacks.clear()
         if epoch.number != self.epoch.number:
             self._enter_epoch(epoch, directive.addresses or {})
 
@@ -218,6 +225,9 @@ class StepDriver:
                 if reply.request_id == self._reduced.request_id:
                     order = (self.epoch.number, self.step, self.attempt)
                     self._report_outcome(ReduceFailed(*order, reply.peers, reply.reason))
+            case ranks.RankPosition():
+                for rollback in self._rollbacks.values():
+                    rollback.add_reply(rank, reply.request_id, reply)
             case ranks.Applied() if self._applied:
                 if self._applied.add_reply(rank, reply.request_id, reply):
                     self._acknowledge_step(self._applied.get_replies())
@@ -255,5 +265,9 @@ class StepDriver:
                 max(durations),
                 durations.index(max(durations)),
                 max(reply.sync_seconds for reply in replies),
+                tuple(
+                    AbortedResult(*order, tuple(r.aborted_checksum for r in gather.get_replies()))
+                    for order, gather in self._rollbacks.items()
+                ),
             )
         )

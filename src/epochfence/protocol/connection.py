@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any, Generic, cast
 
 from epochfence.errors import ProtocolError, RefusedError
-from epochfence.protocol.framing import FrameParser, MessageT, encode_frame
+from epochfence.protocol.framing import FrameParser, MessageT, encode_frame, number_frame
 from epochfence.protocol.records import Address
 from epochfence.protocol.sockets import authenticate_client, get_route, register_socket
 
@@ -29,6 +29,7 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
         self._parser: FrameParser[MessageT] = FrameParser(message_type)
         self._on_message = on_message
         self._on_close = on_close
+        self._sequence = 0
         self._transport: asyncio.Transport | None = None
         self._socket: socket.socket | None = None
 
@@ -65,7 +66,8 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
 
     def send_frame(self, frame: bytes) -> None:
         if self._transport is not None and not self._transport.is_closing():
-            self._transport.write(frame)
+            self._sequence += 1
+            self._transport.write(number_frame(frame, self._sequence))
 
     def send_message(self, message: object) -> None:
         self.send_frame(encode_frame(message))

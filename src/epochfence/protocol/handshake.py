@@ -68,7 +68,8 @@ def check_verdict(token: str, challenge: bytes, response: bytes, verdict: bytes)
     code, signature = VERDICT.unpack(verdict)
     if code == _WRONG_TOKEN:
         raise RefusedError("the remote side rejected the token; check EPOCHFENCE_TOKEN")
-    if not hmac.compare_digest(signature, _sign(token, b"server", challenge, channel, nonce)):
+    expected = _sign(token, b"server", challenge, channel, nonce)
+    if code != _ACCEPTED or not hmac.compare_digest(signature, expected):
         raise ProtocolError("the remote side did not prove that it has the token")
 
 

@@ -209,6 +209,8 @@ class RankPosition(Message, frozen=True):
     """None for the progress of a heal."""
     replay_seconds: float = 0.0
     """The time to fetch, apply and checksum one update."""
+    aborted_checksum: str = ""
+    """The checksum of the applied step that a Rollback has undone."""
 
 
 RankCommand = (

@@ -76,8 +76,9 @@ def plan_schedule(
 ) -> Schedule:
     """Return the schedule of an epoch of `groups` whose first unsaved step is `first_step`.
 
-    `admitted` groups have no batch in `first_step` unless no other group has one. `rejected`
-    groups return their batch of `first_step`, because its gradient was not finite.
+    `admitted` groups have no batch in `first_step` unless no other group has one, or
+    `contributor_limit` asks for a full step. `rejected` groups return their batch of
+    `first_step`, because its gradient was not finite.
     """
     row_count = max(lookahead, previous.first_step + len(previous.rows) - first_step)
     old_rows = [get_batch_indexes(previous, first_step + index) for index in range(row_count)]

@@ -16,6 +16,7 @@ from epochfence.protocol.records import (
     MembershipMemory,
     Message,
     ProgressMemory,
+    Record,
     Snapshot,
     StepValue,
     Term,
@@ -84,12 +85,21 @@ class ProposalSynced(Message, frozen=True):
     epoch: int
 
 
+class AbortedResult(Record, frozen=True):
+    """The state to which an aborted attempt of the acknowledged step had led."""
+
+    epoch: int
+    attempt: int
+    checksums: Checksums
+
+
 class Acknowledge(Message, frozen=True):
     acknowledgement: Acknowledgement
     update_bytes: int = 0
     compute_seconds: float = 0.0
     slowest_rank: int = 0
     sync_seconds: float = 0.0
+    aborted_results: tuple[AbortedResult, ...] = ()
 
 
 class ReduceFailed(Message, frozen=True):

@@ -70,6 +70,10 @@ class Status(Message, frozen=True, omit_defaults=False):
     checkpoint_step: int | None
     step_seconds: float | None
     """The median of the recent intervals between saved steps."""
+    uptime_seconds: float
+    """Seconds since the service's term began."""
+    saved_step_age_seconds: float | None
+    """Seconds since the last commit; None before this term's first."""
     group_details: tuple[GroupStatus, ...]
     recent_epochs: tuple[EpochStatus, ...]
     counters: dict[str, int]

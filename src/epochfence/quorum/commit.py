@@ -45,7 +45,7 @@ def handle_acknowledge(state: JobState, group: Group, message: Acknowledge) -> N
     state.acknowledgements[group.id] = acknowledgement
     state.update_bytes = message.update_bytes or state.update_bytes
     group.compute_seconds, group.slowest_rank = message.compute_seconds, message.slowest_rank
-    group.sync_seconds = message.sync_seconds
+    group.sync_seconds, group.aborted_results = message.sync_seconds, message.aborted_results
     if expected_batch is not None:
         group.rejected_gradient_count = 0
     try_commit(state)
@@ -66,10 +66,24 @@ def try_commit(state: JobState) -> None:
     if state.carried and state.carried.claims:
         value = state.carried.value
         count = tally[value]
-    if count == len(state.epoch.groups):
+    if count < len(state.epoch.groups):
+        _handle_mismatch(state, value, count)
+    elif state.carried or _are_retained_gradients_verified(state):
         _commit_step(state, value)
     else:
-        _handle_mismatch(state, value, count)
+        state.add_notice(f"step {value.step} is computed again: an aborted attempt is unverified")
+        start_attempt(state, discards_gradients=True)
+
+
+def _are_retained_gradients_verified(state: JobState) -> bool:
+    """Return whether each aborted attempt led to equal states on at least two groups.
+
+    A rollback repairs corrupt weights, but not the gradient that was computed from them.
+    """
+    results = Tally(r for g in state.acknowledgements for r in state.groups[g].aborted_results)
+    attempt_count = len({(result.epoch, result.attempt) for result in results})
+    required_count = min(2, len(state.acknowledgements))
+    return attempt_count == len(results) and all(n >= required_count for n in results.values())
 
 
 def _commit_step(state: JobState, value: StepValue) -> None:

@@ -44,6 +44,9 @@ class ServiceLog:
         except BlockingIOError:
             os.close(self._lock)
             raise StorageError(f"another service uses data directory {directory}") from None
+        except StorageError:
+            self.close()
+            raise
         except sqlite3.Error as error:
             os.close(self._lock)
             raise StorageError(f"cannot open {self._path}: {error}") from error

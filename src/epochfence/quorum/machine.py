@@ -192,6 +192,8 @@ class QuorumMachine:
                 self._handle_heartbeat(state, group, message)
             case messages.Acknowledge():
                 commit.handle_acknowledge(state, group, message)
+            case messages.Report() if sessions.log_missed_decision(state, message):
+                self._raise_term(state.term)
             case messages.Report():
                 sessions.handle_report(state, group, message)
             case messages.ProposalSynced():

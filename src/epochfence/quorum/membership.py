@@ -177,24 +177,23 @@ def _propose_epoch(state: JobState) -> None:
 def find_missing_confirmation(state: JobState, proposal: Proposal) -> str | None:
     """Return why the proposal cannot start yet, or None if every later recovery will see it."""
     assert state.job is not None
-    is_forced = state.epoch is not None and state.job != state.epoch.job
+    min_replicas, confirmers = state.settings.min_replicas, proposal.confirmers
+    if len(confirmers) < min_replicas:
+        return f"{len(confirmers)} groups have synced it, min_replicas={min_replicas}"
+    if state.is_forced or state.epoch is None or len(confirmers) == len(state.groups):
+        return None
     # A blank group may have forgotten a promise to a service at another address.
     voters = {
         group
-        for group in proposal.confirmers
-        if state.commit is None
-        or is_forced
-        or state.is_forced
-        or state.reports[group].has_single_service_address
+        for group in confirmers
+        if state.reports[group].has_single_service_address
         or state.reports[group].membership.has_participated
     }
-    if len(voters) < state.settings.min_replicas:
-        return (
-            f"{len(voters)} groups that remember the job have synced it, "
-            f"min_replicas={state.settings.min_replicas}"
-        )
+    if len(voters) < min_replicas <= len(state.groups) - len(voters):
+        absent = format_groups(set(range(len(state.groups))) - confirmers)
+        return f"only {len(voters)} groups that remember the job synced it; waiting for {absent}"
     for previous in (state.epoch, *state.unresolved_proposals):
-        if previous and voters.isdisjoint(previous.groups) and not (is_forced or state.is_forced):
+        if voters.isdisjoint(previous.groups):
             return (
                 f"one of {format_groups(previous.groups)} of epoch {previous.number} must sync it"
             )

@@ -24,6 +24,7 @@ from epochfence.protocol.records import (
     TransferRecord,
 )
 from epochfence.protocol.service_messages import (
+    AbortedResult,
     Directive,
     FromService,
     Heartbeat,
@@ -95,6 +96,7 @@ class Group:
     sync_seconds: float = 0.0
     slow_sync_count: int = 0
     rejected_gradient_count: int = 0
+    aborted_results: tuple[AbortedResult, ...] = ()
     storage_failure_count: int = 0
     storage_retry_at: float = -math.inf
     # Outside the epoch.

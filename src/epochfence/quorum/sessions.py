@@ -104,6 +104,25 @@ def _check_report(state: JobState, group: Group, report: Report) -> str | None:
     return None
 
 
+def log_missed_decision(state: JobState, report: Report) -> bool:
+    """Log an epoch or commit that an earlier term announced only to this late group.
+
+    The recovery allowed for it, as an unresolved proposal or a carried step. Returns whether
+    there is one, in which case the recovery must be repeated with it.
+    """
+    epoch, known = report.membership.epoch, report.progress.commit
+    if epoch is not None and epoch in state.unresolved_proposals:
+        transfers.abort_all_transfers(state, f"epoch {epoch.number} was recovered")
+        state.epoch = epoch
+        state.append_record(epoch)
+        return True
+    if known is not None and state.carried and known.value == state.carried.value:
+        state.commit = known
+        state.append_record(known)
+        return True
+    return False
+
+
 def handle_report(state: JobState, group: Group, report: Report) -> None:
     if report.epoch_number and report.membership.epoch is None:
         known = next((e for e, _ in state.recent_epochs if e.number == report.epoch_number), None)

@@ -131,6 +131,8 @@ def create_status(state: JobState) -> Status:
         batch_count=count_batches_before(epoch.schedule, next_step) if epoch else 0,
         checkpoint_step=state.checkpoint.step if state.checkpoint else None,
         step_seconds=step_seconds,
+        uptime_seconds=state.now - state.started_at,
+        saved_step_age_seconds=state.now - state.commit_times[-1] if state.commit_times else None,
         group_details=tuple(
             GroupStatus(
                 group.id,

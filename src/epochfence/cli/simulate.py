@@ -1,0 +1,38 @@
+"""`epochfence simulate`."""
+
+import json
+import os
+from typing import Annotated
+
+import typer
+
+
+def run_simulation(
+    seeds: Annotated[int, typer.Option(min=1, help="The number of seeds to run.")] = 200,
+    first_seed: Annotated[int, typer.Option(min=0, help="The first seed.")] = 0,
+    workers: Annotated[
+        int | None, typer.Option(min=1, help="Worker processes; default: one per core.")
+    ] = None,
+    trace: Annotated[bool, typer.Option(help="Print every event of the first seed alone.")] = False,
+) -> None:
+    """Run the production state machines under seeded faults, and check every promise."""
+    from epochfence.testing.simulator import simulate_seed, simulate_seeds
+
+    worker_count = workers or len(os.sched_getaffinity(0))
+    seed_range = range(first_seed, first_seed + seeds)
+    results = (
+        [simulate_seed(first_seed, print)] if trace else simulate_seeds(seed_range, worker_count)
+    )
+    totals = dict.fromkeys(("seeds", "failures", "events", "faults", "saved_steps", "epochs"), 0)
+    for result in results:
+        if result.failure:
+            print(f"seed {result.seed}: {result.failure}", flush=True)
+        totals["seeds"] += 1
+        totals["failures"] += result.failure is not None
+        totals["events"] += result.event_count
+        totals["faults"] += result.fault_count
+        totals["saved_steps"] += result.saved_step + 1
+        totals["epochs"] += result.epoch_count
+    print(json.dumps(totals))
+    if totals["failures"]:
+        raise typer.Exit(1)

@@ -1,0 +1,222 @@
+"""Random faults. The seed picks the kinds and their weights, within the fault model."""
+
+from collections.abc import Callable
+from functools import partial
+
+from epochfence.protocol.records import LogRecord
+from epochfence.protocol.service_messages import Leave
+from epochfence.testing.simulator.data_model import Disk, compute_digest
+from epochfence.testing.simulator.job import Job
+from epochfence.testing.simulator.member import MemberProcess
+from epochfence.testing.simulator.service import ServiceProcess
+from epochfence.testing.simulator.world import Action, Process
+
+MAX_LOST_DISKS = 2
+
+
+class FaultInjector:
+    def __init__(self, job: Job) -> None:
+        self._job, self._world, self._random = job, job.world, job.world.random
+        self._undo_actions: dict[int, Action] = {}
+        self._old_disks: dict[int, list[Disk]] = {}
+        self._flipped_step = -1
+        self.fault_count = 0
+        self.is_active = True
+        # Old member disks together with a lost service disk are the documented limit.
+        self._loses_service_disks = len(job.services) > 1 or self._random.random() < 0.7
+        faults: list[Callable[[], None]] = [
+            self._kill_member,
+            self._kill_group,
+            self._kill_many_groups,
+            self._pause_process,
+            self._hang_trainer,
+            self._partition_hosts,
+            self._partition_link,
+            self._reset_connection,
+            self._reset_collectives,
+            self._crash_service,
+            self._crash_service_in_broadcast,
+            self._start_second_service,
+            self._lose_all_power,
+            self._lose_group_disks,
+            self._fill_disk,
+            self._flip_state_bit,
+            self._poison_gradient,
+            self._drain_group,
+        ]
+        self._faults = self._random.sample(faults, self._random.randint(1, len(faults)))
+        self._weights = [self._random.random() for _ in self._faults]
+        self._mean_gap_seconds = self._random.choice((0.2, 0.6, 1.5))
+        self._world.schedule_action(self._random.uniform(0.0, 1.5), self._inject_fault)
+
+    def _inject_fault(self) -> None:
+        if not self.is_active:
+            return
+        (fault,) = self._random.choices(self._faults, self._weights)
+        self._world.log_event("FAULT", fault.__name__)
+        self.fault_count += 1
+        fault()
+        # A second fault often follows within the reaction to the first.
+        gap = self._random.expovariate(1 / self._mean_gap_seconds)
+        if self._random.random() < 0.3:
+            gap = 5 * self._world.draw_delay()
+        self._world.schedule_action(gap, self._inject_fault)
+
+    def _schedule_undo(self, action: Action) -> None:
+        key = self._random.getrandbits(60)
+        self._undo_actions[key] = action
+        delay = self._random.choice((0.05, 0.5, 2.0, 6.0)) * self._random.uniform(0.5, 1.5)
+        self._world.schedule_action(delay, lambda: self._undo_actions.pop(key, lambda: None)())
+
+    def stop_faults(self) -> None:
+        self.is_active = False
+        self._job.on_broadcast = None
+        while self._undo_actions:
+            self._undo_actions.pop(next(iter(self._undo_actions)))()
+
+    def _choose_member(self) -> list[MemberProcess]:
+        members = list(self._job.iter_members())
+        return self._random.sample(members, min(1, len(members)))
+
+    def _kill_members(self, members: list[MemberProcess], *, is_silent: bool) -> None:
+        for member in members:
+            self._world.log_event("KILL", member.name)
+            member.is_machine_off = is_silent
+            member.kill(is_silent=is_silent)
+            self._schedule_undo(partial(self._job.start_member, member.group, member.rank))
+
+    def _get_group(self, group: int) -> list[MemberProcess]:
+        return [member for member in self._job.iter_members() if member.group == group]
+
+    def _kill_member(self) -> None:
+        self._kill_members(self._choose_member(), is_silent=self._random.random() < 0.3)
+
+    def _kill_group(self) -> None:
+        group = self._random.randrange(len(self._job.members))
+        self._old_disks.setdefault(group, [disk.copy_disk() for disk in self._job.disks[group]])
+        self._kill_members(self._get_group(group), is_silent=self._random.random() < 0.3)
+
+    def _kill_many_groups(self) -> None:
+        for _ in range(self._random.randint(2, len(self._job.members) + 1)):
+            self._kill_group()
+
+    def _pause_process(self) -> None:
+        processes: list[Process] = [*self._job.iter_members(), *self._job.iter_services()]
+        count = self._random.choice((1, 1, len(processes) // 2))
+        for process in self._random.sample(processes, min(count, len(processes))):
+            self._world.log_event("PAUSE", process.name)
+            process.is_paused = True
+            self._schedule_undo(process.resume)
+
+    def _hang_trainer(self) -> None:
+        for member in self._choose_member():
+            member.is_hung = True
+            self._schedule_undo(partial(setattr, member, "is_hung", False))
+
+    def _get_hosts(self) -> list[str]:
+        groups = [f"group-{group}" for group in range(len(self._job.members))]
+        return groups + [f"service-{index}" for index in range(len(self._job.services))]
+
+    def _block_pairs(self, pairs: set[tuple[str, str]]) -> None:
+        if self._random.random() < 0.7:
+            pairs |= {pair[::-1] for pair in pairs}
+        self._world.log_event("BLOCK", sorted(pairs))
+        self._world.blocked |= pairs
+        self._schedule_undo(partial(self._world.blocked.difference_update, pairs))
+
+    def _partition_hosts(self) -> None:
+        hosts = self._get_hosts()
+        side = self._random.sample(hosts, self._random.randint(1, len(hosts) - 1))
+        self._block_pairs(
+            {(first, second) for first in side for second in hosts if second not in side}
+        )
+
+    def _partition_link(self) -> None:
+        first, second = self._random.sample(self._get_hosts(), 2)
+        self._block_pairs({(first, second)})
+
+    def _reset_connection(self) -> None:
+        if self._world.endpoints:
+            self._random.choice(self._world.endpoints).reset()
+
+    def _reset_collectives(self) -> None:
+        self._job.collective_reset_probability = 0.1
+        self._schedule_undo(partial(setattr, self._job, "collective_reset_probability", 0.0))
+
+    @property
+    def _is_flip_unresolved(self) -> bool:
+        """A recovery cannot compare checksums with a group that it never hears from."""
+        return self._job.invariants.saved_step < self._flipped_step
+
+    def _kill_service(self, service: ServiceProcess) -> None:
+        job = self._job
+        index = job.services.index(service)
+        self._world.log_event("KILL", service.name)
+        service.kill(is_silent=self._random.random() < 0.3)
+        if self._loses_service_disks and self._random.random() < 0.6:
+            log: list[LogRecord] = job.service_disks[index]
+            del log[self._random.choice((0, self._random.randint(0, len(log)))) :]
+        self._schedule_undo(partial(job.start_service, self._random.randrange(len(job.services))))
+
+    def _crash_service(self) -> None:
+        for service in [] if self._is_flip_unresolved else list(self._job.iter_services()):
+            self._kill_service(service)
+
+    def _crash_service_in_broadcast(self) -> None:
+        def crash_service(service: ServiceProcess) -> bool:
+            if self._is_flip_unresolved or self._random.random() > 0.3:
+                return False
+            self._job.on_broadcast = None
+            self._kill_service(service)
+            companion = self._random.choice((self._kill_group, self._kill_many_groups, None))
+            if companion:
+                self._world.schedule_action(3 * self._world.draw_delay(), self._guard(companion))
+            return True
+
+        self._job.on_broadcast = crash_service
+
+    def _guard(self, fault: Callable[[], None]) -> Action:
+        return lambda: fault() if self.is_active else None
+
+    def _start_second_service(self) -> None:
+        if not self._is_flip_unresolved:
+            self._job.start_service(self._random.randrange(len(self._job.services)))
+
+    def _lose_all_power(self) -> None:
+        self._kill_members(list(self._job.iter_members()), is_silent=True)
+        self._crash_service()
+
+    def _lose_group_disks(self) -> None:
+        job = self._job
+        if job.invariants.lost_disk_count >= min(MAX_LOST_DISKS, job.settings.min_replicas - 1):
+            return
+        group = self._random.randrange(len(job.members))
+        self._kill_members(self._get_group(group), is_silent=False)
+        job.invariants.lost_disk_count += 1
+        old_disks = None if self._loses_service_disks else self._old_disks.get(group)
+        self._world.log_event("LOSE DISK", (group, "old" if old_disks else "empty"))
+        job.disks[group][:] = [d.copy_disk() for d in old_disks or [Disk()] * job.group_size]
+
+    def _fill_disk(self) -> None:
+        for member in self._choose_member():
+            member.disk.is_full = True
+            self._schedule_undo(partial(setattr, member.disk, "is_full", False))
+
+    def _flip_state_bit(self) -> None:
+        # Comparison needs a second group, and a service that has finished its recovery.
+        services = list(self._job.iter_services())
+        is_stable = len(services) == 1 and services[0].machine.state.is_recovered
+        if self._job.settings.min_replicas < 2 or not is_stable or len(self._job.services) > 1:
+            return
+        for member in self._choose_member():
+            if member.epoch and services[0].machine.state.groups[member.group].is_member:
+                self._flipped_step = self._job.invariants.saved_step + 3
+                member.state = compute_digest("flipped", member.name, self._world.now)
+
+    def _poison_gradient(self) -> None:
+        for member in self._choose_member():
+            member.has_non_finite_gradient = True
+
+    def _drain_group(self) -> None:
+        for member in self._choose_member():
+            member.run_action(partial(member.send_reply, Leave(can_step=True)))

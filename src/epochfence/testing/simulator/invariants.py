@@ -1,0 +1,127 @@
+"""Safety checks on what the simulated processes write, send and execute."""
+
+from epochfence.protocol.records import (
+    STRIPE_COPY_COUNT,
+    Acknowledgement,
+    CommitRecord,
+    EpochRecord,
+    LogRecord,
+    StepValue,
+    TransferRecord,
+)
+from epochfence.testing.simulator import data_model
+from epochfence.testing.simulator.data_model import Disk
+
+
+class InvariantError(AssertionError):
+    def __init__(self, promise: str, text: str) -> None:
+        super().__init__(f"{promise}: {text}")
+
+
+def require(condition: object, promise: str, text: str) -> None:
+    if not condition:
+        raise InvariantError(promise, text)
+
+
+class Invariants:
+    def __init__(self, min_replicas: int, disks: list[list[Disk]]) -> None:
+        self._min_replicas = min_replicas
+        self._disks = disks
+        """By group and rank."""
+        self.lost_disk_count = 0
+        self.saved: dict[int, StepValue] = {}
+        self.epochs: dict[int, EpochRecord] = {}
+        self.last_epoch: EpochRecord | None = None
+        self.used_batches: set[int] = set()
+        self._acknowledgements: set[tuple[int, Acknowledgement]] = set()
+        self._inputs: dict[str, dict[int, tuple[int, str]]] = {}
+        """The batch and state of each contributor, by update."""
+
+    @property
+    def saved_step(self) -> int:
+        return len(self.saved) - 1
+
+    def record_update(self, update: str, inputs: dict[int, tuple[int, str]]) -> None:
+        self._inputs[update] = inputs
+
+    def check_acknowledgement(self, group: int, acknowledgement: Acknowledgement) -> None:
+        disk = self._disks[group][0]
+        synced = disk.progress.acknowledgement
+        is_synced = synced is not None and synced.order >= acknowledgement.order
+        require(is_synced, "P7", f"group {group} sent {acknowledgement} before syncing it")
+        self._acknowledgements.add((group, acknowledgement))
+
+    def check_contribution(self, name: str, rank: int, step: int, position: str) -> None:
+        base = self.saved.get(step - 1)
+        is_current = base is not None and base.checksums[rank] == position
+        require(is_current, "P2", f"{name} reduces step {step} without saved step {step - 1}")
+
+    def check_promotion(self, name: str, value: StepValue, batch_indexes: dict[int, int]) -> None:
+        require(self.saved.get(value.step) == value, "P1", f"{name} was told of unsaved {value}")
+        if value.step > 0:
+            used = {g: batch for g, (batch, _) in self._inputs[value.update_checksums[0]].items()}
+            require(batch_indexes == used, "P8", f"{name} was told {batch_indexes}, used {used}")
+
+    def check_record(self, record: LogRecord, log: list[LogRecord]) -> None:
+        """Check `record` before a service appends it to `log`."""
+        if isinstance(record, EpochRecord):
+            self._check_epoch(record, log)
+        elif isinstance(record, CommitRecord):
+            self._check_commit(record)
+
+    def _check_epoch(self, epoch: EpochRecord, log: list[LogRecord]) -> None:
+        states = {r.transfer_id: r.state for r in log if isinstance(r, TransferRecord)}
+        require("open" not in states.values(), "P4", f"epoch {epoch.number} with an open transfer")
+        if epoch.number in self.epochs:
+            require(self.epochs[epoch.number] == epoch, "P3", f"epoch {epoch.number} is reused")
+            return
+        require(len(epoch.groups) >= self._min_replicas, "P5", f"{epoch.groups} is too small")
+        self.epochs[epoch.number] = epoch
+        if self.last_epoch is None or epoch.number > self.last_epoch.number:
+            self.last_epoch = epoch
+
+    def _check_commit(self, commit: CommitRecord) -> None:
+        value, step = commit.value, commit.value.step
+        if step in self.saved:
+            require(self.saved[step] == value, "P1", f"step {step} is saved with two values")
+            return
+        require(step == self.saved_step + 1, "P1", f"step {step} follows {self.saved_step}")
+        epoch = self.epochs[commit.epoch]
+        inputs = self._check_value(value) if step else {}
+        for group in epoch.groups:
+            batch_index = inputs[group][0] if group in inputs else None
+            expected = Acknowledgement(value, commit.epoch, commit.attempt, batch_index)
+            is_acknowledged = (group, expected) in self._acknowledgements
+            require(is_acknowledged, "P1", f"group {group} did not acknowledge step {step}")
+        self.saved[step] = value
+        self._check_durability(commit, epoch)
+
+    def _check_value(self, value: StepValue) -> dict[int, tuple[int, str]]:
+        base, step = self.saved[value.step - 1], value.step
+        inputs = self._inputs[value.update_checksums[0]]
+        for rank, state in enumerate(base.checksums):
+            gradients = (data_model.compute_gradient(state, batch) for batch, _ in inputs.values())
+            update = data_model.compute_update(step, state, base.update_checksums[rank], gradients)
+            is_expected = value.checksums[rank] == data_model.apply_update(state, update)
+            require(is_expected, "P1", f"step {step} has a wrong state on rank {rank}")
+        for batch_index, _ in inputs.values():
+            require(batch_index not in self.used_batches, "P8", f"batch {batch_index} is repeated")
+            self.used_batches.add(batch_index)
+        return inputs
+
+    def _check_durability(self, commit: CommitRecord, epoch: EpochRecord) -> None:
+        first_step, step = commit.checkpoint.step + 1, commit.value.step
+        minimum = max(1, min(STRIPE_COPY_COUNT, self._min_replicas) - self.lost_disk_count)
+        newest_minimum = min(STRIPE_COPY_COUNT, len(epoch.holders)) - self.lost_disk_count
+        for rank, checkpoint in enumerate(commit.checkpoint.checksums):
+            disks = [group[rank] for group in self._disks]
+            updates = [self.saved[s].update_checksums[rank] for s in range(first_step, step + 1)]
+            counts = [data_model.count_copies(disks, part) for part in (checkpoint, *updates)]
+            is_durable = min(counts) >= minimum and counts[-1] >= newest_minimum * bool(updates)
+            require(is_durable, "P7", f"step {step} has the copy counts {counts} on rank {rank}")
+
+    def check_no_batch_is_skipped(self, window: int) -> None:
+        """After a period without faults, only the last `window` batches may be outstanding."""
+        expected = range(max(self.used_batches, default=0) - window)
+        skipped = [index for index in expected if index not in self.used_batches]
+        require(not skipped, "P8", f"the batches {skipped[:8]} were skipped")

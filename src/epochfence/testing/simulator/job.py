@@ -1,0 +1,79 @@
+"""One simulated job: its seeded configuration, machines and disks."""
+
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from epochfence.protocol.records import Address, LogRecord
+from epochfence.protocol.service_messages import Directive, Propose
+from epochfence.quorum.settings import QuorumSettings, get_majority
+from epochfence.testing.simulator.data_model import Disk, UpdateLink, compute_digest
+from epochfence.testing.simulator.invariants import Invariants
+from epochfence.testing.simulator.member import MemberProcess
+from epochfence.testing.simulator.service import ServiceProcess
+from epochfence.testing.simulator.world import World
+
+ENDLESS_STEP = 1 << 30
+
+
+class Job:
+    def __init__(self, world: World) -> None:
+        self.world, random = world, world.random
+        group_count = random.choice((1, 2, 3, 3, 3, 4, 4, 5, 5, 6, 7))
+        is_majority = random.random() < 0.6
+        self.settings = QuorumSettings(
+            group_count,
+            get_majority(group_count) if is_majority else random.randint(1, group_count),
+            contributors=random.choice((None, None, None, random.randint(1, group_count))),
+            progress_timeout=3.0,
+            reconfiguration_hold=random.choice((0.0, 0.5, 2.0)),
+            batch_lookahead=random.choice((2, 4)),
+            checkpoint_interval=random.choice((3, 8, 256)),
+        )
+        self.group_size = random.choice((1, 1, 1, 2, 2, 3))
+        self.compute_seconds = random.choice((0.03, 0.1, 0.1, 0.3, 1.2))
+        self.copy_speed = random.choice((1, 2, 10))
+        self.final_step = random.choice((ENDLESS_STEP,) * 4 + (random.randint(1, 40),))
+        self._has_distinct_states = random.random() < 0.5
+        world.max_delay_seconds = random.choice((0.001, 0.01, 0.05))
+
+        self.disks = [[Disk() for _ in range(self.group_size)] for _ in range(group_count)]
+        self.members: list[list[MemberProcess | None]] = [
+            [None] * self.group_size for _ in range(group_count)
+        ]
+        self.members_by_address: dict[Address, MemberProcess] = {}
+        self.services: list[ServiceProcess | None] = [None] * random.choice((1, 1, 2))
+        self.service_disks: list[list[LogRecord]] = [[] for _ in self.services]
+        self.invariants = Invariants(self.settings.min_replicas, self.disks)
+        self.links: dict[str, UpdateLink] = {}
+        self.reductions: dict[tuple[int, int, int, int], dict[int, Any]] = {}
+        self.collective_reset_probability = 0.0
+        self.on_broadcast: Callable[[ServiceProcess], bool] | None = None
+
+    def start_member(self, group: int, rank: int) -> None:
+        """Start the member unless it runs or has exited cleanly."""
+        old = self.members[group][rank]
+        if old and (old.is_alive or old.has_exited_cleanly):
+            return
+        if old:
+            old.is_machine_off = False
+        seed = self.world.random.getrandbits(32) if self._has_distinct_states else 0
+        member = MemberProcess(self, group, rank, compute_digest("initial", rank, seed))
+        self.members[group][rank] = self.members_by_address[member.address] = member
+
+    def start_service(self, index: int) -> None:
+        if not ((service := self.services[index]) and service.is_alive):
+            self.services[index] = ServiceProcess(self, index)
+
+    def iter_members(self) -> Iterator[MemberProcess]:
+        return (member for group in self.members for member in group if member and member.is_alive)
+
+    def iter_services(self) -> Iterator[ServiceProcess]:
+        return (service for service in self.services if service and service.is_alive)
+
+    def should_reset_collective(self) -> bool:
+        return self.world.random.random() < self.collective_reset_probability
+
+    def crash_in_broadcast(self, service: ServiceProcess, message: object) -> bool:
+        """Return whether an armed fault has killed `service` between two sends."""
+        is_decision = isinstance(message, Directive | Propose)
+        return is_decision and self.on_broadcast is not None and self.on_broadcast(service)

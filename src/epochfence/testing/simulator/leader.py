@@ -1,0 +1,142 @@
+"""The simulated shell of a group leader."""
+
+import itertools
+from collections import deque
+from typing import TYPE_CHECKING
+
+from epochfence.member.group import GroupMachine, LeaderIdentity
+from epochfence.member.group_context import CloseSession, Persist, SendToRanks, SendToService
+from epochfence.protocol.rank_messages import Join, RankReply
+from epochfence.protocol.records import MembershipMemory, ProgressMemory
+from epochfence.protocol.service_messages import Acknowledge, FromService, Refusal
+from epochfence.testing.simulator.invariants import require
+from epochfence.testing.simulator.world import Endpoint, connect_processes
+
+if TYPE_CHECKING:
+    from epochfence.testing.simulator.member import MemberProcess
+
+PROBE_SECONDS = 1.0
+WELCOME_TIMEOUT_SECONDS = 10.0
+
+
+class LeaderShell:
+    def __init__(self, member: "MemberProcess") -> None:
+        self._member, self._job, self._world = member, member.job, member.world
+        identity = LeaderIdentity(
+            member.group,
+            self._job.group_size,
+            member.process_id,
+            member.address,
+            len(self._job.services) == 1,
+        )
+        disk = member.disk
+        self.machine = GroupMachine(identity, disk.membership, disk.progress, self._world.now)
+        self._sessions: dict[int, tuple[Endpoint, int]] = {}
+        self._session_ids = itertools.count()
+        self._next_dial_at = [0.0] * len(self._job.services)
+        self._ranks: dict[int, Endpoint] = {}
+        self._writes: deque[MembershipMemory | ProgressMemory] = deque()
+
+    def advance(self) -> None:
+        machine, now = self.machine, self._world.now
+        machine.advance(now)
+        current = self._sessions.get(
+            -1 if machine.context.session is None else machine.context.session
+        )
+        for index in range(len(self._job.services)):
+            is_served = (
+                current is not None and current[1] == index and machine.is_service_responsive
+            )
+            if not (is_served or machine.is_released) and now >= self._next_dial_at[index]:
+                self._dial_service(index)
+        self._execute_effects()
+
+    def _dial_service(self, index: int) -> None:
+        service, world = self._job.services[index], self._world
+        self._next_dial_at[index] = world.now + PROBE_SECONDS * self.machine.is_service_responsive
+        endpoints = connect_processes(self._member, service)
+        if endpoints is None or service is None:
+            return
+        endpoint, session = endpoints[0], next(self._session_ids)
+        service.accept_connection(endpoints[1])
+        self._sessions[session] = (endpoint, index)
+        self._next_dial_at[index] = world.now + WELCOME_TIMEOUT_SECONDS
+        is_answered = False
+
+        def record_answer() -> None:
+            nonlocal is_answered
+            if not is_answered:
+                is_answered, self._next_dial_at[index] = True, world.now + world.random.random() / 3
+
+        def handle_message(message: FromService) -> None:
+            record_answer()
+            if isinstance(message, Refusal):
+                require(message.is_retryable, "P6", f"{self._member.name} got {message}")
+            self.machine.handle_service_message(session, message, world.now)
+            self._execute_effects()
+
+        def handle_close() -> None:
+            record_answer()
+            del self._sessions[session]
+            self.machine.handle_session_closed(session, world.now)
+
+        endpoint.on_message, endpoint.on_close = handle_message, handle_close
+        endpoint.send_message(self.machine.create_hello())
+
+    def accept_rank(self, endpoint: Endpoint) -> None:
+        def handle_join(join: Join) -> None:
+            if self.machine.handle_join(join, self._world.now):
+                endpoint.close()
+                return
+            if replaced := self._ranks.get(join.rank):
+                replaced.close()
+            self._ranks[join.rank] = endpoint
+            endpoint.on_message = lambda reply: self.handle_reply(join.rank, reply)
+            endpoint.on_close = lambda: self._handle_rank_closed(join.rank, endpoint)
+            self._execute_effects()
+
+        endpoint.on_message = handle_join
+
+    def _handle_rank_closed(self, rank: int, endpoint: Endpoint) -> None:
+        if self._ranks.get(rank) is endpoint:
+            del self._ranks[rank]
+            self.machine.handle_rank_lost(rank, "its connection closed", self._world.now)
+            self._execute_effects()
+
+    def handle_reply(self, rank: int, reply: RankReply) -> None:
+        self.machine.handle_rank_message(rank, reply, self._world.now)
+        self._execute_effects()
+
+    def _execute_effects(self) -> None:
+        for effect in self.machine.take_effects():
+            match effect:
+                case SendToRanks():
+                    for rank in effect.ranks:
+                        if rank == 0:
+                            self._member.execute_command(effect.command)
+                        elif rank in self._ranks:
+                            self._ranks[rank].send_message(effect.command)
+                case SendToService() if effect.session in self._sessions:
+                    if isinstance(effect.message, Acknowledge):
+                        acknowledgement = effect.message.acknowledgement
+                        self._job.invariants.check_acknowledgement(
+                            self._member.group, acknowledgement
+                        )
+                    self._sessions[effect.session][0].send_message(effect.message)
+                case CloseSession() if effect.session in self._sessions:
+                    self._sessions[effect.session][0].close()
+                case Persist():
+                    self._writes.append(effect.memory)
+                    if len(self._writes) == 1:
+                        self._member.schedule_action(self._world.draw_delay(), self._complete_write)
+
+    def _complete_write(self) -> None:
+        memory = self._writes.popleft()
+        if self._writes:
+            self._member.schedule_action(self._world.draw_delay(), self._complete_write)
+        if isinstance(memory, MembershipMemory):
+            self._member.disk.membership = memory
+        else:
+            self._member.disk.progress = memory
+        self.machine.handle_persisted(None, self._world.now)
+        self._execute_effects()

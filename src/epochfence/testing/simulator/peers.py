@@ -1,0 +1,199 @@
+"""Models of the traffic between members: the all-reduce and the heal."""
+
+from functools import partial
+from typing import TYPE_CHECKING
+
+from epochfence.protocol import rank_messages as ranks
+from epochfence.protocol.records import Address, HealProgress, Snapshot, StepValue
+from epochfence.protocol.schedule import get_batch_indexes
+from epochfence.protocol.service_messages import AbortTransfers, Follow, TransferFailed
+from epochfence.testing.simulator import data_model
+from epochfence.testing.simulator.invariants import require
+
+if TYPE_CHECKING:
+    from epochfence.testing.simulator.member import MemberProcess
+
+UNREACHABLE_SECONDS = 1.0
+MISSING_SECONDS = 5.0
+REPLAY_SECONDS = 0.004
+COPY_TICK_COUNT = 10
+
+
+def _is_available(member: "MemberProcess", sources: dict[int, Address], checksum: str) -> bool:
+    peers = [member.job.members_by_address[address] for address in sources.values()]
+    peers = [p for p in peers if p.is_running and member.world.can_exchange(member, p)]
+    return any(
+        checksum == peer.saved_state or checksum in peer.recent_updates for peer in (member, *peers)
+    ) or bool(data_model.count_copies((peer.disk for peer in (member, *peers)), checksum))
+
+
+class ReduceModel:
+    """A member has the result once every peer has started the attempt and can be reached."""
+
+    def __init__(self, member: "MemberProcess") -> None:
+        self._member = member
+        self._command: ranks.Reduce | ranks.FetchUpdate | None = None
+        self._participants: dict[int, tuple[ReduceModel, tuple[int, str] | None]] = {}
+        self._started_at = 0.0
+
+    def cancel(self) -> None:
+        self._command = None
+
+    def start(self, command: ranks.Reduce | ranks.FetchUpdate) -> None:
+        member, job = self._member, self._member.job
+        self._command, self._started_at = command, member.world.now
+        if isinstance(command, ranks.FetchUpdate):
+            member.schedule_action(member.world.draw_delay(), self.advance)
+            return
+        job.invariants.check_contribution(
+            member.name, member.rank, command.step, member.saved_state
+        )
+        require(member.gradient, "P6", f"{member.name} reduces without a gradient layout")
+        key = (command.epoch, command.step, command.attempt, member.rank)
+        self._participants = job.reductions.setdefault(key, {})
+        require(member.group not in self._participants, "P3", f"{member.name} repeats {key}")
+        gradient = member.gradient if command.is_contributor else None
+        self._participants[member.group] = (self, gradient)
+        if member.epoch and len(self._participants) == len(member.epoch.peers):
+            for model, _ in self._participants.values():
+                model._member.schedule_action(3 * member.world.draw_delay(), model.advance)
+
+    def advance(self) -> tuple[int, ...]:
+        """Finish the operation if possible, and return the unreachable peers."""
+        member, command = self._member, self._command
+        if command is None or member.epoch is None:
+            return ()
+        if isinstance(command, ranks.FetchUpdate):
+            update = command.value.update_checksums[member.rank]
+            if _is_available(member, command.sources, update):
+                self._finish(command.request_id, update)
+            return ()
+        peers = {g: member.job.members_by_address[a] for g, a in member.epoch.peers.items()}
+        lost = tuple(
+            group
+            for group, peer in peers.items()
+            if not (peer.is_running and member.world.can_exchange(member, peer))
+        )
+        is_reset = any(not (peers[g].is_alive or peers[g].is_machine_off) for g in lost)
+        if is_reset or member.job.should_reset_collective():
+            self._command = None
+            failed = lost or (member.world.random.choice(list(peers)),)
+            member.send_reply(ranks.ReduceError(command.request_id, failed, "connection reset"))
+        elif not lost and len(self._participants) == len(peers):
+            self._finish(command.request_id, self._compute_update(command.step))
+        return lost if member.world.now - self._started_at > UNREACHABLE_SECONDS else ()
+
+    def _compute_update(self, step: int) -> str:
+        member = self._member
+        assert member.epoch is not None
+        inputs = {group: value for group, (_, value) in self._participants.items() if value}
+        expected = set(get_batch_indexes(member.epoch.schedule, step))
+        require(inputs and set(inputs) == expected, "P1", f"step {step} has contributors {inputs}")
+        base, previous = (
+            member.head.checksums[member.rank],
+            member.head.update_checksums[member.rank],
+        )
+        gradients = (data_model.compute_gradient(state, batch) for batch, state in inputs.values())
+        update = data_model.compute_update(step, base, previous, gradients)
+        member.job.links[update] = data_model.UpdateLink(step, base, previous)
+        member.job.invariants.record_update(update, inputs)
+        return update
+
+    def _finish(self, request_id: int, update: str) -> None:
+        self._command, self._member.update = None, update
+        self._member.send_reply(ranks.Reduced(request_id))
+
+
+class HealModel:
+    """Replays from the member's own state if every update is available, else copies first."""
+
+    def __init__(self, member: "MemberProcess") -> None:
+        self._member = member
+        self._heal: ranks.Heal | None = None
+        self._target: StepValue | None = None
+        self._is_open = self._is_changing_state = False
+        self._copy: tuple[Snapshot, int] | None = None
+        self._missing_since: float | None = None
+
+    def stop(self) -> None:
+        self._heal = self._copy = None
+
+    def handle_command(self, command: ranks.Heal | Follow | AbortTransfers) -> None:
+        if isinstance(command, AbortTransfers):
+            self._is_open &= not (self._heal and self._heal.transfer_id in command.transfer_ids)
+            return
+        if isinstance(command, ranks.Heal):
+            self._heal, self._is_open, self._missing_since = command, True, None
+        self._target = command.target
+        self._member.schedule_action(REPLAY_SECONDS, partial(self.advance, is_tick=False))
+
+    def _find_updates(self, heal: ranks.Heal, base: Snapshot) -> list[str] | None:
+        member = self._member
+        assert self._target is not None
+        state = self._target.checksums[member.rank]
+        update = self._target.update_checksums[member.rank]
+        updates: list[str] = []
+        while state != base.checksums[member.rank]:
+            link = member.job.links.get(update)
+            if (
+                not link
+                or link.step <= base.step
+                or not _is_available(member, heal.sources, update)
+            ):
+                return None
+            updates.insert(0, update)
+            state, update = link.base, link.previous
+        return updates
+
+    def advance(self, *, is_tick: bool = True) -> HealProgress | None:
+        member, heal = self._member, self._heal
+        if heal is None or self._target is None:
+            return None
+        if self._is_open and not self._is_changing_state:
+            self._pursue_target(heal, self._target, is_tick)
+        return HealProgress(
+            member.saved_step,
+            COPY_TICK_COUNT if self._copy else 0,
+            self._copy[1] if self._copy else 0,
+            missing="data is missing" if self._missing_since is not None else "",
+        )
+
+    def _pursue_target(self, heal: ranks.Heal, target: StepValue, is_tick: bool) -> None:
+        member = self._member
+        own = Snapshot(member.saved_step, (member.saved_state,) * member.job.group_size)
+        if member.saved_state == target.checksums[member.rank]:
+            self._missing_since = None
+            return
+        if (updates := self._find_updates(heal, own)) is not None:
+            self._change_state(member.saved_state, updates, target.step)
+            return
+        for base in filter(None, (heal.snapshot, heal.checkpoint)):
+            state, updates = base.checksums[member.rank], self._find_updates(heal, base)
+            if updates is not None and _is_available(member, heal.sources, state):
+                self._missing_since = None
+                copied = self._copy[1] if self._copy and self._copy[0] == base else 0
+                self._copy = (base, copied + is_tick * member.job.copy_speed)
+                if self._copy[1] >= COPY_TICK_COUNT:
+                    self._change_state(state, updates, target.step)
+                return
+        self._missing_since = self._missing_since or member.world.now
+        if member.world.now - self._missing_since > MISSING_SECONDS:
+            self._missing_since = None
+            member.send_reply(TransferFailed(heal.transfer_id, "data is missing"))
+
+    def _change_state(self, state: str, updates: list[str], step: int) -> None:
+        member = self._member
+        self._is_changing_state, self._missing_since = True, None
+
+        def replay_updates() -> None:
+            self._is_changing_state, self._copy = False, None
+            if self._heal is None:
+                return
+            member.state = state
+            for update in updates:
+                member.state = data_model.apply_update(member.state, update)
+            member.saved_state, member.saved_step = member.state, step
+            member.send_reply(ranks.RankPosition(step, member.state, None, REPLAY_SECONDS))
+            member.schedule_action(REPLAY_SECONDS, partial(self.advance, is_tick=False))
+
+        member.queue_task(replay_updates)
