@@ -79,8 +79,7 @@ class GroupMachine:
         """The role belongs to an earlier formation."""
         self._stall_reason: str | None = None
         self._leave: Leave | None = None
-        self._checkpoint: Gather[messages.CheckpointWritten] | None = None
-        self._storage_failure: messages.StorageFailed | None = None
+        self._checkpoint: tuple[int, Gather[messages.CheckpointWritten]] | None = None
         self._digests: dict[int, dict[str, str]] = {}
 
     def take_effects(self) -> list[GroupEffect]:
@@ -248,8 +247,9 @@ class GroupMachine:
             case messages.WriteCheckpoint():
                 stripe = find_stripe(message.holders, context.group)
                 assert stripe is not None
-                self._checkpoint = Gather(message.checkpoint_id, context.group_size)
-                write = ranks.WriteStripe(message.checkpoint_id, message.snapshot, stripe)
+                # Checkpoint ids repeat in another term, while a write may outlast its term.
+                self._checkpoint = (message.checkpoint_id, context.create_gather())
+                write = ranks.WriteStripe(self._checkpoint[1].request_id, message.snapshot, stripe)
                 context.broadcast_command(write)
             case messages.Retain() | messages.DescribeState():
                 context.broadcast_command(message)
@@ -264,11 +264,8 @@ class GroupMachine:
         context.is_synchronized = True
         if isinstance(self.role, StepDriver):
             self.role.repeat_outcome()
-            if self._storage_failure:
-                context.send_message(self._storage_failure)
         elif self.role:
             self.role.repeat_position()
-        self._storage_failure = None
         if self._leave:
             context.send_when_durable(self._leave)
 
@@ -348,12 +345,12 @@ class GroupMachine:
             case messages.StorageFailed():
                 self._checkpoint = None
                 context.send_message(reply)
-                self._storage_failure = None if context.is_synchronized else reply
-            case messages.CheckpointWritten():
-                if self._checkpoint and self._checkpoint.add_reply(
-                    rank, reply.checkpoint_id, reply
-                ):
-                    context.send_message(reply)
+                if self.role:
+                    self.role.handle_reply(rank, reply)
+            case messages.CheckpointWritten() if self._checkpoint:
+                checkpoint_id, gather = self._checkpoint
+                if gather.add_reply(rank, reply.checkpoint_id, reply):
+                    context.send_message(messages.CheckpointWritten(checkpoint_id))
             case messages.TensorDigests():
                 self._collect_digests(rank, reply)
             case ranks.RankPosition(checksum="") if isinstance(self.role, StepDriver):

@@ -23,6 +23,7 @@ from epochfence.protocol.service_messages import (
     Directive,
     GradientRejected,
     ReduceFailed,
+    StorageFailed,
     ToService,
 )
 
@@ -103,6 +104,9 @@ class StepDriver:
     def promote_step(self, commit: CommitRecord | None) -> None:
         """Adopt `commit` if it saves the step that this group has acknowledged."""
         if commit is None or commit.value != self._value:
+            return
+        # Another epoch may have reached equal bytes with other contributors.
+        if commit.epoch != self.epoch.number and self._get_carried_value() is None:
             return
         self.commit = commit
         # The next acknowledgement syncs it. Until then the last one stands for this step.
@@ -223,8 +227,12 @@ class StepDriver:
                     self._start_apply(self._reduced.get_replies())
             case ranks.ReduceError() if self._reduced and self.is_reducing:
                 if reply.request_id == self._reduced.request_id:
+                    self._context.broadcast_command(ranks.CancelReduce())
                     order = (self.epoch.number, self.step, self.attempt)
                     self._report_outcome(ReduceFailed(*order, reply.peers, reply.reason))
+            case StorageFailed() if self._stage is Stage.APPLYING:
+                # The write may have been this attempt's, which then gets no other outcome.
+                self._outcome = reply
             case ranks.RankPosition():
                 for rollback in self._rollbacks.values():
                     rollback.add_reply(rank, reply.request_id, reply)

@@ -130,7 +130,7 @@ def update_retention(state: JobState, members: list[Group], synced: Snapshot) ->
 
     interval = _get_checkpoint_interval(state)
     # Learners spool updates as they are saved, so a slow one holds back a bounded number.
-    oldest_spooled = state.saved_step - MAX_RETAINED_INTERVALS * interval
+    oldest_spooled = state.saved_step - MAX_RETAINED_INTERVALS * max(interval, MIN_CHECKPOINT_STEPS)
     floor = min(
         synced.step,
         state.saved_step - int(_get_steps_per_shard(state)),

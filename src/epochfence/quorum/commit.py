@@ -72,7 +72,7 @@ def try_commit(state: JobState) -> None:
         _commit_step(state, value)
     else:
         state.add_notice(f"step {value.step} is computed again: an aborted attempt is unverified")
-        start_attempt(state, discards_gradients=True)
+        start_attempt(state, state.attempt + 1, discards_gradients=True)
 
 
 def _are_retained_gradients_verified(state: JobState) -> bool:
@@ -133,8 +133,8 @@ def get_retry_delay(state: JobState) -> float:
     return get_backoff(RETRY_SECONDS, state.failure_streak, MAX_RETRY_SECONDS)
 
 
-def start_attempt(state: JobState, *, discards_gradients: bool) -> None:
-    state.attempt += 1
+def start_attempt(state: JobState, attempt: int, *, discards_gradients: bool) -> None:
+    state.attempt = attempt
     state.counters[Counter.ABORTED_ATTEMPTS] += 1
     state.acknowledgements = {}
     state.retry_at = None
@@ -165,7 +165,7 @@ def _handle_mismatch(state: JobState, expected: StepValue, expected_count: int) 
     state.change_at = state.now + (get_retry_delay(state) if state.failure_streak else 0.0)
     state.hold = Hold(state.change_at)
     state.failure_streak += 1
-    start_attempt(state, discards_gradients=True)
+    start_attempt(state, state.attempt + 1, discards_gradients=True)
     if state.carried and not is_fixed and expected.step > 0:
         state.carried = None
         require_epoch_change(state, text)
@@ -208,7 +208,7 @@ def retry_failed_attempt(state: JobState) -> None:
         state.retry_at = None
         remove_link_cover(state, state.failed_links)
     else:
-        start_attempt(state, discards_gradients=False)
+        start_attempt(state, state.attempt + 1, discards_gradients=False)
     state.failed_links.clear()
 
 

@@ -36,10 +36,10 @@ def _remove_silent_groups(state: JobState, members: list[Group], is_any_waiting:
         state.suspects, state.suspects_changed_at = suspect_ids, state.now
 
     silent = [group for group in suspects if state.has_reached(group.heard_at + timeout)]
-    is_blocking = bool(state.causes) or any(
-        group.id not in state.acknowledgements and (is_any_waiting or state.acknowledgements)
-        for group in silent
-    )
+    # A group that has acknowledged may still owe its peers a part of the all-reduce.
+    acknowledged = state.acknowledgements
+    is_commit_blocked = acknowledged and any(group.id not in acknowledged for group in silent)
+    is_blocking = state.causes or is_any_waiting or is_commit_blocked
     # A removal that leaves too few groups gains nothing, and the epoch may still go on.
     if not (silent and is_blocking) or (
         len(members) - len(silent) + len(get_ready_learners(state)) < state.settings.min_replicas

@@ -9,7 +9,7 @@ from collections import Counter
 from msgspec.structs import replace
 
 from epochfence.protocol.carry import find_carried_step, refute_claims
-from epochfence.protocol.records import EpochRecord, JobRecord
+from epochfence.protocol.records import STRIPE_COPY_COUNT, EpochRecord, JobRecord
 from epochfence.protocol.service_messages import Report
 from epochfence.quorum.model import JobState, format_groups
 
@@ -121,6 +121,18 @@ def apply_evidence(state: JobState, group: int, report: Report) -> None:
         # The members are already acknowledging it; only an epoch change can drop it.
         carried = replace(state.carried, claims=())
     state.carried = carried
+
+
+def review_initial_state(state: JobState) -> None:
+    """Drop the claims on step 0 after a heal has found parts of it missing.
+
+    Groups that missed the first epoch are blank and refute nothing. But a saved step 0 would be
+    complete, unless more groups are lost than its copies tolerate.
+    """
+    if state.commit is None and state.carried and state.epoch:
+        absent = [g for g in state.epoch.holders if not state.is_responsive(state.groups[g])]
+        if len(absent) < min(STRIPE_COPY_COUNT, len(state.epoch.holders)):
+            state.carried = replace(state.carried, claims=())
 
 
 def try_recover(state: JobState) -> bool:

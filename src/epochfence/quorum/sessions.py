@@ -160,8 +160,7 @@ def synchronize_group(state: JobState, group: Group) -> None:
     state.environment = state.environment or report.environment
     if report.attempt > state.attempt:
         # An earlier term started an attempt that only this group heard of.
-        state.attempt = report.attempt
-        commit.start_attempt(state, discards_gradients=True)
+        commit.start_attempt(state, report.attempt, discards_gradients=True)
     else:
         # The missed retry may have followed a checksum mismatch.
         directive = state.create_directive(discards_gradients=report.attempt != state.attempt)
