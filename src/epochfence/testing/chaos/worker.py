@@ -10,10 +10,11 @@ from pathlib import Path
 
 import msgspec
 
-from epochfence.cli.errors import exit_on_error
-from epochfence.errors import ConfigurationError
+from epochfence.errors import ConfigurationError, EpochfenceError
 from epochfence.member.replica import MAX_STEP, Replica
 from epochfence.member.settings import load_settings
+from epochfence.testing.chaos.agent import Agent
+from epochfence.testing.chaos.member_hooks import MemberHooks
 from epochfence.testing.workload import Workload, WorkloadSettings, write_workload_file
 
 
@@ -42,11 +43,15 @@ def run_worker() -> None:
     if member.history_directory:
         write_workload_file(member.history_directory, settings)
     workload = Workload(settings, member.group, member.rank)
-    with Replica(workload.state, workload.apply_update) as replica:
+    agent = Agent.create_from_environment()
+    trainer = MemberHooks(agent, workload) if agent else workload
+    with Replica(workload.state, trainer.apply_update) as replica:
         for step in replica.iter_steps(final_step):
-            replica.submit_gradients(workload.compute_gradients(step))
+            replica.submit_gradients(trainer.compute_gradients(step))
 
 
 if __name__ == "__main__":
-    with exit_on_error():
+    try:
         run_worker()
+    except EpochfenceError as error:
+        raise SystemExit(f"error: {error}") from None
