@@ -1,0 +1,102 @@
+"""P8: the batches of each saved step, from the epoch records and from what members did."""
+
+from collections import defaultdict
+
+from epochfence.testing.checker.evidence import Commit, Epoch, Evidence
+
+Batches = dict[int, int]
+MAX_LISTED_BATCHES = 8
+
+
+def _deal_batches(epoch: Epoch, step: int) -> Batches:
+    """Explicit rows come first. Later steps deal `returned`, then count up from `next_index`."""
+    row_index = step - epoch.first_step
+    if row_index < len(epoch.rows):
+        return epoch.rows[row_index] if row_index >= 0 else {}
+    start = (row_index - len(epoch.rows)) * len(epoch.contributors)
+    returned = epoch.returned[start : start + len(epoch.contributors)]
+    first_fresh = epoch.next_index + max(0, start - len(epoch.returned))
+    fresh = range(first_fresh, first_fresh + len(epoch.contributors) - len(returned))
+    return dict(zip(epoch.contributors, [*returned, *fresh], strict=True))
+
+
+def _check_pool(evidence: Evidence, epoch: Epoch, used: dict[int, int], highest: int) -> None:
+    """Every index below `next_index` is either saved or scheduled, exactly once."""
+    scheduled = [*(index for row in epoch.rows for index in row.values()), *epoch.returned]
+    pending = set(scheduled)
+    if (
+        len(pending) < len(scheduled)
+        or not used.keys().isdisjoint(pending)
+        or max([highest, *pending]) >= epoch.next_index
+    ):
+        evidence.add_violation("P8", f"epoch {epoch.number} issues a batch a second time")
+    elif len(used) + len(pending) < epoch.next_index:
+        skipped = sorted(set(range(epoch.next_index)).difference(used, pending))
+        evidence.add_violation(
+            "P8",
+            f"epoch {epoch.number} skips {len(skipped)} batches, starting with "
+            f"{skipped[:MAX_LISTED_BATCHES]}",
+        )
+
+
+def _check_contributions(evidence: Evidence, commit: Commit, epoch: Epoch, dealt: Batches) -> None:
+    step = commit.value.step
+    key = (epoch.number, step)
+    # The contributors of a carried step may have left since.
+    if (outsiders := sorted(dealt.keys() - set(epoch.groups))) and epoch.carried != commit.value:
+        text = f"step {step} counts batches of groups {outsiders} outside epoch {epoch.number}"
+        evidence.add_violation("P8", text)
+    for group in epoch.groups:
+        indexes = {
+            sent.batch_index
+            for leader in evidence.find_participants(epoch, group, 0)
+            for sent in leader.acknowledgements.get(key, ())
+        } | {
+            application.batch_index
+            for rank in range(epoch.group_size)
+            for member in evidence.find_participants(epoch, group, rank)
+            for application in member.applications.get(key, ())
+            if application.is_reduced
+        }
+        for index in indexes - {dealt.get(group)}:
+            text = f"group {group} put batch {index} into step {step}, expected {dealt.get(group)}"
+            evidence.add_violation("P8", text)
+
+
+def _find_batches(evidence: Evidence, step: int) -> Batches | None:
+    """Return the batches of saved step `step`, on which all records must agree."""
+    assignments = []
+    for commit in evidence.get_commits(step):
+        if epoch := evidence.epochs.get(commit.epoch):
+            assignments.append(_deal_batches(epoch, step))
+            _check_contributions(evidence, commit, epoch, assignments[-1])
+    for reported in evidence.reported_batches.get(step, ()):
+        assignments.append({int(group): index for group, index in reported.items()})
+    if any(assignment != assignments[0] for assignment in assignments):
+        evidence.add_violation("P8", f"the records of step {step} name different batches")
+    return assignments[0] if assignments else None
+
+
+def check_batches(evidence: Evidence) -> list[Batches]:
+    """Return the batches by step, from step 0 to the first step that has no record."""
+    starting_epochs = defaultdict(list)
+    for epoch in evidence.epochs.values():
+        starting_epochs[epoch.first_step].append(epoch)
+    steps: list[Batches] = []
+    used: dict[int, int] = {}
+    highest = -1
+    while len(steps) in evidence.commits:
+        step = len(steps)
+        if (batches := _find_batches(evidence, step)) is None:
+            break
+        for index in batches.values():
+            if index in used:
+                text = f"batch {index} is in saved steps {used[index]} and {step}"
+                evidence.add_violation("P8", text)
+            used[index], highest = step, max(highest, index)
+        steps.append(batches)
+        for epoch in starting_epochs[step + 1]:
+            _check_pool(evidence, epoch, used, highest)
+    evidence.counts["batches"] = len(used)
+    evidence.counts["outstanding_batches"] = highest + 1 - len(used)
+    return steps

@@ -1,0 +1,116 @@
+"""Checks of epochs, transfers and process exits across processes: P3 to P6."""
+
+from collections import Counter, defaultdict
+from itertools import pairwise
+
+from epochfence.testing.checker.evidence import Evidence, Value
+from epochfence.testing.checker.files import Event
+
+
+def check_epochs(evidence: Evidence) -> None:
+    for number, epoch in sorted(evidence.epochs.items()):
+        if len(set(epoch.groups)) < epoch.min_replicas:
+            text = f"epoch {number} has groups {epoch.groups}; min_replicas={epoch.min_replicas}"
+            evidence.add_violation("P5", text)
+    _check_incarnations(evidence)
+    _check_admitted_transfers(evidence)
+    _check_epoch_changes(evidence)
+    _check_retries(evidence)
+    for event in evidence.chaos_events:
+        if event.kind == "exit":
+            _check_exit(evidence, event)
+
+
+def _check_incarnations(evidence: Evidence) -> None:
+    groups = {number: set(epoch.groups) for number, epoch in evidence.epochs.items()}
+    for (group, rank), members in evidence.members.items():
+        entries = Counter(number for member in members for number in member.entered_epochs)
+        for number, count in entries.items():
+            if count > 1:
+                text = f"{count} incarnations of rank {rank} of group {group} entered epoch"
+                evidence.add_violation("P3", f"{text} {number}")
+            if number in groups and group not in groups[number]:
+                text = f"rank {rank} of group {group} entered epoch {number} without being in it"
+                evidence.add_violation("P3", text)
+
+
+def _check_admitted_transfers(evidence: Evidence) -> None:
+    """Covers the transfers that an earlier service process opened on the same disk."""
+    recorded = {service.service_id for service in evidence.services if not service.file.is_torn}
+    for transfer_id, number in evidence.admitted_transfers.items():
+        epoch, transfer = evidence.epochs.get(number), evidence.transfers.get(transfer_id)
+        if epoch and epoch.term[1] in recorded and (transfer is None or transfer.state == "open"):
+            text = f"epoch {number} started, but no record ends transfer {transfer_id}"
+            evidence.add_violation("P4", text)
+
+
+def _check_epoch_changes(evidence: Evidence) -> None:
+    """A new epoch needs a reason other than a transfer or a learner."""
+    for (_, previous), (_, epoch) in pairwise(sorted(evidence.epochs.items())):
+        if (
+            previous.groups == epoch.groups == previous.holders == epoch.holders
+            and previous.term == epoch.term
+            and epoch.number not in evidence.admitting_epochs
+            and previous.number not in evidence.faulted_epochs
+            and not (previous.carried and epoch.first_step <= previous.carried.step)
+            and evidence.has_all_leaders(previous)
+            and all(
+                any(epoch.number in leader.entered_epochs for leader in evidence.members[group, 0])
+                for group in epoch.groups
+            )
+        ):
+            evidence.add_violation(
+                "P6",
+                f"epoch {epoch.number} rebuilt epoch {previous.number} with the same processes, "
+                f"none of which had reported a fault; its cause is {epoch.cause!r}",
+            )
+
+
+def _check_retries(evidence: Evidence) -> None:
+    """Only a failed all-reduce, a checksum mismatch or a recovery aborts an attempt."""
+    unexplained = evidence.retried_attempts - evidence.failed_attempts
+    values: dict[tuple[int, int, int], set[Value]] = defaultdict(set)
+    leaders = (m for (_, rank), members in evidence.members.items() if not rank for m in members)
+    for leader in leaders if unexplained else ():
+        for (number, step), acknowledgements in leader.acknowledgements.items():
+            epoch = evidence.epochs.get(number)
+            carried = [epoch.carried] if epoch and epoch.carried else []
+            for sent in acknowledgements:
+                expected = (value for value in carried if value.step == step)
+                values[number, sent.attempt, step].update([sent.value, *expected])
+    unexplained -= {key[:2] for key, distinct in values.items() if len(distinct) > 1}
+    for number, attempt in sorted(unexplained):
+        epoch = evidence.epochs.get(number)
+        if epoch and number not in evidence.recovered_epochs and evidence.has_all_leaders(epoch):
+            text = f"attempt {attempt} of epoch {number} was aborted, but no member had failed"
+            evidence.add_violation("P6", text)
+
+
+def _is_fenced(evidence: Evidence, pid: int, time: float) -> bool:
+    terms = [service.term for service in evidence.services if service.file.pid == pid]
+    return any(
+        service.term > term and service.file.started_at <= time
+        for service in evidence.services
+        for term in terms
+    )
+
+
+def _check_exit(evidence: Evidence, event: Event) -> None:
+    body = event.body
+    evidence.counts["process_exits"] += 1
+    if body["is_injected"]:
+        return
+    pid, exit_code = body["pid"], body["exit_code"]
+    if body["role"] == "service":
+        name, is_expected = "the service", exit_code == 0 or _is_fenced(evidence, pid, event.time)
+    else:
+        name = f"rank {body.get('rank')} of group {body.get('group')}"
+        members = evidence.members.get((body.get("group", -1), body.get("rank", -1)), [])
+        is_expected = exit_code == 0 and all(
+            member.is_released or member.file.is_torn
+            for member in members
+            if member.file.pid == pid
+        )
+    if not is_expected:
+        text = f"{name} (pid {pid}) exited with code {exit_code} without an injected fault"
+        evidence.add_violation("P6", text)
