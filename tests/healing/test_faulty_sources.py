@@ -7,7 +7,7 @@ from healing.healing_cluster import JOB_ID, TOKEN, wait_until
 
 from epochfence.healing.messages import Request, Response, TransferTag, receive_frame
 from epochfence.healing.uploads import MAX_CLIENT_COUNT, UploadScheduler
-from epochfence.protocol.framing import MAX_FRAME_BYTES, encode_frame
+from epochfence.protocol.framing import HEADER, MAX_FRAME_BYTES, encode_frame
 from epochfence.protocol.handshake import Channel
 from epochfence.protocol.sockets import connect_blocking
 
@@ -77,7 +77,7 @@ def test_old_epochs_other_jobs_and_aborted_transfers_are_rejected(create_job):
     assert source.server.rejected_count == 3
 
 
-@pytest.mark.parametrize("frame", [b"\xff" * 12, encode_frame({"checksum": 1})])
+@pytest.mark.parametrize("frame", [b"\xff" * HEADER.size, encode_frame({"checksum": 1})])
 def test_invalid_frame_closes_the_connection(create_job, frame):
     (source,) = create_job(1).holders
     with closing(connect_blocking(source.address, Channel.CHUNKS, TOKEN)) as connection:

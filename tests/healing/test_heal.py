@@ -222,3 +222,29 @@ def test_fetch_update_reads_stripes_or_is_cancelled(create_job):
     assert np.array_equal(update.gradients["bias"], expected)
     threading.Timer(0.05, cancelled.set).start()
     assert healer.fetch_update("0" * 32, JOB_ID, 1, sources, cancelled) is None
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_learners_converge_under_aborts_restarts_and_new_snapshots(create_job, seed):
+    generator = np.random.default_rng(seed)
+    job = create_job(4, row_count=16)
+    job.write_checkpoint()
+    learners = [job.add_member(group, rate_limit=5e6) for group in (8, 9)]
+    for epoch in range(1, 31):
+        for learner in learners:
+            start_heal(job, learner, transfer_id=f"t{epoch}", epoch=epoch, sources=job.members)
+        for _ in range(generator.integers(3)):
+            job.run_steps(1)
+            learners[generator.integers(2)].healer.follow(job.value)
+        time.sleep(generator.random() / 50)
+        for member in job.members:
+            member.healer.abort_transfers([f"t{epoch}"])
+            member.server.abort_transfers([f"t{epoch}"])
+        if generator.random() < 0.2:
+            job.write_checkpoint()
+        if generator.random() < 0.2:
+            learners[0].healer.stop()
+            learners[0].trainer.submit(learners[0].shard.ensure_saved).result()
+    for learner in learners:
+        start_heal(job, learner, transfer_id="last", epoch=31).wait_for_step(job.value)
+        assert all(reply.checksum for reply in learner.replies)

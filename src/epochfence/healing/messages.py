@@ -82,7 +82,8 @@ def receive_frame(connection: socket.socket, record_type: type[RecordT], limit: 
     if length > limit:
         raise ProtocolError(f"frame length {length} exceeds the limit {limit}")
     parser: FrameParser[RecordT] = FrameParser(record_type)
-    return next(parser.parse_messages(header + receive_exactly(connection, length)))
+    next(parser.parse_messages(header), None)  # Verifies `length` before it is waited for.
+    return next(parser.parse_messages(receive_exactly(connection, length)))
 
 
 def shut_down(connection: socket.socket) -> None:
