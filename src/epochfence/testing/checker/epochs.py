@@ -12,6 +12,10 @@ def check_epochs(evidence: Evidence) -> None:
         if len(set(epoch.groups)) < epoch.min_replicas:
             text = f"epoch {number} has groups {epoch.groups}; min_replicas={epoch.min_replicas}"
             evidence.add_violation("P5", text)
+    for member, value, saving_number, number in evidence.old_promotions:
+        if number in evidence.epochs and evidence.epochs[number].carried != value:
+            text = f"{member} adopted step {value.step} of epoch {saving_number} in epoch {number}"
+            evidence.add_violation("P3", text)
     _check_incarnations(evidence)
     _check_admitted_transfers(evidence)
     _check_epoch_changes(evidence)
@@ -67,7 +71,7 @@ def _check_epoch_changes(evidence: Evidence) -> None:
 
 
 def _check_retries(evidence: Evidence) -> None:
-    """Only a failed all-reduce, a checksum mismatch or a recovery aborts an attempt."""
+    """Only a failed all-reduce, a mismatch, a rollback or a recovery aborts an attempt."""
     unexplained = evidence.retried_attempts - evidence.failed_attempts
     values: dict[tuple[int, int, int], set[Value]] = defaultdict(set)
     leaders = (m for (_, rank), members in evidence.members.items() if not rank for m in members)

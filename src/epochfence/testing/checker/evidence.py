@@ -129,6 +129,8 @@ class Evidence:
         self.epochs: dict[int, Epoch] = {}
         self.late_commits: set[Commit] = set()
         """Commits that a service logged after a newer epoch."""
+        self.old_promotions: list[tuple[Member, Value, int, int]] = []
+        """A step that a rank adopted, the epoch that saved it, and the rank's newer epoch."""
         self.admitting_epochs: set[int] = set()
         self.faulted_epochs: set[int] = set()
         """Epochs in which a member reported a non-finite gradient or a failed disk."""

@@ -38,6 +38,9 @@ class LeaderReader:
                 self._member.acknowledgements[fields["epoch"], value.step].append(
                     Acknowledgement(value, fields["attempt"], fields["batch_index"])
                 )
+                if message.get("aborted_results"):
+                    # The service discards retained gradients that it cannot verify.
+                    evidence.failed_attempts.add((fields["epoch"], fields["attempt"]))
             case "Report":
                 self._read_report(message)
             case "ReduceFailed":

@@ -147,8 +147,7 @@ class RankReader:
         self._evidence.commits[value.step][Commit(value, epoch, None)] = None
         self._evidence.add_announcement(value.step, time)
         if epoch < self._epoch:
-            text = f"adopted step {value.step} of epoch {epoch} in epoch {self._epoch}"
-            self._add_violation("P3", text)
+            self._evidence.old_promotions.append((self._member, value, epoch, self._epoch))
         if value.step < self._saved_step:
             text = f"went back from saved step {self._saved_step} to {value.step}"
             self._add_violation("P1", text)

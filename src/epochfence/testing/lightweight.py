@@ -1,0 +1,269 @@
+"""Many members in one process, with the real client and sockets but no data plane.
+
+    python -m epochfence.testing.lightweight --groups 0-63 --group-size 8 --quorum HOST:PORT
+
+A member's other environment variables apply to all members. The groups' durable memory is held
+in this process, so a restart is a restart on empty disks. SIGTERM drains the groups.
+"""
+
+import argparse
+import asyncio
+import gc
+import json
+import math
+import random
+import resource
+import signal
+import socket
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, replace
+
+import uvloop
+import xxhash
+
+from epochfence.errors import ConfigurationError, EpochfenceError, ProtocolError
+from epochfence.member.client import MemberClient
+from epochfence.member.group import HEARTBEAT_SECONDS
+from epochfence.member.settings import MemberSettings, load_settings
+from epochfence.protocol import rank_messages as ranks
+from epochfence.protocol import service_messages as messages
+from epochfence.protocol.records import (
+    NO_STEP,
+    HealProgress,
+    MembershipMemory,
+    ProgressMemory,
+    StepValue,
+)
+from epochfence.protocol.sockets import raise_file_limit
+
+SHARD_BYTES = 5 << 30
+UPDATE_BYTES = 64 << 20
+ENDLESS_FINAL_STEP = 1 << 62
+FILES_PER_MEMBER = 5
+GC_THRESHOLD = 200_000
+"""A collection stops every member of the process at once, which no real deployment sees."""
+
+
+@dataclass(frozen=True)
+class Behavior:
+    compute_seconds: float = 0.0
+    heal_seconds: float = 0.0
+    """The duration of a copy, counting only the time in which a transfer is open."""
+    final_step: int = ENDLESS_FINAL_STEP
+
+
+class VolatileMemory:
+    def load_memory(self) -> tuple[MembershipMemory, ProgressMemory]:
+        return MembershipMemory(), ProgressMemory()
+
+    def write_memory(
+        self, memory: MembershipMemory | ProgressMemory, on_done: Callable[[str | None], None]
+    ) -> None:
+        asyncio.get_running_loop().call_soon(on_done, None)
+
+
+class LightweightMember:
+    """An Executor whose state is a step number. Construct it on the event loop."""
+
+    def __init__(
+        self,
+        settings: MemberSettings,
+        behavior: Behavior,
+        on_saved: Callable[[int, int], None] | None = None,
+    ) -> None:
+        """`on_saved` gets the step and the epoch."""
+        self._rank, self._behavior, self._on_saved = settings.rank, behavior, on_saved
+        self._loop = asyncio.get_running_loop()
+        self._ended: asyncio.Future[None] = self._loop.create_future()
+        self._job_id: str | None = None
+        self._saved_step = 0
+        self._applied_step: int | None = None
+        self._has_computed = False
+        self._computation_count = 0
+        self._heal_target: StepValue | None = None
+        self._transfer_id: str | None = None
+        self._copied_seconds = 0.0
+        self._client = MemberClient(settings, self, None if settings.rank else VolatileMemory(), {})
+        self.send_reply = self._client.send_reply
+
+    async def run(self) -> None:
+        """Return once the member is released."""
+        await asyncio.sleep(random.uniform(0, HEARTBEAT_SECONDS))  # Spreads the heartbeats.
+        self.send_reply(ranks.SetFinalStep(self._behavior.final_step))
+        async with asyncio.TaskGroup() as tasks:
+            serving = tasks.create_task(self._client.run())
+            await self._ended
+            serving.cancel()
+
+    def describe_rank(self) -> ranks.RankDescription:
+        return ranks.RankDescription(
+            self._job_id, "lightweight", SHARD_BYTES, self._behavior.final_step, self._has_computed
+        )
+
+    def create_heartbeat(self) -> ranks.RankHeartbeat:
+        if self._heal_target is None:
+            return ranks.RankHeartbeat(not self._computation_count)
+        if self._transfer_id and self._is_copying:
+            self._copied_seconds += HEARTBEAT_SECONDS
+            self._replay_updates()
+        fraction = self._copied_seconds / self._behavior.heal_seconds if self._is_copying else 1
+        byte_count = int(SHARD_BYTES * fraction)
+        step = NO_STEP if self._is_copying else self._saved_step
+        progress = HealProgress(step, SHARD_BYTES, byte_count, byte_count)
+        return ranks.RankHeartbeat(not self._computation_count, heal_progress=progress)
+
+    def count_stale_messages(self) -> dict[str, int]:
+        return {}
+
+    def accept_socket(self, client: socket.socket, channel: int) -> None:
+        raise ProtocolError(f"channel {channel} is not served by a lightweight member")
+
+    def fail(self, error: BaseException) -> None:
+        if not self._ended.done():
+            self._ended.set_exception(error)
+
+    def execute_command(self, command: ranks.RankCommand) -> None:
+        match command:
+            case ranks.Compute():
+                self._computation_count += 1
+                if seconds := self._behavior.compute_seconds:
+                    self._loop.call_later(seconds, self._finish_compute, command.request_id)
+                else:
+                    self._finish_compute(command.request_id)
+            case ranks.Reduce() | ranks.FetchUpdate():
+                self.send_reply(ranks.Reduced(command.request_id))
+            case ranks.Apply() | ranks.Reaffirm():
+                step = self._applied_step = command.step
+                checksums = (self._get_checksum(step), self._get_checksum(-step) if step else "")
+                self.send_reply(ranks.Applied(command.request_id, *checksums, UPDATE_BYTES))
+            case ranks.Promote() if command.value.step == self._applied_step:
+                self._saved_step, self._applied_step = command.value.step, None
+                if self._on_saved:
+                    self._on_saved(self._saved_step, command.epoch)
+            case ranks.EnterEpoch():
+                self._job_id, self._heal_target, self._transfer_id = command.job_id, None, None
+            case ranks.Rollback():
+                self._roll_back(command.request_id)
+            case ranks.Heal():
+                self._heal_target, self._transfer_id = command.target, command.transfer_id
+                self._replay_updates()
+            case messages.Follow() if self._heal_target:
+                self._heal_target = command.target
+                self._replay_updates()
+            case messages.AbortTransfers() if self._transfer_id in command.transfer_ids:
+                self._transfer_id = None
+            case ranks.WriteStripe():
+                self.send_reply(messages.CheckpointWritten(command.checkpoint_id))
+            case ranks.Finish():
+                self.send_reply(messages.Leave(can_step=False))
+            case messages.Release() if not self._ended.done():
+                self._ended.set_result(None)
+
+    def _get_checksum(self, step: int) -> str:
+        return xxhash.xxh3_128_hexdigest(b"%d" % step, self._rank)
+
+    def _finish_compute(self, request_id: int) -> None:
+        self._computation_count -= 1
+        self._has_computed = True
+        self.send_reply(ranks.Computed(request_id, True, self._behavior.compute_seconds))
+
+    def _roll_back(self, request_id: int) -> None:
+        aborted = self._get_checksum(self._applied_step) if self._applied_step else ""
+        self._applied_step = self._heal_target = self._transfer_id = None
+        position = (self._saved_step, self._get_checksum(self._saved_step))
+        self.send_reply(ranks.RankPosition(*position, request_id, aborted_checksum=aborted))
+
+    @property
+    def _is_copying(self) -> bool:
+        """A member that has trained before only replays."""
+        return self._saved_step == 0 and self._copied_seconds < self._behavior.heal_seconds
+
+    def _replay_updates(self) -> None:
+        target = self._heal_target
+        if target and self._transfer_id and not (self._is_copying and target.step):
+            self._saved_step = target.step
+            self.send_reply(ranks.RankPosition(target.step, self._get_checksum(target.step)))
+
+
+def _print_saved_step(step: int, epoch: int) -> None:
+    print(json.dumps({"step": step, "epoch": epoch, "time": time.time()}), flush=True)
+
+
+async def run_members(
+    base: MemberSettings, groups: range, behavior: Behavior, *, prints_steps: bool = False
+) -> None:
+    """Run every rank of `groups` until all are released."""
+    members: list[LightweightMember] = []
+    for group in groups:
+        for rank in range(base.group_size):
+            # Each member starts at another port of the range, so that none has to search.
+            ports = base.ports[len(members) :] or base.ports
+            is_observed = prints_steps and (group, rank) == (groups[0], base.group_size - 1)
+            settings = replace(base, group=group, rank=rank, ports=ports)
+            on_saved = _print_saved_step if is_observed else None
+            members.append(LightweightMember(settings, behavior, on_saved))
+
+    def drain_groups() -> None:
+        loop.remove_signal_handler(signal.SIGTERM)  # A second SIGTERM ends the process.
+        for leader in members[:: base.group_size]:
+            leader.send_reply(messages.Leave(can_step=True))
+
+    loop = asyncio.get_running_loop()
+    loop.add_signal_handler(signal.SIGTERM, drain_groups)
+    await asyncio.gather(*(member.run() for member in members))
+
+
+def parse_group_range(text: str) -> range:
+    first, _, last = text.partition("-")
+    if not (groups := range(int(first), int(last or first) + 1)):
+        raise argparse.ArgumentTypeError(f"{text!r} is not FIRST-LAST with FIRST <= LAST")
+    return groups
+
+
+def _parse_seconds(text: str) -> float:
+    if not 0 <= float(text) < math.inf:
+        raise argparse.ArgumentTypeError(f"{text!r} is not a non-negative number")
+    return float(text)
+
+
+def run_command(arguments: Sequence[str] | None = None) -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--groups", type=parse_group_range, required=True, metavar="FIRST-LAST")
+    parser.add_argument("--group-size", type=int, help="default: EPOCHFENCE_GROUP_SIZE, or 1")
+    parser.add_argument("--quorum", help="default: EPOCHFENCE_QUORUM")
+    parser.add_argument("--history-dir", help="default: EPOCHFENCE_HISTORY_DIR, or no history")
+    parser.add_argument("--compute-seconds", type=_parse_seconds, default=0.0)
+    parser.add_argument("--heal-seconds", type=_parse_seconds, default=0.0)
+    parser.add_argument("--final-step", type=int, default=ENDLESS_FINAL_STEP)
+    parser.add_argument(
+        "--print-steps", action="store_true", help="print the first group's saved steps as JSON"
+    )
+    options = parser.parse_args(arguments)
+    base = load_settings(
+        quorum=options.quorum,
+        group=options.groups[-1],
+        rank=0,
+        group_size=options.group_size,
+        history_dir=options.history_dir,
+    )
+    raise_file_limit()
+    member_count = len(options.groups) * base.group_size
+    file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    if 0 < file_limit < member_count * FILES_PER_MEMBER:
+        raise ConfigurationError(
+            f"{member_count} members need up to {member_count * FILES_PER_MEMBER} open files, but "
+            f"the limit is {file_limit}; use more processes"
+        )
+    gc.set_threshold(GC_THRESHOLD)
+    behavior = Behavior(options.compute_seconds, options.heal_seconds, options.final_step)
+    uvloop.run(run_members(base, options.groups, behavior, prints_steps=options.print_steps))
+
+
+if __name__ == "__main__":
+    try:
+        run_command()
+    except* EpochfenceError as errors:
+        raise SystemExit(f"error: {errors.exceptions[0]}") from None
