@@ -18,13 +18,11 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, TypeVar
 
-import numpy as np
-
 from epochfence.collective import Collective, CollectiveError
 from epochfence.errors import MemberReleased, ProtocolError
 from epochfence.healing import ChunkServer, Healer
 from epochfence.member.settings import MemberSettings
-from epochfence.member.steps import GROUP_SUM_KEY, SavedStep
+from epochfence.member.steps import SavedStep
 from epochfence.member.trainer_queue import TrainerQueue
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol import service_messages as messages
@@ -293,10 +291,7 @@ class RankExecutor:
             self._send_reply(ranks.Reduced(command.request_id))
 
     def _call_apply_update(self, update: Update, link: UpdateLink) -> None:
-        gradients = dict(update.gradients)
-        if link.group_sum is not None:
-            gradients[GROUP_SUM_KEY] = np.array(link.group_sum)
-        self._callbacks.apply_update(self._state, gradients, link.step)
+        self._callbacks.apply_update(self._state, update.create_apply_argument(link), link.step)
         self.shard.check_bindings()
 
     def _start_apply(self, command: ranks.Apply) -> None:

@@ -1,24 +1,29 @@
 """The public interface of a member."""
 
 import operator
+import os
 import signal
 import threading
 import time
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Iterator, Mapping, MutableMapping
+from contextlib import ExitStack, contextmanager, suppress
 from types import FrameType, TracebackType
 from typing import Any, Self, Unpack
+
+import numpy as np
 
 from epochfence.errors import ConfigurationError, MemberReleased, StepRefusedError
 from epochfence.healing import describe_environment
 from epochfence.member.executor import Callbacks, Gradients, RankExecutor, State
 from epochfence.member.runtime import MemberRuntime
 from epochfence.member.settings import SettingKeywords, load_settings
-from epochfence.member.steps import GROUP_SUM_KEY, SavedStep, Step
+from epochfence.member.steps import SavedStep, Step
+from epochfence.monitoring.logs import configure_member_logging
 from epochfence.protocol.rank_messages import Compute, Computed, Finish, SetFinalStep
 from epochfence.protocol.records import NO_STEP
 from epochfence.protocol.schedule import get_batch_index
 from epochfence.protocol.service_messages import Leave
+from epochfence.state.gradients import GROUP_SUM_KEY
 
 __all__ = ["GROUP_SUM_KEY", "Replica", "SavedStep", "Step"]
 
@@ -49,29 +54,39 @@ class Replica:
         environment: Mapping[str, str] | None = None,
         **settings: Unpack[SettingKeywords],
     ) -> None:
-        if not callable(apply_update):
-            raise ConfigurationError(
-                f"apply_update is a {type(apply_update).__name__}, not callable"
-            )
+        if not isinstance(state, MutableMapping):
+            raise ConfigurationError(f"state is a {type(state).__name__}, expected a dict")
+        optional = {"on_saved": on_saved, "compute_summand": compute_summand}
+        for name, function in {"apply_update": apply_update, **optional}.items():
+            if not (callable(function) or (function is None and name in optional)):
+                raise ConfigurationError(f"{name} is a {type(function).__name__}, not callable")
         self.settings = load_settings(**settings)
         self._state, self._on_saved = state, on_saved
         self._callbacks = Callbacks(apply_update, self._announce_saved_step, compute_summand)
-        self._environment = {**describe_environment(), **(environment or {})}
+        self._environment = describe_environment()
+        self._environment.update((str(k), str(v)) for k, v in (environment or {}).items())
         self._runtime: MemberRuntime | None = None
         self._unsubmitted: Compute | None = None
-        self._is_submission_interrupted = False
+        self._refused_gradients: Gradients | None = None
+        self._is_wait_refused = self._is_iterator_new = False
         self._step_started_at = 0.0
+        self._pid = os.getpid()
         self._finished_step = NO_STEP
 
     def __enter__(self) -> Self:
         if self._runtime is not None:
             raise RuntimeError("the Replica is already open")
-        self._runtime = MemberRuntime(
-            self.settings, self._state, self._callbacks, self._environment
-        )
-        is_main_thread = threading.current_thread() is threading.main_thread()
-        if is_main_thread and signal.getsignal(signal.SIGTERM) is signal.SIG_DFL:
-            signal.signal(signal.SIGTERM, self._handle_sigterm)
+        with ExitStack() as resources:
+            resources.callback(configure_member_logging(self._get_log_fields))
+            runtime = MemberRuntime(self.settings, self._state, self._callbacks, self._environment)
+            resources.callback(runtime.close)
+            is_main_thread = threading.current_thread() is threading.main_thread()
+            self._runtime = runtime
+            resources.callback(setattr, self, "_runtime", None)
+            if is_main_thread and signal.getsignal(signal.SIGTERM) is signal.SIG_DFL:
+                signal.signal(signal.SIGTERM, self._handle_sigterm)
+                resources.callback(self._remove_sigterm_handler)
+            self._resources = resources.pop_all()
         return self
 
     def __exit__(
@@ -81,15 +96,20 @@ class Replica:
         traceback: TracebackType | None,
     ) -> None:
         runtime = self._get_runtime()
-        try:
+        with self._resources:
             is_clean = error is None or (isinstance(error, SystemExit) and not error.code)
             if is_clean and not runtime.executor.queue.has_failed:
                 self._leave_job(runtime)
-        finally:
-            if signal.getsignal(signal.SIGTERM) == self._handle_sigterm:
-                signal.signal(signal.SIGTERM, signal.SIG_DFL)
-            self._runtime = None
-            runtime.close()
+
+    def _get_log_fields(self) -> dict[str, object]:
+        fields: dict[str, object] = {"group": self.settings.group, "rank": self.settings.rank}
+        if (runtime := self._runtime) and (epoch := runtime.executor.epoch):
+            fields.update(epoch=epoch.epoch, step=runtime.executor.shard.position[0])
+        return fields
+
+    def _remove_sigterm_handler(self) -> None:
+        if signal.getsignal(signal.SIGTERM) == self._handle_sigterm:
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)
 
     def _leave_job(self, runtime: MemberRuntime) -> None:
         executor = runtime.executor
@@ -110,6 +130,8 @@ class Replica:
 
     def _handle_sigterm(self, signal_number: int, frame: FrameType | None) -> None:
         signal.signal(signal.SIGTERM, signal.SIG_DFL)  # A second SIGTERM ends the process.
+        if os.getpid() != self._pid:  # A forked child, such as a data loader worker.
+            signal.raise_signal(signal.SIGTERM)
         self.request_drain()
 
     def _announce_saved_step(self, saved: SavedStep) -> None:
@@ -133,17 +155,19 @@ class Replica:
         runtime.executor.final_step = final_step
         runtime.send_reply(SetFinalStep(final_step))
         # A step that an abandoned iterator yielded is yielded once more.
-        self._is_submission_interrupted = self._unsubmitted is not None
+        self._is_iterator_new = True
         return iter(lambda: self._get_next_step(final_step), None)
 
     def _get_next_step(self, final_step: int) -> Step | None:
         executor = self._executor
-        if self._unsubmitted is not None and not self._is_submission_interrupted:
+        if self._unsubmitted is not None and self._refused_gradients is not None:
+            self._finish_submission(self._unsubmitted, self._refused_gradients)
+        if self._unsubmitted is not None and not self._is_iterator_new:
             raise RuntimeError(
                 f"step {self._unsubmitted.step} was not submitted; call submit_gradients once "
                 "per step, also in a warm-up step"
             )
-        self._is_submission_interrupted = False
+        self._is_wait_refused = self._is_iterator_new = False
         while self._unsubmitted is None:
             if self._finished_step >= final_step:
                 executor.wait_for_readers()
@@ -173,23 +197,29 @@ class Replica:
         The arrays may be reused at once. After a StepRefusedError, call this again or go on
         iterating.
         """
-        executor = self._executor
-        if command := self._unsubmitted:
-            compute_seconds = time.monotonic() - self._step_started_at
-            # The one gradient buffer holds the previous step's gradient until that is saved.
-            self._is_submission_interrupted = True
-            self._wait_for_outcome()
-            self._is_submission_interrupted = False
-            if executor.is_speculation_valid or not command.is_speculative:
-                is_finite = executor.store_gradients(gradients)
-                reply = Computed(command.request_id, is_finite, compute_seconds)
-                self._get_runtime().send_reply(reply)
-            self._unsubmitted = None
-        elif not self._is_submission_interrupted:
+        if self._unsubmitted is not None:
+            self._finish_submission(self._unsubmitted, gradients)
+        elif not self._is_wait_refused:
             raise RuntimeError("submit_gradients needs a step from iter_steps, and only one call")
-        self._is_submission_interrupted = True
-        executor.queue.run_until_step(remove=False)
-        self._is_submission_interrupted = False
+        self._is_wait_refused = True
+        self._executor.queue.run_until_step(remove=False)
+        self._is_wait_refused = False
+
+    def _finish_submission(self, command: Compute, gradients: Gradients) -> None:
+        executor = self._executor
+        compute_seconds = time.monotonic() - self._step_started_at
+        try:
+            # The one gradient buffer holds the previous step's gradient until that is saved.
+            self._wait_for_outcome()
+        except StepRefusedError:
+            # Yielding the step again would give this rank one more step than its siblings.
+            self._refused_gradients = {name: np.array(value) for name, value in gradients.items()}
+            raise
+        self._refused_gradients = None
+        if executor.is_speculation_valid or not command.is_speculative:
+            is_finite = executor.store_gradients(gradients)
+            self._get_runtime().send_reply(Computed(command.request_id, is_finite, compute_seconds))
+        self._unsubmitted = None
 
     def _wait_for_outcome(self) -> None:
         """Wait until the applied step is saved or rolled back."""

@@ -9,7 +9,7 @@ from typing import TypedDict, TypeVar, Unpack
 
 from epochfence.errors import ConfigurationError
 from epochfence.protocol.handshake import load_token
-from epochfence.protocol.records import Address, parse_addresses
+from epochfence.protocol.records import MAX_GROUP_COUNT, Address, parse_addresses
 
 ValueT = TypeVar("ValueT")
 DEFAULT_DATA_DIRECTORY = Path(".epochfence")
@@ -58,8 +58,8 @@ def parse_port_range(text: str) -> range:
 
 
 def _parse_index(text: str) -> int:
-    if int(text) < 0:
-        raise ValueError("expected a non-negative integer")
+    if not 0 <= int(text) < MAX_GROUP_COUNT:
+        raise ValueError(f"expected a non-negative integer below {MAX_GROUP_COUNT}")
     return int(text)
 
 

@@ -2,8 +2,6 @@
 
 from dataclasses import dataclass
 
-GROUP_SUM_KEY = "epochfence.group_sum"
-
 
 @dataclass(frozen=True, slots=True)
 class Step:

@@ -11,6 +11,7 @@ from epochfence.errors import ConfigurationError
 
 Checksums = tuple[str, ...]
 NO_STEP = -1
+MAX_GROUP_COUNT = 65536
 STRIPE_COPY_COUNT = 3
 
 

@@ -14,6 +14,7 @@ from epochfence.protocol.records import (
 from epochfence.protocol.schedule import plan_schedule
 from epochfence.protocol.service_messages import Propose
 from epochfence.quorum import transfers
+from epochfence.quorum.checkpoints import get_head_holders
 from epochfence.quorum.model import (
     Counter,
     Debounce,
@@ -23,7 +24,7 @@ from epochfence.quorum.model import (
     Proposal,
     format_groups,
 )
-from epochfence.quorum.removal import require_epoch_change
+from epochfence.quorum.removal import remove_member, require_epoch_change
 
 LOSS_QUIET_SECONDS = 0.1
 LOSS_LIMIT_SECONDS = 1.0
@@ -69,7 +70,7 @@ def choose_initial_state(state: JobState) -> None:
     """Before step 0 is saved, make the most common initial state the head."""
     if state.commit or (state.carried and state.carried.claims):
         return
-    if state.carried and any(g.is_member or state.is_at_head(g) for g in state.groups):
+    if state.carried and get_head_holders(state):
         return
     formed = [group for group in state.groups if group.is_learner and state.is_responsive(group)]
     if any(group.position is None for group in formed) and not state.has_reached(
@@ -82,6 +83,7 @@ def choose_initial_state(state: JobState) -> None:
         state.carried = CarriedStep(StepValue(0, checksums, ("",) * len(checksums)))
         transfers.abort_all_transfers(state, "the initial state changed")
         for group in state.groups:
+            remove_member(state, group, "holds an abandoned initial state", is_failure=False)
             group.heal = Heal()
 
 

@@ -4,8 +4,7 @@ import math
 from dataclasses import dataclass
 
 from epochfence.errors import ConfigurationError
-
-MAX_GROUP_COUNT = 65536
+from epochfence.protocol.records import MAX_GROUP_COUNT
 
 
 def get_majority(group_count: int) -> int:
