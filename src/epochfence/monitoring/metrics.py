@@ -6,7 +6,7 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from epochfence.monitoring.summary import STALL_KINDS, Summary
+from epochfence.monitoring.summary import ACTIVE_STATES, STALL_KINDS, Summary
 from epochfence.protocol.status import Status
 
 COUNTER_DESCRIPTIONS = {
@@ -29,9 +29,7 @@ COUNTER_DESCRIPTIONS = {
 
 def _list_gauges(status: Status, summary: Summary) -> list[tuple[str, float | None, str]]:
     transfers, slowest = status.transfers, summary.slowest_groups
-    sync_seconds = [
-        g.sync_seconds for g in status.group_details if g.state in ("training", "spare")
-    ]
+    sync_seconds = [g.sync_seconds for g in status.group_details if g.state in ACTIVE_STATES]
     return [
         ("term", status.term, "The term of the service."),
         ("uptime_seconds", status.uptime_seconds, "Time since the term began."),

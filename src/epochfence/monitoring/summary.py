@@ -11,6 +11,7 @@ from epochfence.protocol.status import GroupState, GroupStatus, StallKind, Statu
 JobPhase = Literal["training", "starting", "stalled", "finished"]
 GROUP_STATES: tuple[GroupState, ...] = get_args(GroupState)
 STALL_KINDS: tuple[StallKind, ...] = get_args(StallKind)
+ACTIVE_STATES: tuple[GroupState, ...] = ("training", "spare", "draining")
 SLOWEST_GROUP_COUNT = 5
 
 STALL_ADVICE: dict[StallKind, str] = {
@@ -56,6 +57,8 @@ class Summary(Record, frozen=True):
     advice: str | None
     """What to do about the stall."""
     state_counts: dict[GroupState, int]
+    active_group_count: int
+    """Responsive members. The epoch of a stalled job still lists its failed groups."""
     slowest_groups: tuple[GroupStatus, ...]
     """The contributors with the longest last computation, slowest first."""
     median_compute_seconds: float | None
@@ -76,6 +79,7 @@ def create_summary(status: Status) -> Summary:
         _get_phase(status),
         STALL_ADVICE[status.stall_kind] if status.stall_kind else None,
         {state: counts[state] for state in GROUP_STATES},
+        sum(counts[state] for state in ACTIVE_STATES),
         tuple(heapq.nlargest(SLOWEST_GROUP_COUNT, timed, key=lambda g: g.compute_seconds)),
         statistics.median(group.compute_seconds for group in timed) if timed else None,
     )

@@ -65,9 +65,8 @@ def _render_header(status: Status, summary: Summary) -> list[RenderableType]:
     lines: list[RenderableType] = [
         headline,
         Text(
-            f"{len(status.groups)} of {status.group_count} groups in the epoch "
-            f"(minimum {status.min_replicas}), {status.contributor_count} contributors, "
-            f"{status.batch_count} batches"
+            f"{summary.active_group_count} of {status.group_count} groups active "
+            f"(minimum {status.min_replicas}), {status.batch_count} batches saved"
         ),
     ]
     if status.saved_step_age_seconds is not None:

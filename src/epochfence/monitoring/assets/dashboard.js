@@ -1,7 +1,9 @@
 // Polls the service, and renders the job's phase, the alert and the headline figures.
 
 import { getRecentGoodput, renderCharts } from "./charts.js";
-import { formatAge, formatCount, formatDuration, formatRate, setText } from "./format.js";
+import {
+  formatAge, formatCount, formatDuration, formatQuantity, formatRate, setText,
+} from "./format.js";
 import { renderGroups } from "./groups.js";
 import { renderTables } from "./tables.js";
 
@@ -34,13 +36,15 @@ function renderFigure(id, value, note) {
 }
 
 function renderFigures(sample) {
-  const { status } = sample;
+  const { status, summary } = sample;
   const { counters, saved_step_age_seconds: age } = status;
   const goodput = getRecentGoodput(sample);
+  const checkpoint = `checkpoint ${formatCount(status.checkpoint_step)}`;
+  const removals = formatQuantity(counters.removals, "removal");
   renderFigure(
     "saved-step",
     formatCount(status.saved_step),
-    age === null ? "no commit in this term" : `${formatAge(age)} · checkpoint ${formatCount(status.checkpoint_step)}`,
+    age === null ? "no commit in this term" : `${formatAge(age)} · ${checkpoint}`,
   );
   renderFigure(
     "goodput",
@@ -50,17 +54,17 @@ function renderFigures(sample) {
   renderFigure(
     "step-time",
     formatDuration(status.step_seconds),
-    `median · ${formatCount(counters.aborted_attempts)} aborted attempts`,
+    `median · ${formatQuantity(counters.aborted_attempts, "aborted attempt")}`,
   );
   renderFigure(
-    "epoch-groups",
-    `${status.groups.length} / ${status.group_count}`,
-    `${status.contributor_count} contribute · minimum ${status.min_replicas}`,
+    "active-groups",
+    `${summary.active_group_count} / ${status.group_count}`,
+    `minimum ${status.min_replicas} · ${formatQuantity(summary.state_counts.spare, "spare")}`,
   );
   renderFigure(
     "epoch",
     formatCount(status.epoch),
-    `${formatCount(counters.removals)} removals · ${formatCount(counters.transfers_completed)} heals`,
+    `${removals} · ${formatQuantity(counters.transfers_completed, "heal")}`,
   );
 }
 
@@ -74,8 +78,8 @@ function renderSample(sample) {
   }
   main.hidden = false;
   renderPhase(summary.phase, alert);
-  const memberCount = formatCount(status.group_count * status.group_size);
-  const job = status.job_id ? `job ${status.job_id} · ${memberCount} members` : "no job yet";
+  const members = formatQuantity(status.group_count * status.group_size, "member");
+  const job = status.job_id ? `job ${status.job_id} · ${members}` : "no job yet";
   setText(document.getElementById("job"), `${job} · term ${status.term}`);
   renderFigures(sample);
   renderGroups(sample);

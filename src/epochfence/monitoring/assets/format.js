@@ -11,6 +11,10 @@ export function formatCount(count) {
   return count === null ? "–" : count.toLocaleString("en-US");
 }
 
+export function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
 export function formatRate(rate) {
   return rate >= 100 ? formatCount(Math.round(rate)) : String(Number(rate.toPrecision(3)));
 }

@@ -1,7 +1,8 @@
 // The tables of transfers, inactive groups, epochs and slowest members.
 
 import {
-  formatAge, formatBytes, formatCount, formatDuration, formatGroups, listGroupRanges, setText,
+  formatAge, formatBytes, formatCount, formatDuration, formatGroups, formatQuantity,
+  listGroupRanges, setText,
 } from "./format.js";
 
 const MAX_INACTIVE_ROWS = 100;
@@ -45,7 +46,7 @@ function createTransferRow(transfer, savedStep) {
     cell.text = `${Math.floor(100 * cell.fraction)}% of ${formatBytes(progress.total_bytes)}`;
   } else if (progress.step >= 0) {
     cell.fraction = 1;
-    cell.text = `replaying, ${formatCount(Math.max(0, savedStep - progress.step))} steps behind`;
+    cell.text = `replaying, ${formatQuantity(Math.max(0, savedStep - progress.step), "step")} behind`;
   }
   if (transfer.is_falling_behind) cell.text += " · falling behind: replay is slower than the job";
   if (progress.missing) cell.text += ` · missing: ${progress.missing}`;
