@@ -1,0 +1,357 @@
+"""Measures the control plane with lightweight members, and prints one JSON object per case.
+
+    python benchmarks/control_plane.py                       # every case, on this machine
+    python benchmarks/control_plane.py rounds:256x8 pause_service:1000x1
+
+To put the members on other machines, start one case on all machines with one EPOCHFENCE_TOKEN:
+
+    control_plane.py CASE --role service --quorum HOST:PORT
+    control_plane.py CASE --role members --quorum HOST:PORT --machine-index I --machine-count N
+
+The roles follow the same script and synchronize through the job's status. Each prints what it
+can measure on its own clock. A round is the time between two saved steps as one member sees them,
+with no computation in between.
+"""
+
+import argparse
+import json
+import os
+import statistics
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from itertools import pairwise
+from pathlib import Path
+from typing import NamedTuple
+
+from epochfence.protocol.client import send_command
+from epochfence.protocol.handshake import load_token
+from epochfence.protocol.records import parse_address
+from epochfence.protocol.service_messages import GetStatus
+from epochfence.protocol.status import Status
+from epochfence.testing.checker import check_history
+from epochfence.testing.cluster import (
+    SERVICE_COMMAND,
+    Cluster,
+    Node,
+    describe_status,
+    has_epoch_saved_step,
+)
+
+STORMS = ("restart_service", "restart_service_empty", "pause_service", "pause_half")
+DEFAULT_CASES = (
+    *(f"rounds:{shape}" for shape in ("64x8", "256x8", "1000x1", "1024x8", "2048x8")),
+    *(f"{storm}:{shape}" for shape in ("1000x1", "256x8", "2048x1") for storm in STORMS),
+    "lose_quarter:256x8",
+)
+POLL_SECONDS = 0.25
+TIMEOUT_SECONDS = 300.0
+WARMUP_SECONDS = 2.0
+LINGER_SECONDS = 3.0
+"""Lets the other machines see the last status before this one stops its processes."""
+LOSS_STEP_OFFSET = 15
+FIRST_MEMBER_PORT, LAST_MEMBER_PORT = 10_000, 32_767
+"""Below the ephemeral range, which 16,384 listeners and their connections would exhaust."""
+
+Figures = dict[str, object]
+
+
+class Case(NamedTuple):
+    kind: str
+    group_count: int
+    group_size: int
+
+
+def parse_case(text: str) -> Case:
+    kind, _, shape = text.partition(":")
+    case = Case(kind, *map(int, shape.split("x")))
+    if kind not in ("rounds", "lose_quarter", *STORMS) or case.group_count < 8:
+        raise ValueError(text)
+    return case
+
+
+def split_groups(group_count: int, process_count: int) -> list[range]:
+    """Quarters end at process boundaries, and the last group, the learner, is alone."""
+    part_count = 4 * max(1, min(process_count, group_count) // 4)
+    bounds = {group_count * index // part_count for index in range(part_count + 1)}
+    return [range(*pair) for pair in pairwise(sorted(bounds | {group_count - 1}))]
+
+
+def read_usage(node: Node) -> dict[str, float]:
+    """The written bytes include the service's log."""
+    assert node.process is not None
+    directory = Path("/proc", str(node.process.pid))
+    ticks = sum(map(int, (directory / "stat").read_text().rpartition(")")[2].split()[11:13]))
+    lines = (directory / "io").read_text().splitlines()
+    lines += (directory / "status").read_text().splitlines()
+    fields = {name: value for name, _, value in (line.partition(":") for line in lines)}
+    return {
+        "cpu_seconds": ticks / os.sysconf("SC_CLK_TCK"),
+        "read_bytes": int(fields["rchar"]),
+        "written_bytes": int(fields["wchar"]),
+        "peak_mib": int(fields["VmHWM"].split()[0]) / 1024,
+    }
+
+
+class Run:
+    """This machine's processes in one case."""
+
+    def __init__(self, case: Case, options: argparse.Namespace, directory: Path) -> None:
+        self.case, self.options = case, options
+        is_local = options.role == "all"
+        self.is_checked = is_local and (case.kind != "rounds" or options.check_rounds)
+        environment = {} if self.is_checked else {"EPOCHFENCE_HISTORY_DIR": ""}
+        if options.quorum:
+            environment["EPOCHFENCE_QUORUM"] = options.quorum
+        self.cluster = cluster = Cluster(
+            directory,
+            group_count=case.group_count,
+            group_size=case.group_size,
+            environment=environment,
+            service_command=["taskset", "-c", str(options.service_core), *SERVICE_COMMAND],
+            service_options={"listen": options.quorum} if options.quorum else {},
+            token=load_token(),
+        )
+        self.address = parse_address(options.quorum) if options.quorum else cluster.addresses[0]
+        self.services = [] if options.role == "members" else cluster.services
+        ranges = split_groups(case.group_count, options.processes * options.machine_count)
+        own_ranges = ranges[options.machine_index :: options.machine_count]
+        self.members = {
+            groups: self._create_node(groups) for groups in own_ranges if options.role != "service"
+        }
+
+    def _create_node(self, groups: range) -> Node:
+        compute_seconds = 0 if self.case.kind == "rounds" else self.options.compute_seconds
+        command = [sys.executable, "-m", "epochfence.testing.lightweight", "--print-steps"]
+        command += [f"--groups={groups[0]}-{groups[-1]}", f"--compute-seconds={compute_seconds}"]
+        command += [f"--heal-seconds={self.options.heal_seconds}"]
+        node = self.cluster.create_member(groups[0], 0, command=command)
+        port = FIRST_MEMBER_PORT + groups[0] * self.case.group_size % 20_000
+        node.environment["EPOCHFENCE_PORT_RANGE"] = f"{port}-{LAST_MEMBER_PORT}"
+        if self.options.role != "all":
+            del node.environment["EPOCHFENCE_ADVERTISE_HOST"]
+        return node
+
+    def select_members(self, first_group: int, stop_group: int) -> list[Node]:
+        selected = range(first_group, stop_group)
+        return [node for groups, node in self.members.items() if groups[0] in selected]
+
+    def wait_until(self, predicate: Callable[[Status], object]) -> Status:
+        deadline, status = time.monotonic() + TIMEOUT_SECONDS, None
+        while time.monotonic() < deadline and not self.cluster.unexpected_exits:
+            try:
+                answer = send_command([self.address], self.cluster.token, GetStatus())
+            except OSError:
+                answer = None
+            if isinstance(answer, Status) and predicate(status := answer):
+                return answer
+            time.sleep(POLL_SECONDS)
+        logs = "".join(node.read_log()[-2000:] for node, _ in self.cluster.unexpected_exits)
+        raise TimeoutError(f"{self.case}: {describe_status(status)}\n{logs}")
+
+    def wait_for_groups(self, group_count: int) -> Status:
+        return self.wait_until(lambda s: len(s.groups) == group_count and has_epoch_saved_step(s))
+
+    def read_saved_times(self) -> list[dict[int, float]]:
+        """Return the times of saved steps per observer: local members, or else the service."""
+        if self.members:
+            logs = [node.read_log().split("\n")[:-1] for node in self.members.values()]
+            records = [[json.loads(line) for line in log if line[:7] == '{"step"'] for log in logs]
+            return [{record["step"]: record["time"] for record in log} for log in records]
+        paths = self.cluster.history_directory.glob("service-*.jsonl")
+        lines = [line for path in paths for line in path.read_text().split("\n")[1:-1]]
+        events = sorted(map(json.loads, lines), key=lambda event: -event["time"])
+        commits = [event for event in events if event["body"]["type"] == "CommitRecord"]
+        return [{commit["body"]["value"]["step"]: commit["time"] for commit in commits}]
+
+    def measure_resumption(self, since: float) -> float:
+        """Return the time until the first step that no observer had seen before `since`."""
+        observers = self.read_saved_times()
+        known = max(step for times in observers for step, at in times.items() if at < since)
+        return min(at for times in observers for step, at in times.items() if step > known) - since
+
+
+def measure_rounds(run: Run) -> Figures:
+    time.sleep(WARMUP_SECONDS)
+    nodes = [*run.services, *run.members.values()]
+    before, start = [read_usage(node) for node in nodes], time.time()
+    time.sleep(run.options.seconds)
+    after, end = [read_usage(node) for node in nodes], time.time()
+    observers = [
+        [at for _, at in sorted(times.items()) if start <= at <= end]
+        for times in run.read_saved_times()
+    ]
+    rounds = [1000 * (later - at) for times in observers for at, later in pairwise(times)]
+    round_count = max(map(len, observers))
+    percentiles = statistics.quantiles(rounds, n=100, method="inclusive")
+    cores = [
+        (last["cpu_seconds"] - first["cpu_seconds"]) / (end - start)
+        for first, last in zip(before, after, strict=True)
+    ]
+    figures: Figures = {
+        "round_count": round_count,
+        "round_p50_ms": percentiles[49],
+        "round_p99_ms": percentiles[98],
+        "round_max_ms": max(rounds),
+    }
+    if member_cores := cores[len(run.services) :]:
+        # Near 1.0, the member processes limit the round and not the service.
+        figures |= {"member_cores": sum(member_cores), "busiest_process_cores": max(member_cores)}
+    if run.services:
+        per_round = {name: (after[0][name] - before[0][name]) / round_count for name in after[0]}
+        figures |= {
+            "service_cores": cores[0],
+            "service_cpu_ms_per_round": 1000 * per_round["cpu_seconds"],
+            "service_read_bytes_per_round": round(per_round["read_bytes"]),
+            "service_written_bytes_per_round": round(per_round["written_bytes"]),
+            "service_peak_mib": after[0]["peak_mib"],
+        }
+    return figures
+
+
+def inject_storm(run: Run) -> float | None:
+    """Return the time at which this machine's faulty processes were back, if it has any."""
+    cluster, kind = run.cluster, run.case.kind
+    half = run.select_members(0, run.case.group_count // 2)
+    nodes = half if kind == "pause_half" else run.services
+    cluster.record_event("fault", {"name": kind, "targets": [node.name for node in nodes]})
+    (cluster.pause if kind.startswith("pause") else cluster.kill)(*nodes)
+    time.sleep(run.options.downtime_seconds)
+    if not nodes:
+        return None
+    if kind.startswith("pause"):
+        returned_at = time.time()
+        cluster.resume(*nodes)
+    else:
+        cluster.restart(*nodes, wipe=kind == "restart_service_empty")
+        while nodes[0].is_running and nodes[0].read_log().count("listening on") < 2:
+            time.sleep(0.005)
+        returned_at = time.time()
+    cluster.record_event("healthy", {})
+    return returned_at
+
+
+def count_changes(before: Status, after: Status, *, is_restarted: bool = False) -> Figures:
+    """A restarted service counts from zero."""
+    return {
+        name: after.counters[counter] - (0 if is_restarted else before.counters[counter])
+        for name, counter in (
+            ("epoch_changes", "epochs"),
+            ("removals", "removals"),
+            ("aborted_transfers", "transfers_aborted"),
+        )
+    }
+
+
+def measure_storm(run: Run) -> Figures:
+    group_count = run.case.group_count
+    run.cluster.restart(*run.select_members(group_count - 1, group_count))
+    before = run.wait_until(
+        lambda status: any(
+            10 * transfer.progress.verified_bytes > transfer.progress.total_bytes > 0
+            for transfer in status.transfers
+        )
+    )
+    time.sleep(4 * POLL_SECONDS)  # The other machines must see that status too.
+    returned_at = inject_storm(run)
+    # The window ends shortly before the learner's admission, which is an expected epoch change.
+    after = run.wait_until(
+        lambda status: (
+            len(status.groups) == group_count
+            or any(
+                transfer.progress.verified_bytes > 0.9 * transfer.progress.total_bytes > 0
+                for transfer in status.transfers
+            )
+        )
+    )
+    run.wait_for_groups(group_count)
+    figures = count_changes(before, after, is_restarted=run.case.kind.startswith("restart"))
+    if returned_at is not None:
+        figures["seconds_to_saved_step"] = run.measure_resumption(returned_at)
+    return figures
+
+
+def measure_loss(run: Run) -> Figures:
+    before, lost_count = run.wait_for_groups(run.case.group_count), run.case.group_count // 4
+    # Every machine sees this step at the same moment.
+    step = max(epoch.first_step for epoch in before.recent_epochs) + LOSS_STEP_OFFSET
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while all(step not in times for times in run.read_saved_times()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{run.case}: step {step} was not saved")
+        time.sleep(0.01)
+    run.cluster.record_event("fault", {"name": run.case.kind, "targets": []})
+    lost_at = time.time()
+    run.cluster.kill(*run.select_members(0, lost_count))
+    after = run.wait_for_groups(run.case.group_count - lost_count)
+    return count_changes(before, after) | {"seconds_to_saved_step": run.measure_resumption(lost_at)}
+
+
+def run_case(case: Case, options: argparse.Namespace) -> Figures:
+    measure = {"rounds": measure_rounds, "lose_quarter": measure_loss}.get(case.kind, measure_storm)
+    with tempfile.TemporaryDirectory(dir=options.work_dir) as directory:
+        run = Run(case, options, Path(directory))
+        with run.cluster:
+            started_at = time.monotonic()
+            run.cluster.start(*run.services, *run.members.values())
+            first = run.wait_for_groups(case.group_count)
+            figures: Figures = {
+                **case._asdict(),
+                "member_count": case.group_count * case.group_size,
+                "member_processes": len(run.members),
+                "startup_seconds": time.monotonic() - started_at,
+                "startup_epochs": first.epoch,
+            }
+            figures |= measure(run)
+            if case.kind == "rounds":
+                figures |= count_changes(first, run.wait_until(lambda _: True))
+            time.sleep(0 if options.role == "all" else LINGER_SECONDS)
+        if run.is_checked:
+            figures["violations"] = [
+                *map(str, check_history(run.cluster.history_directory).violations)
+            ]
+    return {name: round(v, 3) if isinstance(v, float) else v for name, v in figures.items()}
+
+
+def parse_options(cores: list[int]) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    kinds = ", ".join(("rounds", *STORMS, "lose_quarter"))
+    parser.add_argument("cases", nargs="*", type=parse_case, help=f"KIND:GROUPSxSIZE; {kinds}")
+    parser.add_argument("--seconds", type=float, default=20.0, help="of measured rounds")
+    parser.add_argument("--downtime-seconds", type=float, default=10.0)
+    parser.add_argument("--heal-seconds", type=float, default=40.0)
+    parser.add_argument("--compute-seconds", type=float, default=0.2, help="in fault cases")
+    parser.add_argument("--processes", type=int, default=len(cores) - 1, help="per member machine")
+    parser.add_argument("--service-core", type=int, default=cores[0])
+    parser.add_argument("--check-rounds", action="store_true", help="record histories in rounds")
+    parser.add_argument("--work-dir", help="the parent of the temporary directories")
+    parser.add_argument("--role", choices=("all", "service", "members"), default="all")
+    parser.add_argument("--quorum", metavar="HOST:PORT", help="the service's address")
+    parser.add_argument("--machine-index", type=int, default=0)
+    parser.add_argument("--machine-count", type=int, default=1, help="of member machines")
+    options = parser.parse_args()
+    if options.role != "all" and (not options.quorum or len(options.cases) != 1):
+        parser.error(f"--role {options.role} needs --quorum and exactly one case")
+    if not 0 <= options.machine_index < options.machine_count:
+        parser.error(f"--machine-index is outside 0..{options.machine_count - 1}")
+    return options
+
+
+def run_benchmark() -> None:
+    cores = sorted(os.sched_getaffinity(0))
+    options = parse_options(cores)
+    if options.role != "members" and len(cores) > 1:
+        os.sched_setaffinity(0, set(cores) - {options.service_core})
+    has_violations = False
+    for case in options.cases or map(parse_case, DEFAULT_CASES):
+        figures = run_case(case, options)
+        has_violations |= bool(figures.get("violations"))
+        print(json.dumps(figures), flush=True)
+    sys.exit(has_violations)
+
+
+if __name__ == "__main__":
+    run_benchmark()
