@@ -1,0 +1,109 @@
+"""The peer workload: one member of an epochfence job, or the same work as a bare loop."""
+
+import json
+import multiprocessing
+import os
+import socket
+import sys
+import time
+from dataclasses import dataclass
+from functools import partial
+from itertools import pairwise
+
+import numpy as np
+from all_reduce import Vector, create_epochfence_reducer
+
+from epochfence import Replica
+from epochfence.protocol.sockets import create_listener
+
+MIB = 1 << 20
+BLOCK_ELEMENT_COUNT = 1 << 16
+"""The update's operands for one block stay in the cache."""
+TENSOR_NAMES = ("parameters", "first_moment", "second_moment")
+SEED_VARIABLE = "PEER_WORKLOAD_SEED"
+FINAL_STEP = 1 << 30
+BARE_LOOP_TIMEOUT_SECONDS = 600
+
+_scratch = np.empty(BLOCK_ELEMENT_COUNT, np.float32)
+
+
+@dataclass(frozen=True)
+class Workload:
+    state_mib: int = 256
+    gradient_mib: int = 16
+    compute_seconds: float = 0.2
+
+
+def create_state(workload: Workload) -> dict[str, Vector]:
+    element_count = workload.state_mib * MIB // 3 // 4
+    # Unlike zeros, full allocates every page before the first step.
+    state = {name: np.full(element_count, 0, np.float32) for name in TENSOR_NAMES}
+    seed = int(os.environ.get(SEED_VARIABLE, 0))
+    np.random.default_rng(seed).random(dtype=np.float32, out=state["parameters"])
+    return state
+
+
+def apply_update(state: dict[str, Vector], gradients: dict[str, Vector], step: int) -> None:
+    """Apply an Adam-style update to the gradient-sized slice of `state` that `step` selects."""
+    length = len(gradients["gradient"])
+    offset = step % (len(state["parameters"]) // length) * length
+    for start in range(0, length, BLOCK_ELEMENT_COUNT):
+        gradient = gradients["gradient"][start : start + BLOCK_ELEMENT_COUNT]
+        block = slice(offset + start, offset + start + BLOCK_ELEMENT_COUNT)
+        parameters, first_moment, second_moment = (state[name][block] for name in TENSOR_NAMES)
+        scratch = np.subtract(gradient, first_moment, out=_scratch)
+        first_moment += np.multiply(scratch, 0.1, out=scratch)
+        second_moment *= 0.999
+        second_moment += np.multiply(np.square(gradient, out=scratch), 0.001, out=scratch)
+        denominator = np.add(np.sqrt(second_moment, out=scratch), 1e-8, out=scratch)
+        parameters -= np.multiply(np.divide(first_moment, denominator, out=scratch), 0.001, scratch)
+
+
+class GradientSource:
+    def __init__(self, workload: Workload, group: int) -> None:
+        generator = np.random.default_rng(1 + group)
+        self._base = generator.standard_normal(workload.gradient_mib * MIB // 4, np.float32)
+        self._compute_seconds = workload.compute_seconds
+        self.gradient = np.empty_like(self._base)
+
+    def compute_gradient(self, step: int) -> Vector:
+        deadline = time.monotonic() + self._compute_seconds
+        np.multiply(self._base, 1 + step % 7, out=self.gradient)
+        time.sleep(max(0.0, deadline - time.monotonic()))
+        return self.gradient
+
+
+def run_member(workload: Workload) -> None:
+    replica = Replica(create_state(workload), apply_update)
+    source = GradientSource(workload, replica.settings.group)
+    with replica:
+        for step in replica.iter_steps(FINAL_STEP):
+            replica.submit_gradients({"gradient": source.compute_gradient(step.index)})
+
+
+def _run_bare_member(
+    workload: Workload, listeners: list[socket.socket], step_count: int, group: int
+) -> list[float]:
+    state, source = create_state(workload), GradientSource(workload, group)
+    reduce = create_epochfence_reducer(group, listeners, "default")
+    mean, end_times = np.empty_like(source.gradient), []
+    for step in range(1, step_count + 1):
+        reduce(source.compute_gradient(step), mean)
+        apply_update(state, {"gradient": mean}, step)
+        end_times.append(time.monotonic())
+    return end_times
+
+
+def measure_bare_loop(workload: Workload, group_count: int, step_count: int) -> list[float]:
+    """Return the durations of `step_count` steps of compute, all-reduce and update."""
+    listeners = [create_listener("127.0.0.1", [0], "") for _ in range(group_count)]
+    run = partial(_run_bare_member, workload, listeners, step_count + 1)
+    with multiprocessing.get_context("spawn").Pool(group_count) as pool:
+        end_times = pool.map_async(run, range(group_count), 1).get(BARE_LOOP_TIMEOUT_SECONDS)
+    for listener in listeners:
+        listener.close()
+    return [later - earlier for earlier, later in pairwise(map(max, zip(*end_times, strict=True)))]
+
+
+if __name__ == "__main__":
+    run_member(Workload(**json.loads(sys.argv[1])))
