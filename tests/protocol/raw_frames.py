@@ -6,7 +6,8 @@ from epochfence.protocol.framing import HEADER
 
 
 def encode_header(length: int, payload_crc: int) -> bytes:
-    return HEADER.pack(length, zlib.crc32(length.to_bytes(4, "little")), payload_crc)
+    fields = HEADER.pack(length, payload_crc, 0, 0)[:-4]
+    return fields + zlib.crc32(fields).to_bytes(4, "little")
 
 
 def encode_payload(payload: bytes) -> bytes:

@@ -13,7 +13,13 @@ from protocol.message_strategies import create_strategy
 from protocol.raw_frames import encode_header, encode_payload
 
 from epochfence.errors import ProtocolError
-from epochfence.protocol.framing import HEADER, MAX_FRAME_BYTES, FrameParser, encode_frame
+from epochfence.protocol.framing import (
+    HEADER,
+    MAX_FRAME_BYTES,
+    FrameParser,
+    encode_frame,
+    number_frame,
+)
 from epochfence.protocol.rank_messages import RankCommand, RankReply
 from epochfence.protocol.service_messages import FromService, GetStatus, ToService
 
@@ -61,6 +67,19 @@ def test_flipped_bit_raises_after_the_intact_prefix(messages, data):
         for message in FrameParser(ToService).parse_messages(b"".join(frames)):
             parsed.append(message)
     assert parsed == messages[:frame_index]
+
+
+@given(sequences=st.lists(st.integers(0, 4), max_size=12))
+def test_duplicated_frame_is_dropped_and_lost_frame_raises(sequences):
+    parser, last_sequence = FrameParser(ToService), 0
+    for sequence in sequences:
+        messages = parser.parse_messages(number_frame(encode_frame(GetStatus()), sequence))
+        if sequence > last_sequence + 1:
+            with pytest.raises(ProtocolError, match=f"{sequence} follows frame {last_sequence}"):
+                list(messages)
+            return
+        assert len(list(messages)) == (sequence in (0, last_sequence + 1))
+        last_sequence = max(last_sequence, sequence)
 
 
 @given(message=service_messages, data=st.data())

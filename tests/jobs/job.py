@@ -1,0 +1,191 @@
+"""A cluster whose members run a Trainer."""
+
+import inspect
+import json
+import statistics
+import sys
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any, TypeVar
+
+import pytest
+from jobs.trainer import Trainer, compute_gradient, compute_next_weights, get_flag_path
+
+from epochfence.protocol.records import Address
+from epochfence.protocol.status import Status, TransferStatus
+from epochfence.testing.checker import check_history
+from epochfence.testing.cluster import POLL_SECONDS, Cluster, Node
+
+TESTS_DIRECTORY = Path(__file__).parents[1]
+TIMEOUT_SECONDS = 60.0
+LOG_TAIL_CHARACTERS = 3000
+CLUSTER_KEYWORDS = frozenset(inspect.signature(Cluster).parameters)
+
+ResultT = TypeVar("ResultT")
+
+
+def wait_for_result(function: Callable[[], ResultT], description: str) -> ResultT:
+    """Return the first true result of `function`."""
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not (result := function()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {TIMEOUT_SECONDS:g} s for {description}")
+        time.sleep(POLL_SECONDS)
+    return result
+
+
+def read_json_lines(path: Path) -> list[dict[str, Any]]:
+    return list(map(json.loads, path.read_bytes().split(b"\n")[:-1])) if path.exists() else []
+
+
+def create_command(directory: Path, trainer: type[Trainer], **attributes: object) -> list[str]:
+    path = Path(inspect.getfile(trainer)).relative_to(TESTS_DIRECTORY).with_suffix("")
+    arguments = [str(directory), ".".join(path.parts), trainer.__name__, json.dumps(attributes)]
+    return [sys.executable, "-m", "jobs", *arguments]
+
+
+class Job(Cluster):
+    """`keywords` are the arguments of Cluster and the attributes of `trainer`."""
+
+    def __init__(self, directory: Path, trainer: type[Trainer] = Trainer, **keywords: Any) -> None:
+        cluster_names = keywords.keys() & CLUSTER_KEYWORDS - {"final_step"}
+        arguments = {"group_count": 3, **{name: keywords.pop(name) for name in cluster_names}}
+        self._trainer, self._attributes = trainer, keywords
+        arguments.setdefault("command", create_command(directory, trainer, **keywords))
+        environment = {"PYTHONPATH": str(TESTS_DIRECTORY), **arguments.pop("environment", {})}
+        super().__init__(directory, environment=environment, **arguments)
+        self.all_groups = range(self.group_count)
+
+    def set_trainer(
+        self, *nodes: Node, trainer: type[Trainer] | None = None, **attributes: object
+    ) -> None:
+        """Change the program of `nodes` from their next start on."""
+        for node in nodes:
+            node.command = create_command(
+                self.directory, trainer or self._trainer, **{**self._attributes, **attributes}
+            )
+
+    def get_all_members(self) -> list[Node]:
+        return self.get_members(*self.all_groups)
+
+    # Control.
+
+    def set_flag(self, name: str, *nodes: Node) -> None:
+        for node in nodes:
+            get_flag_path(self.directory, name, node.group, node.rank).touch()
+
+    def clear_flag(self, name: str, *nodes: Node) -> None:
+        for node in nodes:
+            get_flag_path(self.directory, name, node.group, node.rank).unlink()
+
+    def block_trainer(self, name: str, node: Node) -> int:
+        """Block `node` in "compute" or "apply" until that flag is cleared. Return the step."""
+        start_time = time.time()
+        self.set_flag(name, node)
+        return self.wait_for_event("blocked", start_time, group=node.group, rank=node.rank).index
+
+    def remove_group(self, group: int) -> Status:
+        """Kill `group`, and wait until the other groups of the epoch have saved a step."""
+        remaining = set(self.require_status().groups) - {group}
+        self.kill(*self.get_members(group))
+        return self.wait_for_groups(remaining)
+
+    def start_slow_heal(self, group: int, copy_seconds: float) -> None:
+        """Restart `group` on an empty disk, so that the copy of its padding is throttled."""
+        for node in (nodes := self.get_members(group)):
+            rate_limit = self._attributes["padding_bytes"] / copy_seconds
+            # With the job's initial state, it would replay a short job instead of copying.
+            node.environment.update(EPOCHFENCE_HEAL_RATE_LIMIT=str(rate_limit), TRAINER_SEED="1")
+        self.restart(*nodes, wipe=True)
+
+    # Observation.
+
+    def require_status(self) -> Status:
+        return self.wait_until(lambda _: True, description="a status")
+
+    def get_events(self, kind: str, start_time: float = 0, **fields: object) -> list[Any]:
+        expected = {"kind": kind, **fields}.items()
+        return [
+            SimpleNamespace(**event)
+            for event in read_json_lines(self.directory / "events.jsonl")
+            if event["time"] >= start_time and expected <= event.items()
+        ]
+
+    def wait_for_event(self, kind: str, start_time: float = 0, **fields: object) -> Any:
+        return wait_for_result(
+            lambda: self.get_events(kind, start_time, **fields), f"event {kind} with {fields}"
+        )[0]
+
+    def wait_for_log(self, node: Node, text: str) -> None:
+        wait_for_result(lambda: text in node.read_log(), f"{text!r} in the log of {node.name}")
+
+    def wait_for_more_steps(self, step_count: int = 3) -> Status:
+        return self.wait_for_step((self.require_status().saved_step or 0) + step_count)
+
+    def wait_for_stall(self, kind: str) -> Status:
+        return self.wait_until(lambda status: status.stall_kind == kind, description=kind)
+
+    def wait_for_copy(self, fraction: float) -> TransferStatus:
+        """Wait until a transfer has verified `fraction` of its snapshot."""
+        return self.wait_until(
+            lambda status: any(
+                0 < fraction * transfer.progress.total_bytes <= transfer.progress.verified_bytes
+                for transfer in status.transfers
+            ),
+            description=f"{fraction:.0%} of a copy",
+        ).transfers[0]
+
+    def run_until_error(self, node: Node) -> str:
+        """Start `node` unless it runs, wait until it fails, and return its log."""
+        self.start(node)
+        node.is_exit_expected = True
+        assert self.wait_for_exit(node) != [0]
+        return node.read_log()
+
+    def wait_for_success(self, nodes: Iterable[Node] | None = None) -> None:
+        assert set(self.wait_for_exit(*(nodes or self.get_all_members()))) == {0}
+
+    def get_member_address(self, node: Node) -> Address:
+        pattern = f"group-{node.group}-rank-{node.rank}-*.jsonl"
+        entries = [
+            (event["time"], event["body"]["peers"][str(node.group)])
+            for path in self.history_directory.glob(pattern)
+            for event in read_json_lines(path)[1:]
+            if event["body"].get("type") == "EnterEpoch"
+        ]
+        return Address(*max(entries)[1])
+
+    def get_saved_batches(self) -> list[int]:
+        rows = {event.index: event.batch_indexes for event in self.get_events("saved")}
+        return sorted(batch_index for row in rows.values() for batch_index in row.values())
+
+    # Checks.
+
+    def check_saved_steps(self) -> None:
+        """Check what `on_saved` saw: one history, the right state and no repeated batch."""
+        steps: dict[tuple[int, int], Any] = {}
+        for event in self.get_events("saved"):
+            first = steps.setdefault((event.rank, event.index), event)
+            assert event.state_index == event.index
+            for name in ("checksum", "batch_indexes", "weight"):
+                assert getattr(event, name) == getattr(first, name), (event, first)
+        for (rank, index), event in steps.items():
+            if previous := steps.get((rank, index - 1)):
+                batches = event.batch_indexes.values()
+                mean = statistics.fmean(compute_gradient(previous.weight, b) for b in batches)
+                assert event.weight == pytest.approx(compute_next_weights(previous.weight, mean))
+        batches = self.get_saved_batches()
+        assert len(set(batches)) == len(batches)
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+        for node in self.nodes:
+            if node.log_path.exists():  # pytest shows this only for a failed test.
+                print(f"--- {node.log_path}\n{node.read_log()[-LOG_TAIL_CHARACTERS:]}")
+        if exception[0] is None:
+            assert not [(node.name, exit_code) for node, exit_code in self.unexpected_exits]
+            self.check_saved_steps()
+            if self.get_events("saved"):
+                assert not check_history(self.history_directory).violations

@@ -1,0 +1,67 @@
+"""Non-finite gradients and checksum mismatches."""
+
+import time
+
+from jobs.job import wait_for_result
+
+
+def test_non_finite_gradient_is_left_out_and_its_batch_is_issued_again(start_job):
+    job = start_job(group_size=2)
+    node = job.get_members(2)[1]
+    step_index = job.block_trainer("compute", node)
+    batch_index = job.get_events("compute", group=2, index=step_index)[-1].batch_index
+    job.set_flag("non_finite_once", node)
+    job.clear_flag("compute", node)
+    assert job.wait_for_event("saved", index=step_index).batch_indexes.keys() == {"0", "1"}
+    wait_for_result(lambda: batch_index in job.get_saved_batches(), f"batch {batch_index}")
+    status = job.require_status()
+    assert status.groups == (0, 1, 2) and not status.counters.get("removals")
+    cause = f"group 2 had a non-finite gradient in step {step_index}"
+    assert cause in [epoch.cause for epoch in status.recent_epochs]
+
+
+def test_non_finite_gradients_on_all_groups_stall_the_job_and_remove_nobody(start_job):
+    job = start_job()
+    step_index = job.block_trainer("apply", *job.get_members(0))
+    job.set_flag("non_finite", *job.get_all_members())
+    job.clear_flag("apply", *job.get_members(0))
+    status = job.wait_for_stall("non_finite_gradients")
+    assert status.saved_step <= step_index + 1
+    job.clear_flag("non_finite", *job.get_all_members())
+    status = job.wait_for_more_steps()
+    assert status.stall_reason is None and not status.counters.get("removals")
+
+
+def test_majority_removes_a_diverged_group_which_then_heals(start_job):
+    job = start_job(group_size=2)
+    epoch = job.require_status().epoch
+    job.set_flag("flip_bit_once", job.get_members(2)[1])
+    job.wait_until(lambda status: status.epoch > epoch)
+    status = job.wait_for_groups(job.all_groups)
+    assert "diverged from the majority's checksum" in status.group_details[2].detail
+    assert status.counters["removals"] == status.counters["checksum_mismatches"] == 1
+
+
+def test_mismatch_without_a_majority_is_retried_with_new_gradients(start_job):
+    job = start_job(group_count=2)
+    epoch, (node,) = job.require_status().epoch, job.get_members(1)
+    step_index = job.block_trainer("apply", node)
+    job.set_flag("flip_bit_once", node)
+    job.clear_flag("apply", node)
+    status = job.wait_for_more_steps()
+    assert status.epoch == epoch and status.counters["checksum_mismatches"] == 1
+    for group in job.all_groups:
+        assert len(job.get_events("compute", group=group, index=step_index)) == 2
+
+
+def test_persistent_mismatch_saves_nothing_and_names_the_tensors(start_job):
+    job = start_job(group_count=2, group_size=2)
+    node = job.get_members(1)[1]
+    job.set_flag("flip_bit", node)
+    status = job.wait_until(lambda status: "tensors differ" in (status.stall_reason or ""))
+    assert status.stall_kind == "checksum_mismatch"
+    assert status.stall_reason.endswith("1 tensors differ: weights (rank 1)")
+    time.sleep(0.5)
+    assert job.require_status().saved_step == status.saved_step
+    job.clear_flag("flip_bit", node)
+    assert job.wait_for_more_steps().stall_reason is None
