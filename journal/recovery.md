@@ -1,0 +1,48 @@
+# Recovery and epoch changes
+
+## Problem
+
+A service with an empty or old disk must not fork, reuse an epoch number or lower the saved step.
+The design's rules were a draft until the simulator failed to break them.
+
+## Changes to the draft, made on paper
+
+- **Two-phase epochs.** With "a group of the previous epoch syncs each new epoch before it is used",
+  an epoch could be announced to one group only, and the next term could give its number to another
+  set. Skipping numbers after a recovery fails when two recoveries see the same reports. A proposal
+  that `min_replicas` groups sync first fixes it, for one round trip and one sync (4 ms from the
+  removal to the new epoch with 4 groups on loopback).
+- **Blank groups do not confirm** when members have several service addresses. Otherwise a group
+  that lost its disk lets a partitioned old service reach a majority.
+- **A restarted member's missing acknowledgement is weak evidence**, because its disk may be old.
+  Such a step is kept if its update is complete, and dropped only otherwise.
+- **Rejected:** starting a new job once a majority of blank groups has reported. It is friendlier,
+  but restarts a job whose only holder is paused.
+- **Rejected:** carrying a step into the next epoch whenever the survivors have applied it. It would
+  remove the worst stall after a kill (a rollback must wait for the speculative computation), but
+  would save a gradient whose sender's checksum was never compared.
+- **Retained gradients are verified.** Flip a bit, compute, apply, and let an unrelated death abort
+  the attempt before the checksums meet: the rollback repairs the weights and the corrupt gradient
+  is reduced again, identically everywhere. Dropping gradients on every rollback costs a
+  computation per such fault; comparing the aborted attempt's checksums costs nothing. With the
+  comparison removed, 4 of the first 7,052 seeds save a wrong state.
+
+## What the simulator then found
+
+First run: 2 of 200 seeds failed; then 54 of 3,000; 16 of 6,000; 11 of 12,000.
+
+| Seed | Defect | Fix |
+|---|---|---|
+| 19 | A group that reported after the proof knew the commit of the carried step, and was refused as "ahead". | Log it and recover again. |
+| 343 | A silent group that had acknowledged was never removed, although peers still needed its slices. | Any waiting group makes a silent one blocking. |
+| 571 | After one rank's all-reduce failed, the others' went on. | Cancel all. |
+| 1216 | With 30 ms steps the log was truncated under a learner, for ever. | Keep at least 256 steps for learners. |
+| 1401 | An excluded group took another epoch's commit for its own, since the bytes were equal, and reported the wrong contributors. | Compare the epoch too. |
+| 1464, 1948 | Power loss during step 0: blank groups could not refute its claim, so the job waited for data that was never written. | Drop the claim when a heal finds step 0 incomplete and fewer than three holders are absent. |
+| 1681 | **A saved step was replaced.** A late report raised the attempt by one; the next recovery read that retry as proof that the step was not saved. | Adopt the reported attempt instead of starting a new one. |
+| 1793 | A storage failure that was reported just before a service crash was never repeated. | It is the attempt's outcome and is resent. |
+| 3212 | **A checkpoint was recorded with one copy.** Checkpoint ids restart in each term, and a write of the old term completed the new one. | The leader maps them to its own request ids. |
+
+Duplicated messages were first planned as a simulator fault. A late duplicate of a held directive
+would hold a group for ever, and each message type had its own such case, so frames got sequence
+numbers instead and the state machines never see a duplicate.
