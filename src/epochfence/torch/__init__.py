@@ -1,0 +1,15 @@
+"""Fault-tolerant training of a PyTorch model. Needs the `torch` extra."""
+
+import importlib.util
+
+if importlib.util.find_spec("torch") is None:
+    raise ModuleNotFoundError(
+        "epochfence.torch needs PyTorch; install torch, or epochfence with the [torch] extra",
+        name="torch",
+    )
+
+from epochfence.torch.export import load_export
+from epochfence.torch.loader import BatchLoader
+from epochfence.torch.replica import Replica
+
+__all__ = ["BatchLoader", "Replica", "load_export"]

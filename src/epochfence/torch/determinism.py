@@ -1,0 +1,67 @@
+"""Seeds, and the settings under which an update gives the same bytes on every member."""
+
+import random
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import numpy as np
+import torch
+import xxhash
+from torch import optim
+
+_ELEMENTWISE_OPTIMIZERS = (
+    *(optim.Adadelta, optim.Adagrad, optim.Adam, optim.Adamax, optim.AdamW, optim.ASGD),
+    *(optim.NAdam, optim.RAdam, optim.RMSprop, optim.Rprop, optim.SGD),
+)
+
+
+def derive_seed(*keys: int | str) -> int:
+    """Return 32 bits, which is all that torch's and numpy's global generators use."""
+    return xxhash.xxh32_intdigest(",".join(map(str, keys)).encode())
+
+
+def seed_generators(seed: int) -> None:
+    torch.default_generator.manual_seed(seed)
+    random.seed(seed)
+    np.random.seed(seed)
+
+
+def is_thread_invariant(optimizer: optim.Optimizer) -> bool:
+    """Return whether the result of a step is known not to depend on the thread count."""
+    return (
+        type(optimizer) in _ELEMENTWISE_OPTIMIZERS
+        and not (optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks)
+        and all(
+            parameter.dtype in (torch.float32, torch.float64)
+            for group in optimizer.param_groups
+            for parameter in group["params"]
+        )
+    )
+
+
+@contextmanager
+def isolate_update(step_index: int, *, is_single_threaded: bool) -> Iterator[None]:
+    """Make an update independent of the caller's generator, autocast and thread count."""
+    thread_count, generator_state = torch.get_num_threads(), torch.get_rng_state()
+    is_limited = is_single_threaded and thread_count > 1
+    try:
+        if is_limited:
+            torch.set_num_threads(1)
+        torch.default_generator.manual_seed(derive_seed("update", step_index))
+        with torch.no_grad(), torch.autocast("cpu", enabled=False):
+            yield
+    finally:
+        torch.set_rng_state(generator_state)
+        if is_limited:
+            torch.set_num_threads(thread_count)
+
+
+def describe_torch_environment(optimizer: optim.Optimizer) -> dict[str, str]:
+    return {
+        "torch": str(torch.__version__),
+        "torch_cpu_capability": torch.backends.cpu.get_cpu_capability(),
+        "torch_threads": str(torch.get_num_threads()),
+        "torch_matmul_precision": torch.get_float32_matmul_precision(),
+        "torch_mkldnn": str(torch.backends.mkldnn.enabled),
+        "optimizer": type(optimizer).__name__,
+    }

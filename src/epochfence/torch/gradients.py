@@ -1,0 +1,144 @@
+"""Moves gradients between the parameters and the core's flat arrays."""
+
+import math
+from collections.abc import Mapping
+from itertools import accumulate
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from epochfence.errors import ConfigurationError
+from epochfence.state.memory import Array, map_parallel
+from epochfence.torch.tensors import (
+    count_shards,
+    get_local_tensor,
+    is_distributed,
+    view_as_array,
+    wrap_local_tensor,
+)
+
+PRESENCE_KEY = "presence"
+MAX_PACKED_ELEMENT_COUNT = 1 << 14
+"""Up to this size, an extra copy into a shared array is cheaper than an array of its own."""
+ALIGNMENT_ELEMENT_COUNT = 16
+NORM_BLOCK_ELEMENT_COUNT = 1 << 16
+NORM_TASK_ELEMENT_COUNT = 1 << 21
+
+
+class _Bucket:
+    """One flat array for the gradients of `parameters`, each in its parameter's memory order."""
+
+    def __init__(self, parameters: dict[str, Tensor], norm_weight: float) -> None:
+        self.key = f"gradient.{next(iter(parameters))}"
+        self.parameters = list(parameters.values())
+        self.norm_weight = norm_weight
+        shards = [get_local_tensor(parameter).detach() for parameter in self.parameters]
+        alignment = ALIGNMENT_ELEMENT_COUNT if len(shards) > 1 else 1
+        offsets = [0, *accumulate(-(-shard.numel() // alignment) * alignment for shard in shards)]
+        allocate = torch.zeros if len(shards) > 1 else torch.empty
+        self._flat = allocate(offsets[-1], dtype=shards[0].dtype, device="cpu")
+        self._array = view_as_array(self._flat)
+        self._views = [
+            self._flat.as_strided(shard.shape, _get_dense_strides(shard), offset)
+            for shard, offset in zip(shards, offsets, strict=False)
+        ]
+        self.gradients = list(map(wrap_local_tensor, self._views, self.parameters))
+
+    def pack_gradients(self, gradients: list[Tensor | None]) -> Array:
+        first = gradients[0]
+        if len(gradients) == 1 and first is not None and first.stride() == self._views[0].stride():
+            return view_as_array(first.as_strided((first.numel(),), (1,)))
+        views = [view for view, g in zip(self._views, gradients, strict=True) if g is not None]
+        if len(views) < len(gradients):
+            self._flat.zero_()
+        if views:
+            torch._foreach_copy_(views, [g for g in gradients if g is not None])
+        return self._array
+
+    def unpack_gradients(self, mean: Array, scale: float) -> None:
+        """Copy `mean`, since optimizers may write gradients while the core hashes the update."""
+        source = mean.view()
+        source.flags.writeable = True  # torch has no read-only tensors.
+        if scale == 1:
+            self._flat.copy_(torch.from_numpy(source))
+        else:
+            torch.mul(torch.from_numpy(source), scale, out=self._flat)
+
+
+def _get_dense_strides(tensor: Tensor) -> tuple[int, ...]:
+    return tensor.stride() if tensor.is_contiguous() else torch.empty_like(tensor).stride()
+
+
+def _get_local_gradient(parameter: Tensor) -> Tensor | None:
+    gradient = parameter.grad
+    if gradient is None or (type(gradient) is Tensor and not gradient.is_sparse):
+        return gradient
+    if is_distributed(gradient) and is_distributed(parameter):
+        if gradient.placements != parameter.placements:
+            gradient = gradient.redistribute(placements=parameter.placements)
+        return get_local_tensor(gradient)
+    return gradient.to_dense()
+
+
+def _sum_squares(values: Array) -> float:
+    # The result is part of the update. Unlike BLAS and torch, numpy's pairwise sum does not depend
+    # on the thread count or the instruction set.
+    sums = []
+    with np.errstate(over="ignore", under="ignore"):
+        for start in range(0, len(values), NORM_BLOCK_ELEMENT_COUNT):
+            block = values[start : start + NORM_BLOCK_ELEMENT_COUNT]
+            total = float(np.square(block).sum())
+            sums.append(total if total < math.inf else np.square(block, dtype=np.float64).sum())
+    return float(np.sum(sums))
+
+
+class GradientBuckets:
+    def __init__(self, parameters: dict[str, Tensor], group_size: int) -> None:
+        if not parameters:
+            raise ConfigurationError("the optimizer has no parameter with requires_grad=True")
+        members: dict[object, dict[str, Tensor]] = {}
+        for name, parameter in parameters.items():
+            is_packed = get_local_tensor(parameter).numel() <= MAX_PACKED_ELEMENT_COUNT
+            key = (parameter.dtype, count_shards(parameter)) if is_packed else name
+            members.setdefault(key, {})[name] = parameter
+        # The sum over the group's ranks then counts a replicated element once.
+        self._buckets = [
+            _Bucket(named, count_shards(next(iter(named.values()))) / group_size)
+            for named in members.values()
+        ]
+        self._parameters = [p for bucket in self._buckets for p in bucket.parameters]
+        self._gradients = [g for bucket in self._buckets for g in bucket.gradients]
+
+    @torch.no_grad()
+    def collect_gradients(self) -> dict[str, Array]:
+        """The result is valid until `assign_gradients`. A gradient of None is sent as zero."""
+        arrays, presence = {}, []
+        for bucket in self._buckets:
+            gradients = [_get_local_gradient(parameter) for parameter in bucket.parameters]
+            arrays[bucket.key] = bucket.pack_gradients(gradients)
+            presence += [gradient is not None for gradient in gradients]
+        arrays[PRESENCE_KEY] = np.array(presence, np.float32)
+        return arrays
+
+    def assign_gradients(self, update: Mapping[str, Array], scale: float) -> None:
+        """Set `grad` of every parameter for which at least one contributor had a gradient."""
+        for bucket in self._buckets:
+            bucket.unpack_gradients(update[bucket.key], scale)
+        presence = update[PRESENCE_KEY].tolist()
+        for parameter, gradient, fraction in zip(
+            self._parameters, self._gradients, presence, strict=True
+        ):
+            parameter.grad = gradient if fraction else None
+
+    def compute_squared_norm(self, update: Mapping[str, Array]) -> float:
+        """Return this rank's share of the squared norm. Safe on any thread."""
+        tasks = []
+        for bucket in self._buckets:
+            values = update[bucket.key].view(update[bucket.key].real.dtype)
+            tasks += [
+                (values[start : start + NORM_TASK_ELEMENT_COUNT], bucket.norm_weight)
+                for start in range(0, len(values), NORM_TASK_ELEMENT_COUNT)
+            ]
+        byte_count = sum(values.nbytes for values, _ in tasks)
+        return sum(map_parallel(lambda task: _sum_squares(task[0]) * task[1], tasks, byte_count))

@@ -1,0 +1,120 @@
+"""Per-parameter optimizer state in a layout that is fixed before the first step.
+
+Every entry that the optimizer will create has a preallocated slot. The optimizer creates the entry
+itself, in the parameter's first step with a gradient, and the entry then moves into its slot. So
+initial values are exact, and a rollback removes entries that did not exist in the saved step.
+"""
+
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor
+from torch.optim import Optimizer
+
+from epochfence.state.memory import Array
+from epochfence.torch.optimizer_probe import create_refusal, probe_state
+from epochfence.torch.tensors import (
+    get_local_tensor,
+    is_distributed,
+    validate_tensor,
+    view_as_array,
+)
+
+_ABSENT, _TENSOR = 0, 1
+_SCALAR_KINDS: dict[type, int] = {bool: 2, int: 3, float: 4}
+_SCALAR_TYPES = {kind: scalar_type for scalar_type, kind in _SCALAR_KINDS.items()}
+
+
+@dataclass(frozen=True, slots=True)
+class _Slot:
+    index: int
+    tensor: Tensor | None
+
+
+class OptimizerState:
+    def __init__(self, optimizer: Optimizer, parameters: dict[str, Tensor]) -> None:
+        self._optimizer = optimizer
+        self._slots: list[tuple[str, Tensor, dict[str, _Slot]]] = []
+        self.arrays: dict[str, Array] = {}
+        group_by_id = {id(p): group for group in optimizer.param_groups for p in group["params"]}
+        templates: dict[object, dict[str, Any]] = {}
+        slot_count = 0
+        for name, parameter in parameters.items():
+            group = group_by_id[id(parameter)]
+            placements = parameter.placements if is_distributed(parameter) else None
+            signature = (
+                id(group),
+                parameter.shape,
+                parameter.stride(),
+                parameter.dtype,
+                placements,
+            )
+            if is_first := signature not in templates:
+                templates[signature] = probe_state(optimizer, group, parameter)
+            slots = {}
+            for key, template in sorted(templates[signature].items()):
+                tensor = None
+                if isinstance(template, Tensor):
+                    validate_tensor(f"optimizer.{name}.{key}", template)
+                    tensor = template.zero_() if is_first else torch.zeros_like(template)
+                    self.arrays[f"optimizer.{name}.{key}"] = view_as_array(tensor)
+                elif type(template) not in _SCALAR_KINDS:
+                    reason = f"state {key!r} is a {type(template).__name__}, not a tensor or number"
+                    raise create_refusal(optimizer, reason)
+                slots[key] = _Slot(slot_count, tensor)
+                slot_count += 1
+            self._slots.append((name, parameter, slots))
+            # Moving existing state at once keeps one parameter's worth of it duplicated at most.
+            self._move_tensors(name, parameter, slots)
+        self._kinds = self.arrays["optimizer_state_kinds"] = np.zeros(slot_count, np.uint8)
+        self._scalars = self.arrays["optimizer_state_scalars"] = np.zeros(slot_count)
+        self.store_state()
+
+    def _encode_entries(self) -> bytes:
+        return self._kinds.tobytes() + self._scalars.tobytes()
+
+    def _move_tensors(self, name: str, parameter: Tensor, slots: dict[str, _Slot]) -> None:
+        state = self._optimizer.state.get(parameter, {})
+        for key, value in state.items():
+            slot = slots.get(key)
+            if slot and (value is slot.tensor or type(value) in _SCALAR_KINDS):
+                continue
+            tensor = slot.tensor if slot else None
+            layout = (getattr(value, "shape", None), getattr(value, "dtype", None))
+            if tensor is None or layout != (tensor.shape, tensor.dtype):
+                reason = f"state {key!r} of {name!r} has another layout than after a first step"
+                raise create_refusal(self._optimizer, reason)
+            get_local_tensor(tensor).copy_(get_local_tensor(value).detach())
+            state[key] = tensor
+
+    def store_state(self) -> None:
+        """Record which entries exist, and move new tensors into their slots."""
+        kinds = bytearray(len(self._kinds))
+        states = self._optimizer.state
+        for name, parameter, slots in self._slots:
+            for key, value in states.get(parameter, {}).items():
+                slot = slots.get(key)
+                if slot is None or slot.tensor is None or value is not slot.tensor:
+                    self._move_tensors(name, parameter, slots)
+                    slot = slots[key]
+                kind = kinds[slot.index] = _SCALAR_KINDS.get(type(value), _TENSOR)
+                if kind != _TENSOR:
+                    self._scalars[slot.index] = value
+        self._kinds[:] = np.frombuffer(kinds, np.uint8)
+        self._loaded_entries = self._encode_entries()
+
+    def load_state(self) -> None:
+        """Rebuild `optimizer.state` if a rollback or a heal has changed which entries exist."""
+        if (entries := self._encode_entries()) == self._loaded_entries:
+            return
+        for _, parameter, slots in self._slots:
+            self._optimizer.state.pop(parameter, None)
+            for key, slot in slots.items():
+                if (kind := self._kinds[slot.index]) == _TENSOR:
+                    self._optimizer.state[parameter][key] = slot.tensor
+                elif kind != _ABSENT:
+                    scalar = _SCALAR_TYPES[kind](self._scalars[slot.index])
+                    self._optimizer.state[parameter][key] = scalar
+        self._loaded_entries = entries

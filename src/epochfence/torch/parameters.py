@@ -1,0 +1,72 @@
+"""A model's parameters, whose memory is the core's state."""
+
+import sys
+
+from torch import nn
+
+from epochfence.errors import ConfigurationError
+from epochfence.torch.tensors import get_local_tensor, validate_tensor, view_as_array
+
+MODEL_PREFIX = "model."
+
+
+def unwrap_model(model: nn.Module) -> nn.Module:
+    """Remove the wrappers of torch.compile and DDP, which prefix every tensor name."""
+    if not isinstance(model, nn.Module):
+        raise ConfigurationError(f"model is a {type(model).__name__}, expected torch.nn.Module")
+    model = getattr(model, "_orig_mod", model)
+    if isinstance(model, nn.parallel.DistributedDataParallel):
+        return unwrap_model(model.module)
+    return model
+
+
+class ModelParameters:
+    """Frozen parameters are included. A tied parameter appears once, under its first name."""
+
+    def __init__(self, model: nn.Module) -> None:
+        fsdp = sys.modules.get("torch.distributed.fsdp")
+        self._sharded_modules = [
+            module for module in model.modules() if fsdp and isinstance(module, fsdp.FSDPModule)
+        ]
+        self.reshard_modules()
+        self.named = dict(model.named_parameters())
+        for name, parameter in self.named.items():
+            validate_tensor(name, parameter)
+        self.arrays = {MODEL_PREFIX + name: view_as_array(p) for name, p in self.named.items()}
+        self._addresses = self._get_addresses()
+        self.record_versions()
+
+    def reshard_modules(self) -> None:
+        """Free the gathered weights that FSDP would reuse although the shards have changed."""
+        for module in self._sharded_modules:
+            module.reshard()
+
+    def clear_gradients(self) -> None:
+        for parameter in self.named.values():
+            parameter.grad = None
+
+    def _get_addresses(self) -> list[int]:
+        parameters = self.named.values()
+        if self._sharded_modules or any(type(p) is not nn.Parameter for p in parameters):
+            return [get_local_tensor(parameter).data_ptr() for parameter in parameters]
+        return [parameter.data_ptr() for parameter in parameters]
+
+    def record_versions(self) -> None:
+        self._versions = [parameter._version for parameter in self.named.values()]
+
+    def check_unmodified(self) -> None:
+        """Raise if a parameter was written or reallocated since `record_versions`."""
+        versions = [parameter._version for parameter in self.named.values()]
+        addresses = self._get_addresses()
+        if (versions, addresses) == (self._versions, self._addresses):
+            return
+        name = next(
+            name
+            for index, name in enumerate(self.named)
+            if (versions[index], addresses[index])
+            != (self._versions[index], self._addresses[index])
+        )
+        raise ConfigurationError(
+            f"parameter {name!r} was modified or reallocated outside the update, which a heal "
+            "cannot replay; modify it in place in optimizer.register_step_post_hook"
+        )

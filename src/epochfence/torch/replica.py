@@ -1,0 +1,204 @@
+"""The core Replica, with a model, an optimizer and a scheduler as its state."""
+
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import ExitStack, contextmanager
+from types import TracebackType
+from typing import Any, Self, Unpack
+
+import torch
+from torch import nn
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+from torch.utils.data import IterableDataset
+
+from epochfence.errors import ConfigurationError
+from epochfence.member.replica import Replica as CoreReplica
+from epochfence.member.settings import SettingKeywords, load_settings
+from epochfence.member.steps import SavedStep, Step
+from epochfence.state.memory import Array
+from epochfence.torch.determinism import derive_seed, describe_torch_environment, seed_generators
+from epochfence.torch.loader import BatchLoader
+from epochfence.torch.sampling import SampleOrder
+from epochfence.torch.tensors import is_distributed
+from epochfence.torch.training_state import TrainingState
+
+
+class Replica:
+    """One member of a PyTorch training job. Use it as a context manager, from one thread.
+
+    `submit_gradients` replaces clipping, `optimizer.step`, `scheduler.step` and `zero_grad`.
+    `seed` determines the sample order and all random numbers of a step, and must be equal on all
+    members. `on_saved` runs while the model equals the step that it is told of.
+    """
+
+    def __init__(
+        self,
+        model: nn.Module,
+        optimizer: Optimizer,
+        scheduler: LRScheduler | None = None,
+        *,
+        max_grad_norm: float | None = None,
+        seed: int = 0,
+        on_saved: Callable[[SavedStep], object] | None = None,
+        environment: Mapping[str, str] | None = None,
+        **settings: Unpack[SettingKeywords],
+    ) -> None:
+        self.settings = load_settings(**settings)
+        group_size = self.settings.group_size
+        state = self._state = TrainingState(model, optimizer, scheduler, max_grad_norm, group_size)
+        if group_size > 1 and not _is_parallelized(model):
+            raise ConfigurationError(
+                f"group_size={group_size}, but the model has no sharded parameter and is not a "
+                "DistributedDataParallel, so the ranks would train different models"
+            )
+        self._optimizer, self._seed, self._on_saved = optimizer, seed, on_saved
+        self._core = CoreReplica(
+            state.arrays,
+            state.apply_update,
+            on_saved=self._announce_saved_step if on_saved else None,
+            compute_summand=state.gradients.compute_squared_norm if max_grad_norm else None,
+            environment={
+                **describe_torch_environment(optimizer),
+                "max_grad_norm": str(max_grad_norm),
+                **(environment or {}),
+            },
+            **settings,
+        )
+        self._contribution: dict[str, Array] | None = None
+        self._resources = ExitStack()
+        self.extend_deadline = self._core.extend_deadline
+        self.predict_batch_indexes = self._core.predict_batch_indexes
+        self.request_drain = self._core.request_drain
+
+    def __enter__(self) -> Self:
+        self._core.__enter__()
+        self._resources.callback(self._state.load_objects)
+        self._resources.enter_context(self._optimizer.register_step_pre_hook(self._check_caller))
+        return self
+
+    def __exit__(
+        self,
+        error_type: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        with self._resources:
+            self._core.__exit__(error_type, error, traceback)
+
+    @property
+    def gradient_norm(self) -> float | None:
+        """The norm before clipping in the last applied update. None without `max_grad_norm`."""
+        return self._state.gradient_norm
+
+    def _check_caller(self, *_: object) -> None:
+        if not self._state.is_updating:
+            raise RuntimeError("do not call optimizer.step(); submit_gradients() calls it")
+
+    @contextmanager
+    def _expose_state(self) -> Iterator[None]:
+        """Let user code run the model on the state, with no effect on the step in progress."""
+        buffers = self._state.buffers.copy_buffers()
+        self._state.load_objects()
+        try:
+            with torch.random.fork_rng(devices=[]):
+                yield
+        finally:
+            self._state.parameters.reshard_modules()
+            self._state.buffers.load_buffers(buffers)
+
+    def _announce_saved_step(self, saved: SavedStep) -> None:
+        assert self._on_saved is not None
+        with self._expose_state():
+            self._on_saved(saved)
+
+    def _begin_step(self, steps: Iterator[Step]) -> Step | None:
+        self._contribution = None
+        step = next(steps, None)
+        self._state.load_objects()
+        self._state.parameters.clear_gradients()
+        if step is not None:
+            self._seed_step(step)
+        return step
+
+    def _seed_step(self, step: Step) -> None:
+        seed_generators(derive_seed("step", self._seed, step.batch_index, self.settings.rank))
+
+    def iter_steps(self, final_step: int) -> Iterator[Step]:
+        """Yield the steps to compute, until step `final_step` is saved and the model equals it.
+
+        The iterator can be resumed after a StepRefusedError.
+        """
+        steps = self._core.iter_steps(final_step)
+        return iter(lambda: self._begin_step(steps), None)
+
+    def create_loader(
+        self,
+        dataset: Any,
+        batch_size: int = 1,
+        *,
+        shuffle: bool = True,
+        first_batch_index: int = 0,
+        **options: Any,
+    ) -> BatchLoader:
+        """Return a loader of `batch_size` samples per rank. `options` go to the DataLoader.
+
+        `first_batch_index` skips the batches that an earlier job has consumed.
+        """
+        if isinstance(dataset, IterableDataset) or not hasattr(dataset, "__len__"):
+            raise ConfigurationError(
+                f"dataset is a {type(dataset).__name__}, expected a map-style dataset with a "
+                "length; for a stream, use iter_steps and read by step.batch_index"
+            )
+        if len(dataset) < 1 or batch_size < 1 or first_batch_index < 0:
+            raise ConfigurationError(
+                f"len(dataset)={len(dataset)} and batch_size={batch_size} must be positive, and "
+                f"first_batch_index={first_batch_index} must not be negative"
+            )
+        rank, group_size = self.settings.rank, self.settings.group_size
+        order = SampleOrder(
+            len(dataset), batch_size, rank, group_size, self._seed, shuffle, first_batch_index
+        )
+        loader = BatchLoader(dataset, order, **options)
+        self._resources.callback(loader.close)
+        return loader
+
+    def iter_batches(self, loader: BatchLoader, steps: int) -> Iterator[tuple[Step, Any]]:
+        """Yield the steps of `iter_steps(steps)`, each with its batch."""
+        if not isinstance(loader, BatchLoader):
+            raise ConfigurationError(
+                f"loader is a {type(loader).__name__}, expected the result of create_loader"
+            )
+
+        def load_batch(step: Step) -> tuple[Step, Any]:
+            forecast = self.predict_batch_indexes(step.index + 1, loader.prefetch_count)
+            batch = loader.load_batch(step.batch_index, forecast)
+            self._seed_step(step)  # Loading, and starting workers, uses this process's generators.
+            return step, batch
+
+        return map(load_batch, self.iter_steps(steps))
+
+    def submit_gradients(self) -> None:
+        """Contribute the parameters' gradients, and return once the next step can be computed.
+
+        After a StepRefusedError, call this again or go on iterating.
+        """
+        if self._contribution is None:
+            self._contribution = self._state.collect_contribution()
+        self._core.submit_gradients(self._contribution)
+        self._contribution = None
+        self._state.load_objects()
+
+    @contextmanager
+    def use_saved_state(self, timeout: float = 600.0) -> Iterator[int]:
+        """Wait until the model equals a saved step, yield its index and extend the deadline.
+
+        Changes to buffers and to torch's random generator inside the block are undone.
+        """
+        with self._core.use_saved_state(timeout) as step_index, self._expose_state():
+            yield step_index
+
+
+def _is_parallelized(model: nn.Module) -> bool:
+    return any(map(is_distributed, model.parameters())) or any(
+        isinstance(module, nn.parallel.DistributedDataParallel) for module in model.modules()
+    )

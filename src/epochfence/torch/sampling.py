@@ -1,0 +1,66 @@
+"""Maps a global batch index to sample indexes, with no state and no table."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from epochfence.state.memory import Array
+from epochfence.torch.determinism import derive_seed
+
+FEISTEL_ROUND_COUNT = 6
+
+
+def _mix_bits(values: Array) -> Array:
+    """The finalizer of SplitMix64."""
+    values = (values ^ (values >> 30)) * np.uint64(0xBF58476D1CE4E5B9)
+    values = (values ^ (values >> 27)) * np.uint64(0x94D049BB133111EB)
+    return values ^ (values >> 31)
+
+
+def permute_indexes(indexes: range, size: int, seed: int) -> list[int]:
+    """Return the entries `indexes` of a pseudorandom permutation of range(`size`).
+
+    A Feistel network permutes the next power of two, and values beyond `size` are permuted again.
+    """
+    bit_count = max(2, (size - 1).bit_length())
+    low_bit_count = bit_count // 2
+    high_bit_count = bit_count - low_bit_count
+    keys = [np.uint64(derive_seed(seed, index) << 32) for index in range(FEISTEL_ROUND_COUNT)]
+    values: Array = np.arange(indexes.start, indexes.stop, dtype=np.uint64)
+    pending = np.arange(len(values))
+    while len(pending):
+        current = values[pending]
+        for key in keys:
+            low = current & ((1 << low_bit_count) - 1)
+            high = (current >> low_bit_count) ^ (_mix_bits(low ^ key) >> (64 - high_bit_count))
+            current = (low << high_bit_count) | high
+        values[pending] = current
+        pending = pending[current >= size]
+    result: list[int] = values.tolist()
+    return result
+
+
+@dataclass(frozen=True)
+class SampleOrder:
+    """Passes over the dataset follow each other without a gap, so a batch may span two."""
+
+    sample_count: int
+    batch_size: int
+    rank: int
+    group_size: int
+    seed: int
+    shuffle: bool
+    first_batch_index: int
+
+    def get_sample_indexes(self, batch_index: int) -> list[int]:
+        batch_index += self.first_batch_index
+        position = (batch_index * self.group_size + self.rank) * self.batch_size
+        indexes: list[int] = []
+        while remaining_count := self.batch_size - len(indexes):
+            pass_index, start = divmod(position + len(indexes), self.sample_count)
+            offsets = range(start, min(start + remaining_count, self.sample_count))
+            seed = derive_seed("pass", self.seed, pass_index)
+            indexes += (
+                permute_indexes(offsets, self.sample_count, seed) if self.shuffle else offsets
+            )
+        return indexes

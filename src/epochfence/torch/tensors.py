@@ -1,0 +1,72 @@
+"""Views of tensors as the numpy arrays that the core hashes and copies."""
+
+import math
+import sys
+from typing import TYPE_CHECKING, TypeGuard
+
+import ml_dtypes
+import numpy as np
+import torch
+from torch import Tensor
+
+from epochfence.errors import ConfigurationError
+from epochfence.state.memory import Array
+
+if TYPE_CHECKING:
+    from torch.distributed.tensor import DTensor
+
+_INTEGER_DTYPES = {1: torch.int8, 2: torch.int16}
+
+
+def is_distributed(tensor: Tensor) -> TypeGuard["DTensor"]:
+    # A program without DTensors does not pay for the import.
+    module = sys.modules.get("torch.distributed.tensor")
+    return module is not None and isinstance(tensor, module.DTensor)
+
+
+def get_local_tensor(tensor: Tensor) -> Tensor:
+    """Return this rank's shard of a DTensor, or a plain tensor itself."""
+    return tensor._local_tensor if is_distributed(tensor) else tensor
+
+
+def count_shards(tensor: Tensor) -> int:
+    """Return into how many distinct parts the ranks of a group split `tensor`."""
+    if not is_distributed(tensor):
+        return 1
+    sizes = zip(tensor.device_mesh.shape, tensor.placements, strict=True)
+    return math.prod(size for size, placement in sizes if not placement.is_replicate())
+
+
+def wrap_local_tensor(local: Tensor, template: Tensor) -> Tensor:
+    """Return `local` with the mesh and placements of `template`, without a collective."""
+    if not is_distributed(template):
+        return local
+    return type(template).from_local(
+        local,
+        template.device_mesh,
+        template.placements,
+        shape=template.shape,
+        stride=template.stride(),
+    )
+
+
+def validate_tensor(name: str, tensor: Tensor) -> None:
+    local = get_local_tensor(tensor)
+    if torch.nn.parameter.is_lazy(tensor):
+        problem = "is uninitialized; run one forward pass before creating the Replica"
+    elif local.device.type != "cpu":
+        problem = f"is on device {local.device}; epochfence.torch supports CPU tensors only"
+    elif local.layout != torch.strided or local.is_quantized:
+        problem = f"has layout {local.layout} and dtype {local.dtype}, expected a dense tensor"
+    else:
+        return
+    raise ConfigurationError(f"tensor {name!r} {problem}")
+
+
+def view_as_array(tensor: Tensor) -> Array:
+    """Return an array on the memory of this rank's part of `tensor`, with the same strides."""
+    local = get_local_tensor(tensor).detach()
+    dtype = getattr(ml_dtypes, str(local.dtype).removeprefix("torch."), None)
+    if dtype is None:
+        return local.numpy()
+    return local.view(_INTEGER_DTYPES[local.element_size()]).numpy().view(np.dtype(dtype))

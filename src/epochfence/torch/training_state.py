@@ -1,0 +1,112 @@
+"""A model, its optimizer and its scheduler as the core's state and `apply_update`."""
+
+import math
+from collections.abc import Mapping
+
+from torch import Tensor, nn
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+
+from epochfence import GROUP_SUM_KEY, ConfigurationError
+from epochfence.state.gradients import GROUP_SUM_KEY
+from epochfence.state.memory import Array
+from epochfence.torch.buffers import ModelBuffers
+from epochfence.torch.determinism import is_thread_invariant, isolate_update
+from epochfence.torch.gradients import GradientBuckets
+from epochfence.torch.hyperparameters import Hyperparameters
+from epochfence.torch.optimizer_probe import validate_optimizer
+from epochfence.torch.optimizer_state import OptimizerState
+from epochfence.torch.parameters import ModelParameters, unwrap_model
+
+CLIPPING_EPSILON = 1e-6
+"""As in torch.nn.utils.clip_grad_norm_."""
+
+
+class TrainingState:
+    def __init__(
+        self,
+        model: nn.Module,
+        optimizer: Optimizer,
+        scheduler: LRScheduler | None = None,
+        max_grad_norm: float | None = None,
+        group_size: int = 1,
+    ) -> None:
+        if max_grad_norm is not None and not max_grad_norm > 0:
+            raise ConfigurationError(f"max_grad_norm={max_grad_norm} is not a positive number")
+        validate_optimizer(optimizer)
+        model = unwrap_model(model)
+        self._optimizer, self._scheduler, self._max_grad_norm = optimizer, scheduler, max_grad_norm
+        self.parameters = ModelParameters(model)
+        self.buffers = ModelBuffers(model)
+        optimized = _find_optimized_parameters(self.parameters.named, optimizer)
+        trainable = {name: p for name, p in optimized.items() if p.requires_grad}
+        self._frozen = {name: p for name, p in optimized.items() if not p.requires_grad}
+        self.gradients = GradientBuckets(trainable, group_size)
+        self._hyperparameters = Hyperparameters(optimizer, scheduler)
+        self._optimizer_state = OptimizerState(optimizer, trainable)
+        self._is_single_threaded = not is_thread_invariant(optimizer)
+        self.arrays: dict[str, Array] = {
+            **self.parameters.arrays,
+            **self.buffers.arrays,
+            **self._optimizer_state.arrays,
+            **self._hyperparameters.arrays,
+        }
+        self.is_updating = False
+        self.gradient_norm: float | None = None
+
+    def load_objects(self) -> None:
+        """Bring everything that does not share memory with `arrays` up to date with them."""
+        self.parameters.reshard_modules()
+        self.buffers.load_buffers()
+        self._optimizer_state.load_state()
+        self._hyperparameters.load_state()
+
+    def collect_contribution(self) -> dict[str, Array]:
+        """Take the gradients from the parameters, and add the buffers' new values."""
+        self.parameters.reshard_modules()
+        self.parameters.check_unmodified()
+        for name, parameter in self._frozen.items():
+            if parameter.grad is not None:
+                raise ConfigurationError(
+                    f"parameter {name!r} has a gradient, but had requires_grad=False when the "
+                    "Replica was created; create the Replica first and freeze it afterwards"
+                )
+        contribution = self.gradients.collect_gradients() | self.buffers.collect_changes()
+        self.parameters.clear_gradients()
+        return contribution
+
+    def apply_update(self, _: object, update: Mapping[str, Array], step_index: int) -> None:
+        self._hyperparameters.check_unmodified()
+        self._hyperparameters.load_state()
+        self._optimizer_state.load_state()
+        scale = 1.0
+        if self._max_grad_norm is not None:
+            self.gradient_norm = math.sqrt(update[GROUP_SUM_KEY])
+            scale = min(1.0, self._max_grad_norm / (self.gradient_norm + CLIPPING_EPSILON))
+        self.gradients.assign_gradients(update, scale)
+        self.is_updating = True
+        try:
+            with isolate_update(step_index, is_single_threaded=self._is_single_threaded):
+                self._optimizer.step()
+                if self._scheduler is not None:
+                    self._scheduler.step()
+        finally:
+            self.is_updating = False
+            self.parameters.clear_gradients()
+        self._optimizer_state.store_state()
+        self._hyperparameters.store_state()
+        self.buffers.apply_changes(update)
+        self.parameters.record_versions()
+
+
+def _find_optimized_parameters(
+    named: Mapping[str, Tensor], optimizer: Optimizer
+) -> dict[str, Tensor]:
+    optimized_ids = {id(p) for group in optimizer.param_groups for p in group["params"]}
+    optimized = {name: p for name, p in named.items() if id(p) in optimized_ids}
+    if foreign_count := len(optimized_ids) - len(optimized):
+        raise ConfigurationError(
+            f"{foreign_count} parameters of the optimizer are not in the model; create the "
+            "optimizer after fully_shard, and put several modules into one torch.nn.ModuleList"
+        )
+    return optimized

@@ -1,0 +1,199 @@
+"""Optimizers and schedulers give the bytes of plain training, across rollbacks and heals."""
+
+import inspect
+import math
+
+import numpy as np
+import pytest
+import torch
+from torch import nn, optim
+from torch.optim import lr_scheduler as schedulers
+from torch_adapter.local_member import LocalMember, assert_plain_equivalence, run_plain_step
+
+from epochfence import ConfigurationError
+
+REFUSED_NAMES = {"LBFGS", "SparseAdam"}
+OPTIMIZER_NAMES = sorted(
+    name
+    for name, value in vars(optim).items()
+    if inspect.isclass(value) and issubclass(value, optim.Optimizer) and name != "Optimizer"
+)
+OPTIMIZER_CASES = [
+    *((name, {}) for name in OPTIMIZER_NAMES if name not in REFUSED_NAMES),
+    ("SGD", {"momentum": 0.9, "dampening": 0.5}),
+    ("SGD", {"momentum": 0.9, "nesterov": True, "foreach": True}),
+    ("SGD", {"momentum": 0.9, "weight_decay": 0.1, "nesterov": True}),
+    ("Adagrad", {"initial_accumulator_value": 0.3, "lr_decay": 0.1}),
+    ("AdamW", {"amsgrad": True, "foreach": True}),
+    ("AdamW", {"fused": True}),
+    ("Adam", {"weight_decay": 0.1, "maximize": True}),
+    ("RMSprop", {"centered": True, "momentum": 0.5}),
+    ("ASGD", {"t0": 2}),
+]
+
+
+class Branches(nn.Module):
+    """`rare` first has a gradient in the third step, and `unused` never has one."""
+
+    def __init__(self):
+        super().__init__()
+        self.large = nn.Linear(131, 129, bias=False)
+        self.small, self.rare, self.unused = (nn.Linear(129, 3, bias=False) for _ in range(3))
+
+
+def compute_gradients(model, batch_index):
+    hidden = model.large(torch.randn(4, 131, dtype=model.large.weight.dtype)).tanh()
+    output = model.small(hidden) + (model.rare(hidden) if batch_index % 3 == 2 else 0)
+    output.square().mean().backward()
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16], ids=str)
+@pytest.mark.parametrize(("name", "options"), OPTIMIZER_CASES, ids=str)
+def test_optimizer_equals_plain_training(name, options, dtype):
+    def create_objects():
+        model = Branches().to(dtype)
+        return model, getattr(optim, name)(model.parameters(), lr=0.01, **options), None
+
+    assert_plain_equivalence(create_objects, compute_gradients)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.float64, torch.bfloat16], ids=str)
+@pytest.mark.parametrize(("name", "options"), OPTIMIZER_CASES, ids=str)
+def test_update_does_not_depend_on_the_thread_count(name, options, dtype):
+    original_count, checksums = torch.get_num_threads(), set()
+    try:
+        for thread_count in (1, 3):
+            torch.set_num_threads(thread_count)
+            torch.manual_seed(0)
+            model = nn.Linear(1013, 101, bias=False).to(dtype)
+            optimizer = getattr(optim, name)(model.parameters(), lr=0.013, **options)
+            member = LocalMember((model, optimizer, None), max_grad_norm=100.0)
+            for _ in range(3):
+                member.run_step(lambda m: m.weight.backward(torch.randn_like(m.weight)))
+            assert torch.get_num_threads() == thread_count
+            checksums.add(member.get_checksum())
+    finally:
+        torch.set_num_threads(original_count)
+    assert len(checksums) == 1
+
+
+SCHEDULER_FACTORIES = {
+    "lambda": lambda o: schedulers.LambdaLR(o, lambda step: np.float64(1) / (1 + step)),
+    "multiplicative": lambda o: schedulers.MultiplicativeLR(o, lambda _: 0.9),
+    "step": lambda o: schedulers.StepLR(o, 3),
+    "multi_step": lambda o: schedulers.MultiStepLR(o, [2, 5, 5]),
+    "polynomial": lambda o: schedulers.PolynomialLR(o, 6),
+    "cosine": lambda o: schedulers.CosineAnnealingLR(o, 5),
+    "restarts": lambda o: schedulers.CosineAnnealingWarmRestarts(o, 2, 2),
+    "cyclic": lambda o: schedulers.CyclicLR(o, 0.001, 0.01, 2, mode="triangular2"),
+    "one_cycle": lambda o: schedulers.OneCycleLR(o, 0.01, 20),
+    "sequential": lambda o: schedulers.SequentialLR(
+        o, [schedulers.LinearLR(o), schedulers.ExponentialLR(o, 0.8)], [3]
+    ),
+    "chained": lambda o: schedulers.ChainedScheduler(
+        [schedulers.ConstantLR(o), schedulers.ExponentialLR(o, 0.8)]
+    ),
+    "swa": lambda o: optim.swa_utils.SWALR(o, 0.001, 4),
+}
+
+
+@pytest.mark.parametrize("name", SCHEDULER_FACTORIES)
+def test_scheduler_equals_plain_training(name):
+    def create_objects():
+        model = Branches()
+        first, *others = model.named_parameters()
+        optimizer = optim.AdamW([{"params": [first], "lr": 0.02}, {"params": others}])
+        return model, optimizer, SCHEDULER_FACTORIES[name](optimizer)
+
+    assert_plain_equivalence(create_objects, compute_gradients)
+
+
+def test_tensor_learning_rate_and_existing_state():
+    def create_objects():
+        model = Branches()
+        optimizer = optim.NAdam(model.parameters(), lr=torch.tensor(0.01))
+        objects = model, optimizer, schedulers.ExponentialLR(optimizer, 0.9)
+        run_plain_step(objects, lambda model: compute_gradients(model, 0))
+        return objects
+
+    assert_plain_equivalence(create_objects, compute_gradients)
+
+
+class CountingOptimizer(optim.Optimizer):
+    """Keeps Python numbers and rebinds its tensors, as many third-party optimizers do."""
+
+    def __init__(self, parameters):
+        super().__init__(parameters, {"limit": math.inf})
+
+    @torch.no_grad()
+    def step(self, closure=None):
+        for parameter in self.param_groups[0]["params"]:
+            if parameter.grad is not None:
+                state = self.state[parameter]
+                state["count"] = state.get("count", 0) + 1
+                state["mean"] = 0.5 * state.get("mean", 1.0) + parameter.grad
+                parameter.sub_(state["mean"], alpha=0.01 / state["count"])
+
+
+def test_optimizer_with_python_numbers():
+    def create_objects():
+        model = Branches()
+        return model, CountingOptimizer(model.parameters()), None
+
+    assert_plain_equivalence(create_objects, compute_gradients)
+
+
+def test_random_update_is_equal_on_all_members():
+    members = []
+    for _ in range(2):
+        torch.manual_seed(0)
+        model = Branches()
+        optimizer = optim.SGD(model.parameters())
+        optimizer.register_step_post_hook(lambda *_, m=model: m.unused.weight.uniform_())
+        members.append(LocalMember((model, optimizer, None)))
+    initial_weight = model.unused.weight.clone()
+    gradients = members[0].compute_gradients(lambda model: compute_gradients(model, 0))
+    for seed, member in enumerate(members):
+        generator_state = torch.manual_seed(seed).get_state()
+        member.apply_mean(gradients)
+        assert torch.equal(torch.get_rng_state(), generator_state)
+    assert members[0].get_checksum() == members[1].get_checksum()
+    assert not torch.equal(model.unused.weight, initial_weight)
+
+
+class AttributeOptimizer(optim.SGD):
+    def __init__(self, parameters):
+        super().__init__(parameters)
+        self.step_count = 0
+
+    def step(self, closure=None):
+        self.step_count += 1
+
+
+@pytest.mark.parametrize(
+    ("optimizer_type", "message"),
+    [
+        (optim.LBFGS, "LBFGS cannot be replayed: .* closure"),
+        (optim.SparseAdam, "SparseAdam cannot be replayed: .* sparse"),
+        (AttributeOptimizer, "changes attribute 'step_count'"),
+    ],
+)
+def test_optimizer_is_refused(optimizer_type, message):
+    model = Branches()
+    with pytest.raises(ConfigurationError, match=message):
+        LocalMember((model, optimizer_type(model.parameters()), None))
+
+
+def test_scheduler_with_a_metric_is_refused():
+    model = Branches()
+    optimizer = optim.SGD(model.parameters())
+    with pytest.raises(ConfigurationError, match="ReduceLROnPlateau cannot be replayed"):
+        LocalMember((model, optimizer, schedulers.ReduceLROnPlateau(optimizer)))
+
+
+def test_assigned_learning_rate_is_refused():
+    model = Branches()
+    member = LocalMember((model, optim.SGD(model.parameters()), None))
+    member.optimizer.param_groups[0]["lr"] = 0.5
+    with pytest.raises(ConfigurationError, match="param_groups or the scheduler changed"):
+        member.run_step(lambda model: compute_gradients(model, 0))
