@@ -11,6 +11,7 @@ from epochfence.protocol.client import send_command
 from epochfence.protocol.service_messages import CommandResult, Drain, Recover, ToService
 from epochfence.testing.chaos import disks
 from epochfence.testing.chaos import fault_schema as schema
+from epochfence.testing.chaos.control import REPLACED_VARIABLE
 from epochfence.testing.chaos.proxy import Rule
 from epochfence.testing.chaos.testbed import ScenarioError, Testbed
 from epochfence.testing.cluster import Node
@@ -102,8 +103,6 @@ class Injector:
                 elif fault.disk_groups is None or node.group in fault.disk_groups:
                     self._change_disk(node, fault.disk)
             if fault.moves_service:
-                if testbed.service not in nodes:
-                    raise ScenarioError("moves_service is set, but the service is no target")
                 nodes.remove(testbed.service)
                 testbed.service = testbed.get_standby_service()
                 nodes.append(testbed.service)
@@ -207,7 +206,9 @@ class Injector:
     def _change_disk(self, node: Node, state: schema.DiskState) -> None:
         if state in ("empty", "old"):
             self.testbed.cluster.wipe(node)
-        if state == "old":
+        if state == "empty":
+            node.environment[REPLACED_VARIABLE] = "1"
+        elif state == "old":
             if not (backup := self.testbed.backup_directory / node.name).exists():
                 raise ScenarioError(f"no copy_disk fault has targeted {node.name}")
             shutil.copytree(backup, node.data_directory)

@@ -20,9 +20,14 @@ from epochfence.state import files
 from epochfence.state.memory import Array
 from epochfence.testing.chaos import fault_schema as schema
 from epochfence.testing.chaos.agent import Agent, replace_attribute
-from epochfence.testing.chaos.control import BreakpointHit, CopyEnded, StaleCounts
+from epochfence.testing.chaos.control import (
+    REPLACED_VARIABLE,
+    BreakpointHit,
+    CopyEnded,
+    StaleCounts,
+)
 from epochfence.testing.chaos.disks import UndoLog
-from epochfence.testing.workload import Workload
+from epochfence.testing.workload import GRADIENT_NAME, Workload
 
 HANG_POLL_SECONDS = 0.02
 _PHASES: dict[type, schema.Phase] = {
@@ -53,6 +58,9 @@ class MemberHooks:
         self._generator = random.Random(f"{workload.settings.seed}/{agent.node}")
         self._copy: _Copy | None = None
         self._copy_lock = threading.Lock()
+        if os.environ.get(REPLACED_VARIABLE):
+            # With the job's step 0 in memory, a heal could replay the log instead of copying.
+            workload.apply_update(workload.state, {GRADIENT_NAME: np.zeros(1)}, 0)
         self._patch_files()
         self._patch_history()
         self._patch_chunk_receiver()

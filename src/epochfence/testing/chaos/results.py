@@ -36,13 +36,22 @@ class Baseline(msgspec.Struct, frozen=True):
 
 
 def list_removals(report: Report, baseline: Baseline) -> list[int]:
-    """Return a group once for each epoch that left it out."""
-    return [
-        group
-        for previous, epoch in pairwise(report.epochs)
-        if epoch.number > baseline.epoch
-        for group in sorted({*previous.groups} - {*epoch.groups})
-    ]
+    """Return a group once for each epoch that left it out, or admitted it a second time."""
+    removals = []
+    for previous, epoch in pairwise(report.epochs):
+        if epoch.number > baseline.epoch:
+            healed = {t.group for t in report.transfers if t.epoch == previous.number}
+            removals += [g for g in previous.groups if g not in epoch.groups or g in healed]
+    return removals
+
+
+def _list_heal_seconds(report: Report, baseline: Baseline) -> Iterator[float]:
+    """A heal lasts from its first transfer to the one that completes."""
+    started_at: dict[int, float] = {}
+    for transfer in (t for t in report.transfers if t.opened_at > baseline.time):
+        started_at.setdefault(transfer.group, transfer.opened_at)
+        if transfer.state == "completed" and transfer.ended_at:
+            yield transfer.ended_at - started_at.pop(transfer.group)
 
 
 def list_causes(report: Report, baseline: Baseline) -> list[str]:
@@ -75,6 +84,7 @@ def compute_figures(testbed: Testbed, report: Report, baseline: Baseline) -> dic
         "reverted_files": testbed.reverted_file_count,
         "median_stall_seconds": statistics.median(stalls),
         "max_stall_seconds": max(stalls),
+        "max_heal_seconds": max(_list_heal_seconds(report, baseline), default=0),
         "max_resume_seconds": max(report.recovery_seconds, default=0),
     }
 

@@ -52,8 +52,7 @@ class _Run:
     def execute_scenario(self) -> None:
         """Raises ScenarioError."""
         testbed, scenario = self._testbed, self._testbed.scenario
-        groups = sorted({*range(scenario.cluster.groups)} - {*scenario.cluster.late_groups})
-        testbed.start(testbed.service, *testbed.get_nodes(groups))
+        testbed.start(testbed.service, *testbed.get_all_members())
         status = testbed.wait_for_recovery()
         self.baseline = Baseline(
             time.time(), status.epoch, status.counters, len(testbed.control.copies)

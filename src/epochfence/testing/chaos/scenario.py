@@ -19,7 +19,6 @@ MAX_PROCESS_COUNT = 1024
 class ClusterSettings(Table, frozen=True, kw_only=True):
     groups: Count
     min_replicas: Count | None = None
-    late_groups: tuple[Index, ...] = ()
     copy_seconds: Rate | None = None
     final_step: Count | None = None
     lightweight_processes: Count | None = None
@@ -63,6 +62,7 @@ class Expectations(Table, frozen=True, kw_only=True):
     reverted_files: Index | Bounds | None = None
     copy_seconds: Bounds | None = None
     max_stall_seconds: Seconds | None = None
+    max_heal_seconds: Seconds | None = None
     max_resume_seconds: Seconds | None = None
     removed_groups: tuple[Index, ...] | None = None
     causes: tuple[str, ...] = ()
@@ -94,7 +94,6 @@ class Scenario(Table, frozen=True, kw_only=True):
             )
         if (cluster.lightweight_processes or 0) > cluster.groups:
             raise ValueError(f"cluster.lightweight_processes exceeds groups={cluster.groups}")
-        self._check_groups("cluster.late_groups", cluster.late_groups)
         self._check_groups("expect.removed_groups", self.expect.removed_groups)
         for index, fault in enumerate(self.faults):
             self._check_fault(f"faults[{index}]", fault, self.faults[:index])
@@ -131,6 +130,12 @@ class Scenario(Table, frozen=True, kw_only=True):
         if isinstance(fault, schema.Kill):
             self._check_groups(f"{key}.disk_groups", fault.disk_groups)
             uses_old_disk = "old" in (fault.disk, fault.service_disk)
+            if fault.target not in ("service", "everything"):
+                if fault.moves_service or fault.service_disk != "kept":
+                    name = "moves_service" if fault.moves_service else "service_disk"
+                    raise ValueError(f'{key}.{name} needs target="service" or "everything"')
+            elif fault.target == "service" and fault.disk != "kept":
+                raise ValueError(f"{key}.disk is for members; use service_disk")
         is_for_members = isinstance(fault, schema.TrainerFault | schema.Drain | schema.Duplicate)
         is_process_fault = type(fault) in (schema.Kill, schema.Pause, schema.Start)
         errors = {
@@ -148,11 +153,12 @@ class Scenario(Table, frozen=True, kw_only=True):
             and not any(isinstance(other, schema.CopyDisk) for other in earlier),
             "is_final needs stall_kind and must be on the last fault": fault.is_final
             and not (fault.stall_kind and len(earlier) == len(self.faults) - 1),
-            "kind is not kill, pause or start of whole groups by time or step, which "
+            "kind is not kill, pause or start of listed groups by time or step, which "
             "cluster.lightweight_processes requires of faults on members": (
                 self.cluster.lightweight_processes is not None
                 and (
                     fault.waits_for_copy
+                    or fault.target == "random"
                     or fault.phase is not None
                     or fault.rank is not None
                     or isinstance(fault, schema.NetworkFault)

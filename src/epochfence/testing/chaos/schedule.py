@@ -135,8 +135,9 @@ class FaultThread(threading.Thread):
         excluded = {*joiners, *sources} if fault.target == "bystander" else set()
 
         def list_candidates() -> list[int] | None:
-            in_epoch = testbed.status.groups if testbed.status else ()
-            groups = sorted(testbed.get_healthy_groups().intersection(in_epoch) - excluded)
+            details = testbed.status.group_details if testbed.status else ()
+            in_epoch = {entry.group for entry in details if entry.state in ("training", "spare")}
+            groups = sorted((testbed.get_healthy_groups() & in_epoch) - excluded)
             return groups if len(groups) >= fault.count else None
 
         description = f"count={fault.count} healthy groups in the epoch"

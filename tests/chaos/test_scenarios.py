@@ -1,0 +1,24 @@
+"""Every quick scenario passes its expectations and the checker."""
+
+from pathlib import Path
+
+import pytest
+
+from epochfence.testing.chaos.results import format_result
+from epochfence.testing.chaos.runner import Observer, run_scenario
+from epochfence.testing.chaos.scenario import load_scenario
+
+SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
+
+
+@pytest.mark.parametrize("path", sorted(SCENARIO_DIRECTORY.glob("*.toml")), ids=lambda p: p.stem)
+def test_scenario_passes(path: Path, tmp_path: Path) -> None:
+    result = run_scenario(load_scenario(path), tmp_path, Observer(print))
+    assert result.is_passed, format_result(result)
+
+
+@pytest.mark.parametrize(
+    "path", sorted(SCENARIO_DIRECTORY.glob("long/*.toml")), ids=lambda p: p.stem
+)
+def test_long_scenario_is_valid(path: Path) -> None:
+    assert load_scenario(path).faults
