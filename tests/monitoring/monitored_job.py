@@ -2,13 +2,15 @@
 
 import json
 import os
+import random
 import socket
 import subprocess
 import sys
 import time
 import urllib.error
 import urllib.request
-from contextlib import ExitStack, suppress
+from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 
 from prometheus_client.parser import text_string_to_metric_families
@@ -18,12 +20,12 @@ TIMEOUT_SECONDS = 60
 MARKUP_NAME = "<img src=x onerror=alert(1)>[/bold][red]\x1b[2J"
 
 
-def find_free_ports(count):
-    with ExitStack() as stack:
-        listeners = [
-            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
-        ]
-        return [listener.getsockname()[1] for listener in listeners]
+def iter_free_ports():
+    """Yield ports below the ephemeral range, which no member takes while the service restarts."""
+    for port in random.SystemRandom().sample(range(10_000, 30_000), 100):
+        with suppress(OSError):
+            socket.create_server(("127.0.0.1", port)).close()
+            yield port
 
 
 def wait_until(get_result):
@@ -62,7 +64,7 @@ class MonitoredJob:
     def __init__(self, directory: Path):
         self.directory = directory
         self.environment = dict(os.environ)
-        quorum_port, self.http_port = find_free_ports(2)
+        quorum_port, self.http_port = islice(iter_free_ports(), 2)
         self.quorum = f"127.0.0.1:{quorum_port}"
         self.url = f"http://127.0.0.1:{self.http_port}"
         self._processes = []
