@@ -1,0 +1,141 @@
+"""The figures of a reference_deployment.py run, from its checked history."""
+
+import math
+import statistics
+from collections.abc import Iterable, Sequence
+from itertools import accumulate, pairwise
+from pathlib import Path
+
+import msgspec
+from reference_schedule import MEMORY_FILE_NAME, PLAN_FILE_NAME, Crash, MemorySample, Plan
+
+from epochfence.testing.checker import Report, check_history
+from epochfence.testing.workload import WorkloadSettings, read_workload_file
+
+Figures = dict[str, object]
+Interval = tuple[float, float]
+MAX_LISTED_ITEMS = 10
+
+
+def summarize_values(values: Iterable[float]) -> Figures | None:
+    if not (ordered := sorted(values)):
+        return None
+    figures = {"min": ordered[0], "median": statistics.median(ordered), "max": ordered[-1]}
+    figures["mean"] = statistics.fmean(ordered)
+    return {"count": len(ordered), **{name: round(value, 3) for name, value in figures.items()}}
+
+
+def select_steps(report: Report, intervals: Sequence[Interval]) -> list[tuple[float, int]]:
+    """Return the duration and the batch count of each step that was saved in `intervals`."""
+    return [
+        (step.time - previous.time, step.contributor_count)
+        for previous, step in pairwise(report.steps)
+        if any(start <= step.time < end for start, end in intervals)
+    ]
+
+
+def measure_heal(report: Report, plan: Plan, crash: Crash, group: int) -> Interval | None:
+    """Return the times of the first transfer and the admission, unless it crashed again first."""
+    later_times = (c.time for c in plan.crashes if group in c.groups and c.time > crash.time)
+    end_time = min(later_times, default=math.inf)
+    transfers = [
+        t for t in report.transfers if t.group == group and crash.time < t.opened_at < end_time
+    ]
+    admissions = [t.ended_at for t in transfers if t.state == "completed" and t.ended_at]
+    return (transfers[0].opened_at, admissions[0]) if admissions else None
+
+
+def compute_ideal_heal(plan: Plan, workload: WorkloadSettings, step_seconds: float) -> float | None:
+    """The heal rate limit covers only the snapshot; a link limit also covers the updates."""
+    rate = plan.heal_rate_limit or math.inf
+    if plan.link_bytes_per_second:
+        update_rate = workload.gradient_bytes / workload.group_size / step_seconds
+        rate = min(rate, plan.link_bytes_per_second - update_rate)
+    return round(workload.state_bytes / workload.group_size / rate, 3) or None
+
+
+def measure_epoch_stalls(report: Report, interval: Interval, step_seconds: float) -> Figures:
+    """A stall is the longest of the two steps that follow an epoch change, less a normal step."""
+    stalls: dict[str, list[float]] = {"removal_stall_seconds": [], "admission_stall_seconds": []}
+    for previous, epoch in pairwise(report.epochs):
+        steps = report.steps[epoch.first_step - 1 : epoch.first_step + 2]
+        if interval[0] <= epoch.time < interval[1] and len(steps) == 3:
+            kind = "removal" if set(previous.groups) - set(epoch.groups) else "admission"
+            gap = max(later.time - earlier.time for earlier, later in pairwise(steps))
+            stalls[f"{kind}_stall_seconds"].append(gap - step_seconds)
+    return {name: summarize_values(values) for name, values in stalls.items()}
+
+
+def measure_phase(report: Report, plan: Plan, interval: Interval, step_seconds: float) -> Figures:
+    """Goodputs are relative to all groups saving a step every `step_seconds`."""
+    if not (steps := select_steps(report, [interval])):
+        return {"step_seconds": None}
+    group_count = max(len(epoch.groups) for epoch in report.epochs)
+    possible_step_count = sum(seconds for seconds, _ in steps) / step_seconds
+    batch_count = sum(count for _, count in steps)
+    crashes = [crash for crash in plan.crashes if interval[0] <= crash.time < interval[1]]
+    heals = [
+        (crash.time, *heal)
+        for crash in crashes
+        for group in crash.groups
+        if (heal := measure_heal(report, plan, crash, group))
+    ]
+    return {
+        "crash_count": len(crashes),
+        "step_seconds": summarize_values(seconds for seconds, _ in steps),
+        "step_rate_ratio": round(len(steps) / possible_step_count, 4),
+        "contributor_ratio": round(batch_count / group_count / len(steps), 4),
+        "batch_goodput": round(batch_count / group_count / possible_step_count, 4),
+        **measure_epoch_stalls(report, interval, step_seconds),
+        "heal_seconds": summarize_values(end - start for _, start, end in heals),
+        "absent_seconds": summarize_values(end - crash_time for crash_time, _, end in heals),
+    }
+
+
+def measure_memory(samples: list[MemorySample], interval: Interval) -> Figures:
+    selected = [sample for sample in samples if interval[0] <= sample.time < interval[1]]
+    return {
+        "resident_mib": summarize_values(n / 2**20 for s in selected for n in s.resident_bytes),
+        "peak_mib": summarize_values(n / 2**20 for s in selected for n in s.peak_bytes),
+    }
+
+
+def measure_phases(directory: Path, report: Report, plan: Plan) -> Figures:
+    bounds = accumulate((phase.seconds for phase in plan.phases), initial=plan.start_time)
+    phases = list(zip(plan.phases, pairwise(bounds), strict=True))
+    baseline = select_steps(report, [span for phase, span in phases if not phase.crash_interval])
+    if not baseline or (workload := read_workload_file(directory)) is None:
+        return {}
+    step_seconds = statistics.fmean(seconds for seconds, _ in baseline)
+    decoder = msgspec.json.Decoder(MemorySample)
+    paths = directory.rglob(MEMORY_FILE_NAME)
+    samples = [sample for path in paths for sample in decoder.decode_lines(path.read_bytes())]
+    return {
+        "machine_count": plan.machine_count,
+        "member_count": workload.group_size * max(len(epoch.groups) for epoch in report.epochs),
+        "shard_mib": workload.state_bytes / workload.group_size / 2**20,
+        "update_mib": workload.gradient_bytes / workload.group_size / 2**20,
+        "fault_free_step_seconds": round(step_seconds, 4),
+        "ideal_heal_seconds": compute_ideal_heal(plan, workload, step_seconds),
+        "phases": [
+            phase._asdict()
+            | measure_phase(report, plan, interval, step_seconds)
+            | measure_memory(samples, interval)
+            for phase, interval in phases
+        ],
+    }
+
+
+def create_report(directory: Path) -> Figures:
+    report = check_history(directory)
+    figures: Figures = {
+        "violation_count": len(report.violations),
+        "violations": [*map(str, report.violations[:MAX_LISTED_ITEMS])],
+        "counts": report.counts,
+        "longest_gap_seconds": report.longest_gap_seconds,
+        "resume_seconds": summarize_values(report.recovery_seconds),
+    }
+    if plan_path := next(directory.rglob(PLAN_FILE_NAME), None):
+        plan = msgspec.json.decode(plan_path.read_bytes(), type=Plan)
+        figures |= measure_phases(directory, report, plan)
+    return figures

@@ -1,0 +1,72 @@
+"""The seeded crash schedule of reference_deployment.py, and the records of one machine."""
+
+import random
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+
+PLAN_FILE_NAME = "plan.json"
+MEMORY_FILE_NAME = "memory.jsonl"
+FLAKY_GROUP_COUNT = 4
+FLAKY_CRASH_SHARE = 0.5
+CRASH_JITTER_SECONDS = 5.0
+"""Spreads the crashes over the phases of a step."""
+
+
+class Phase(NamedTuple):
+    seconds: float
+    crash_interval: float = 0.0
+    """0 means no crashes."""
+    groups_per_crash: int = 1
+
+
+class Crash(NamedTuple):
+    time: float
+    groups: tuple[int, ...]
+
+
+class Plan(msgspec.Struct, frozen=True):
+    """Times are Unix times."""
+
+    start_time: float
+    phases: list[Phase]
+    crashes: list[Crash]
+    machine_count: int
+    link_bytes_per_second: float | None
+    """The limit on all traffic of one member, if the network imposes one."""
+    heal_rate_limit: float | None
+
+
+class MemorySample(msgspec.Struct, frozen=True):
+    """One entry per running member of one machine."""
+
+    time: float
+    resident_bytes: list[int]
+    peak_bytes: list[int]
+
+
+def parse_phase(text: str) -> Phase:
+    seconds, interval, count = [*text.split(":"), "", ""][:3]
+    phase = Phase(float(seconds), float(interval or 0), int(count or 1))
+    if not (phase.seconds > 0 and phase.crash_interval >= 0 and phase.groups_per_crash > 0):
+        raise ValueError(text)
+    return phase
+
+
+def create_crashes(
+    phases: Sequence[Phase], group_count: int, seed: int, start_time: float
+) -> list[Crash]:
+    """A few flaky groups get half of the single crashes, also while they heal."""
+    generator = random.Random(seed)
+    flaky_groups = generator.sample(range(group_count), min(FLAKY_GROUP_COUNT, group_count))
+    crashes = []
+    for phase in phases:
+        for index in range(int(phase.crash_interval and phase.seconds // phase.crash_interval)):
+            is_flaky = phase.groups_per_crash == 1 and generator.random() < FLAKY_CRASH_SHARE
+            candidates = flaky_groups if is_flaky else range(group_count)
+            groups = tuple(generator.sample(candidates, phase.groups_per_crash))
+            jitter = generator.uniform(0, min(CRASH_JITTER_SECONDS, phase.crash_interval))
+            crashes.append(Crash(start_time + index * phase.crash_interval + jitter, groups))
+        start_time += phase.seconds
+    return crashes
