@@ -4,8 +4,17 @@ from typing import Annotated
 
 import typer
 
+from epochfence.cli.chaos import run_chaos
+from epochfence.cli.check import run_check
+from epochfence.cli.demo import run_demo
+from epochfence.cli.drain import drain_group
 from epochfence.cli.errors import exit_on_error
+from epochfence.cli.export import export_step
+from epochfence.cli.recover import recover_job
+from epochfence.cli.run import run_members
 from epochfence.cli.serve import run_service
+from epochfence.cli.simulate import run_simulation
+from epochfence.cli.status import show_status
 
 app = typer.Typer(
     add_completion=False,
@@ -36,7 +45,16 @@ def parse_global_options(
     """Membership and recovery for large synchronous training jobs."""
 
 
+app.command("run", context_settings={"allow_interspersed_args": False})(run_members)
 app.command("serve")(run_service)
+app.command("status")(show_status)
+app.command("drain")(drain_group)
+app.command("recover")(recover_job)
+app.command("export")(export_step)
+app.command("demo")(run_demo)
+app.command("chaos")(run_chaos)
+app.command("check")(run_check)
+app.command("simulate")(run_simulation)
 
 
 def main() -> None:

@@ -1,31 +1,13 @@
-"""Exit codes, and the conversion of expected errors to a one-line message."""
+"""Converts expected errors to a one-line message and an exit code."""
 
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
-from enum import IntEnum
 
 from epochfence.errors import ConfigurationError, EpochfenceError, RefusedError, StorageError
+from epochfence.launcher.errors import CommandError, ExitCode
 
-
-class ExitCode(IntEnum):
-    SUCCESS = 0
-    FAILURE = 1
-    CONFIGURATION = 2
-    UNREACHABLE = 3
-    REFUSED = 4
-    STORAGE = 5
-    FENCED = 6
-    TIMEOUT = 7
-
-
-class CommandError(EpochfenceError):
-    """Ends a command with a message and a chosen exit code."""
-
-    def __init__(self, message: str, exit_code: int = ExitCode.FAILURE) -> None:
-        super().__init__(message)
-        self.exit_code = exit_code
-
+__all__ = ["CommandError", "ExitCode", "exit_on_error", "get_exit_code"]
 
 _EXIT_CODES: tuple[tuple[type[Exception], ExitCode], ...] = (
     (ConfigurationError, ExitCode.CONFIGURATION),

@@ -36,10 +36,9 @@ def run_service(
     log_format: options.LogFormatOption = options.LogFormat.TEXT,
 ) -> None:
     """Run the quorum service until SIGTERM or SIGINT."""
-    import logging
-
     import uvloop
 
+    from epochfence.monitoring.logs import configure_logging
     from epochfence.protocol.handshake import load_token
     from epochfence.protocol.records import parse_address
     from epochfence.quorum.server import QuorumServer, ServiceFencedError
@@ -57,7 +56,7 @@ def run_service(
     )
     http_address = None if http is None else parse_address(http)
     token = load_token(token_file=token_file)
-    logging.basicConfig(level=logging.INFO)
+    configure_logging(log_format.value)
     server = QuorumServer(settings, parse_address(listen), data_directory, token, history_directory)
     try:
         uvloop.run(_serve_until_signal(server, http_address, token))
@@ -73,9 +72,15 @@ async def _serve_until_signal(
     from contextlib import AsyncExitStack, suppress
 
     async with AsyncExitStack() as stack:
+        lines = [f"listening on {server.address}"]
+        if http_address is not None:
+            from epochfence.monitoring.http import serve_http
+
+            dashboard = serve_http(server.get_status, http_address, token)
+            lines.append(f"dashboard on http://{await stack.enter_async_context(dashboard)}")
         serving = asyncio.create_task(server.serve_forever())
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, serving.cancel)
-        print(f"listening on {server.address}", flush=True)
+        print("\n".join(lines), flush=True)
         with suppress(asyncio.CancelledError):
             await serving

@@ -1,0 +1,143 @@
+# 4 groups of 2 ranks, one rank per pod. Replace IMAGE with an image that has epochfence and the
+# training program, then:
+#
+#   kubectl create secret generic epochfence-token --from-literal=token="$(openssl rand -hex 32)"
+#   kubectl apply -f examples/kubernetes/job.yaml
+apiVersion: v1
+kind: Service
+metadata:
+  name: epochfence-quorum
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector:
+    app: epochfence-quorum
+  ports:
+    - name: quorum
+      port: 29510
+    - name: http
+      port: 29511
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: epochfence-quorum
+spec:
+  replicas: 1
+  strategy:
+    type: Recreate
+  selector:
+    matchLabels:
+      app: epochfence-quorum
+  template:
+    metadata:
+      labels:
+        app: epochfence-quorum
+    spec:
+      # Kubernetes would define EPOCHFENCE_QUORUM_* variables for the Service.
+      enableServiceLinks: false
+      containers:
+        - name: quorum
+          image: IMAGE
+          command:
+            - epochfence
+            - serve
+            - --groups=4
+            - --listen=0.0.0.0:29510
+            - --http=0.0.0.0:29511
+            - --data-dir=/data
+            - --token-file=/secrets/token
+            - --log-format=json
+          livenessProbe:
+            httpGet:
+              path: /healthz
+              port: 29511
+            timeoutSeconds: 5
+          resources:
+            requests:
+              cpu: "1"
+              memory: 512Mi
+          volumeMounts:
+            - name: data
+              mountPath: /data
+            - name: token
+              mountPath: /secrets
+              readOnly: true
+      volumes:
+        # The groups remember the job, so the service recovers on an empty disk.
+        - name: data
+          emptyDir: {}
+        - name: token
+          secret:
+            secretName: epochfence-token
+---
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: epochfence-members
+spec:
+  completionMode: Indexed
+  completions: 8
+  parallelism: 8
+  backoffLimitPerIndex: 20
+  # A replacement pod must not overlap the pod that has its index.
+  podReplacementPolicy: Failed
+  template:
+    spec:
+      restartPolicy: Never
+      enableServiceLinks: false
+      terminationGracePeriodSeconds: 30
+      containers:
+        - name: member
+          image: IMAGE
+          command:
+            - epochfence
+            - run
+            - --quorum=epochfence-quorum:29510
+            - --groups=4
+            - --group-size=2
+            - --launcher-count=8
+            - --data-dir=/data
+            - --token-file=/secrets/token
+            - --log-format=json
+            - --
+            - python
+            - examples/train_numpy.py
+            - --steps=2000
+          env:
+            - name: EPOCHFENCE_ADVERTISE_HOST
+              valueFrom:
+                fieldRef:
+                  fieldPath: status.podIP
+            # A CPU request does not limit the cores that the launcher sees.
+            - name: OMP_NUM_THREADS
+              value: "2"
+          resources:
+            requests:
+              cpu: "2"
+              memory: 2Gi
+          volumeMounts:
+            - name: data
+              mountPath: /data
+            - name: token
+              mountPath: /secrets
+              readOnly: true
+      volumes:
+        # Each member uses its own subdirectory. With emptyDir, the loss of all pods loses the job.
+        - name: data
+          persistentVolumeClaim:
+            claimName: epochfence-data
+        - name: token
+          secret:
+            secretName: epochfence-token
+---
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata:
+  name: epochfence-data
+spec:
+  accessModes:
+    - ReadWriteMany
+  resources:
+    requests:
+      storage: 20Gi

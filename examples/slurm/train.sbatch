@@ -1,0 +1,33 @@
+#!/usr/bin/env bash
+#SBATCH --job-name=epochfence
+#SBATCH --nodes=8
+#SBATCH --ntasks-per-node=1
+#SBATCH --no-kill
+#
+# Usage: sbatch examples/slurm/train.sbatch python examples/train_numpy.py --steps 2000
+#
+# One launcher runs on each node. By default, 4 groups of 2 ranks make one rank per node, so each
+# group spans two nodes. The first node's launcher also runs the quorum service.
+set -euo pipefail
+
+group_count=${GROUP_COUNT:-4}
+group_size=${GROUP_SIZE:-2}
+port=${QUORUM_PORT:-29510}
+# Submit again with the same DATA_DIRECTORY to resume. Other nodes need a shared file system.
+data_directory=${DATA_DIRECTORY:-$PWD/.epochfence/slurm-$SLURM_JOB_ID}
+service_host=$(scontrol show hostnames "$SLURM_JOB_NODELIST" | sed -n 1p)
+
+# srun passes the environment to every node.
+EPOCHFENCE_TOKEN=${EPOCHFENCE_TOKEN:-$(od -An -N32 -tx1 /dev/urandom | tr -d ' \n')}
+export EPOCHFENCE_TOKEN
+# `epochfence status --quorum HOST:PORT --token-file FILE` needs it.
+mkdir -p "$data_directory"
+(umask 077 && echo "$EPOCHFENCE_TOKEN" >"$data_directory/token")
+
+# Neither a failed node nor a launcher that exits may end the other tasks.
+exec srun --no-kill --kill-on-bad-exit=0 --wait=0 \
+    epochfence run \
+    --groups "$group_count" --group-size "$group_size" \
+    --quorum "$service_host:$port" --listen "${LISTEN_HOST:-0.0.0.0}:$port" \
+    --data-dir "$data_directory" \
+    -- "$@"

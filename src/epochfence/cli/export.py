@@ -1,0 +1,103 @@
+"""`epochfence export`: a saved step as safetensors."""
+
+import importlib
+import os
+import signal
+import sys
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+from epochfence.cli import options
+from epochfence.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from epochfence.healing.export import ExportInfo
+
+
+def _import_function(reference: str) -> Callable[..., Any]:
+    module_name, _, function_name = reference.partition(":")
+    if not (module_name and function_name):
+        raise ConfigurationError(f"--apply-update={reference!r} is not MODULE:FUNCTION")
+    sys.path.insert(0, os.getcwd())
+    try:
+        function: object = getattr(importlib.import_module(module_name), function_name)
+    except Exception as error:
+        raise ConfigurationError(f"cannot import --apply-update={reference}: {error!r}") from error
+    if not callable(function):
+        raise ConfigurationError(f"--apply-update={reference} is not callable")
+    return function
+
+
+def _print_export(path: Path, info: "ExportInfo") -> None:
+    print(f"exported step {info.step} of job {info.job_id} to {path}", flush=True)
+
+
+def export_step(
+    output: Annotated[
+        Path,
+        typer.Option(
+            "--output", "-o", help="A new directory; with --interval, the parent of the exports."
+        ),
+    ],
+    quorum: options.OptionalQuorumOption = None,
+    data_directories: Annotated[
+        list[Path] | None,
+        typer.Option("--data-dir", help="A stopped job's data directory. May be repeated."),
+    ] = None,
+    apply_update: Annotated[
+        str | None,
+        typer.Option(
+            metavar="MODULE:FUNCTION", help="Replays the steps after the last checkpoint on disk."
+        ),
+    ] = None,
+    allow_older: Annotated[
+        bool,
+        typer.Option(
+            "--allow-older", help="Export the last checkpoint if later steps cannot be rebuilt."
+        ),
+    ] = False,
+    interval: Annotated[
+        float | None,
+        typer.Option(metavar="SECONDS", help="Export periodically, until SIGTERM or SIGINT."),
+    ] = None,
+    keep: Annotated[int, typer.Option(min=1, help="The periodic exports to retain.")] = 3,
+    timeout: Annotated[
+        float, typer.Option(metavar="SECONDS", help="How long one export waits for its data.")
+    ] = 60.0,
+    token_file: options.TokenFileOption = None,
+    log_format: options.LogFormatOption = options.LogFormat.TEXT,
+) -> None:
+    """Write a saved step as safetensors, from a running job or a stopped job's disks."""
+    from epochfence.healing import export
+    from epochfence.monitoring.logs import configure_logging
+    from epochfence.protocol.handshake import load_token
+    from epochfence.protocol.records import parse_addresses
+
+    configure_logging(log_format.value)
+    # The exception unwinds through the export, which removes its partial directory.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    if data_directories:
+        if interval is not None:
+            raise ConfigurationError("--interval needs a running job, not --data-dir")
+        function = None if apply_update is None else _import_function(apply_update)
+        info = export.export_from_disks(data_directories, output, function, allow_older=allow_older)
+        _print_export(output, info)
+        return
+    if quorum is None:
+        raise ConfigurationError("pass --quorum for a running job, or --data-dir for a stopped one")
+    if apply_update or allow_older:
+        raise ConfigurationError("--apply-update and --allow-older need --data-dir")
+    addresses, token = parse_addresses(quorum), load_token(token_file=token_file)
+    if interval is None:
+        options.require_positive("--timeout", timeout)
+        _print_export(output, export.export_from_service(addresses, token, output, timeout))
+        return
+    options.require_positive("--interval", interval)
+    with suppress(KeyboardInterrupt):
+        export.export_periodically(
+            addresses, token, output, interval, keep, on_export=_print_export
+        )

@@ -1,0 +1,242 @@
+"""`epochfence run`: start, supervise and restart members."""
+
+import dataclasses
+import os
+import shutil
+import tempfile
+import time
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from epochfence.cli import options
+from epochfence.errors import ConfigurationError
+from epochfence.launcher.placement import LauncherPosition, detect_position
+from epochfence.launcher.settings import LauncherSettings, PrefixMode, RestartScope, ServiceSettings
+from epochfence.quorum.settings import MAX_GROUP_COUNT, QuorumSettings, get_majority
+
+
+def _choose_position(index: int | None, count: int | None, has_quorum: bool) -> LauncherPosition:
+    if index is not None:
+        position = LauncherPosition(index, count)
+    elif position_from_scheduler := detect_position(os.environ):
+        position = position_from_scheduler
+        position = position if count is None else dataclasses.replace(position, count=count)
+    elif count in (None, 1):
+        return LauncherPosition()
+    else:
+        raise ConfigurationError("--launcher-count needs --launcher-index or a scheduler")
+    if has_quorum:
+        return position
+    if position.index > 0:
+        raise ConfigurationError(
+            f"this is launcher {position.index} (from {position.source}), so it needs --quorum; "
+            "pass --launcher-index 0 for a job of its own"
+        )
+    return LauncherPosition()
+
+
+def _format_service_options(settings: QuorumSettings) -> list[str]:
+    """Return the options of `epochfence serve` that differ from their defaults."""
+    defaults = QuorumSettings(settings.group_count, get_majority(settings.group_count))
+    return [
+        f"--{name.replace('_', '-')}={value}"
+        for name, value in dataclasses.asdict(settings).items()
+        if value != getattr(defaults, name)
+    ]
+
+
+def _create_run_directory(parent: Path) -> Path:
+    parent.mkdir(exist_ok=True)
+    return Path(tempfile.mkdtemp(prefix=time.strftime("run-%Y%m%d-%H%M%S-"), dir=parent))
+
+
+def run_members(
+    command: Annotated[list[str], typer.Argument(metavar="-- COMMAND", help="A member's command.")],
+    groups: Annotated[
+        int | None,
+        typer.Option(min=1, help="Replica groups of the job. Default: the service's, or 1."),
+    ] = None,
+    group_size: Annotated[
+        int, typer.Option(min=1, envvar="EPOCHFENCE_GROUP_SIZE", help="Ranks in each group.")
+    ] = 1,
+    quorum: options.OptionalQuorumOption = None,
+    data_directory: Annotated[
+        Path | None,
+        typer.Option(
+            "--data-dir",
+            envvar="EPOCHFENCE_DATA_DIR",
+            help="Stores the job, or resumes it. Default: a new directory in ./.epochfence.",
+        ),
+    ] = None,
+    selected_groups: Annotated[
+        list[int] | None,
+        typer.Option(
+            "--group", envvar="EPOCHFENCE_GROUP", help="Run only this group. May be repeated."
+        ),
+    ] = None,
+    launcher_index: Annotated[
+        int | None,
+        typer.Option(min=0, help="This launcher's index. Default: from the scheduler."),
+    ] = None,
+    launcher_count: Annotated[
+        int | None,
+        typer.Option(min=1, help="The job's launchers. Default: from the scheduler, or --groups."),
+    ] = None,
+    advertise_host: Annotated[
+        str | None,
+        typer.Option(
+            envvar="EPOCHFENCE_ADVERTISE_HOST", help="This machine's address for its peers."
+        ),
+    ] = None,
+    port_range: Annotated[
+        str | None,
+        typer.Option(
+            envvar="EPOCHFENCE_PORT_RANGE",
+            metavar="FIRST-LAST",
+            help="Ports for the members and for MASTER_PORT.",
+        ),
+    ] = None,
+    restart_scope: Annotated[
+        RestartScope,
+        typer.Option(help="What a failure restarts. `rank` excludes torch.distributed."),
+    ] = LauncherSettings.restart_scope,
+    max_restarts: Annotated[
+        int | None, typer.Option(min=0, help="The most restarts of one group. Default: no limit.")
+    ] = None,
+    silence_timeout: Annotated[
+        float, typer.Option(metavar="SECONDS", help="Silence after which a group is restarted.")
+    ] = LauncherSettings.silence_timeout,
+    drain_timeout: Annotated[
+        float, typer.Option(metavar="SECONDS", help="Time from SIGTERM or SIGINT to the kill.")
+    ] = LauncherSettings.drain_timeout,
+    prefix: Annotated[
+        PrefixMode | None,
+        typer.Option(help="Members' streams to label. Default: stderr, or none with JSON logs."),
+    ] = None,
+    export_directory: Annotated[
+        Path | None, typer.Option("--export-dir", help="Export saved steps to this directory.")
+    ] = None,
+    export_interval: Annotated[
+        float, typer.Option(metavar="SECONDS", help="Time between exports.")
+    ] = LauncherSettings.export_interval,
+    export_keep: Annotated[
+        int, typer.Option(min=1, help="The periodic exports to retain.")
+    ] = LauncherSettings.export_keep,
+    history_directory: options.HistoryDirectoryOption = None,
+    token_file: options.TokenFileOption = None,
+    log_format: options.LogFormatOption = options.LogFormat.TEXT,
+    listen: Annotated[
+        str | None,
+        typer.Option(
+            metavar="HOST:PORT",
+            help="Launcher 0 runs the service here, even with --quorum. Default: a loopback port.",
+        ),
+    ] = None,
+    http: options.HttpOption = None,
+    min_replicas: options.MinReplicasOption = None,
+    contributors: options.ContributorsOption = None,
+    heartbeat_timeout: options.HeartbeatTimeoutOption = QuorumSettings.heartbeat_timeout,
+    progress_timeout: options.ProgressTimeoutOption = QuorumSettings.progress_timeout,
+    link_timeout: options.LinkTimeoutOption = QuorumSettings.link_timeout,
+    reconfiguration_hold: options.ReconfigurationHoldOption = QuorumSettings.reconfiguration_hold,
+    batch_lookahead: options.BatchLookaheadOption = QuorumSettings.batch_lookahead,
+    checkpoint_interval: options.CheckpointIntervalOption = QuorumSettings.checkpoint_interval,
+) -> None:
+    """Start, supervise and restart members, and a quorum service if none is given."""
+    import asyncio
+    import logging
+
+    from epochfence.launcher.job import Launcher
+    from epochfence.member.settings import DEFAULT_DATA_DIRECTORY, MAX_GROUP_SIZE, parse_port_range
+    from epochfence.monitoring.logs import LOG_FORMAT_VARIABLE, configure_logging
+    from epochfence.protocol.handshake import load_token
+    from epochfence.protocol.records import parse_address, parse_addresses
+
+    configure_logging(log_format.value)
+    if shutil.which(command[0]) is None:
+        raise ConfigurationError(f"cannot start {command[0]!r}: not found, or not executable")
+    if group_size > MAX_GROUP_SIZE:
+        raise ConfigurationError(f"--group-size={group_size} is outside 1..{MAX_GROUP_SIZE}")
+    options.require_positive("--silence-timeout", silence_timeout)
+    options.require_positive("--drain-timeout", drain_timeout)
+    options.require_positive("--export-interval", export_interval)
+    try:
+        ports = None if port_range is None else parse_port_range(port_range)
+    except ValueError as error:
+        raise ConfigurationError(f"--port-range={port_range!r} is invalid: {error}") from error
+    token = load_token(token_file=token_file)
+    addresses = () if quorum is None else parse_addresses(quorum)
+    position = _choose_position(launcher_index, launcher_count, has_quorum=bool(addresses))
+
+    has_service = quorum is None or listen is not None
+    group_count = groups or (1 if has_service else MAX_GROUP_COUNT)
+    service_options = _format_service_options(
+        QuorumSettings(
+            group_count,
+            get_majority(group_count) if min_replicas is None else min_replicas,
+            contributors,
+            heartbeat_timeout,
+            progress_timeout,
+            link_timeout,
+            reconfiguration_hold,
+            batch_lookahead,
+            checkpoint_interval,
+        )
+    )
+    if not has_service and (service_options or http):
+        raise ConfigurationError(
+            f"{[*service_options, '--http'][0]} configures a service, but --quorum names an "
+            "existing one; pass it to `epochfence serve`"
+        )
+
+    service = None
+    if has_service and position.index == 0:
+        listen_address = parse_address(listen or "127.0.0.1:0")
+        http_address = None if http is None else parse_address(http)
+        if data_directory is None:
+            data_directory = _create_run_directory(DEFAULT_DATA_DIRECTORY)
+            message = "to resume this job, repeat the command with --data-dir %s"
+            logging.getLogger(__name__).info(message, data_directory)
+        service_options += [f"--groups={group_count}", f"--log-format={log_format}"]
+        service_options += [f"--data-dir={data_directory / 'service'}"]
+        service_options += [f"--history-dir={history_directory}"] if history_directory else []
+        service = ServiceSettings(listen_address, http_address, tuple(service_options))
+
+    variables = {
+        "EPOCHFENCE_DATA_DIR": data_directory and data_directory.absolute(),
+        "EPOCHFENCE_HISTORY_DIR": history_directory and history_directory.absolute(),
+        "EPOCHFENCE_TOKEN_FILE": token_file and token_file.absolute(),
+        "EPOCHFENCE_ADVERTISE_HOST": advertise_host,
+        "EPOCHFENCE_PORT_RANGE": port_range,
+        LOG_FORMAT_VARIABLE: log_format,
+    }
+    environment = {**os.environ, **{name: str(value) for name, value in variables.items() if value}}
+    if token_file:
+        environment.pop("EPOCHFENCE_TOKEN", None)
+    is_json = log_format is options.LogFormat.JSON
+    settings = LauncherSettings(
+        command=tuple(command),
+        environment=environment,
+        quorum=addresses,
+        service=service,
+        token=token,
+        group_count=group_count if has_service else groups,
+        group_size=group_size,
+        position=position,
+        groups=tuple(selected_groups or ()),
+        data_directory=data_directory,
+        advertise_host=advertise_host,
+        ports=ports,
+        prefix_mode=prefix or (PrefixMode.NONE if is_json else PrefixMode.STDERR),
+        log_format=log_format,
+        export_directory=export_directory,
+        restart_scope=restart_scope,
+        max_restarts=max_restarts,
+        silence_timeout=silence_timeout,
+        drain_timeout=drain_timeout,
+        export_interval=export_interval,
+        export_keep=export_keep,
+    )
+    raise SystemExit(int(asyncio.run(Launcher(settings).run_job())))

@@ -1,0 +1,1 @@
+"""Starts, supervises and restarts the members of one machine, for `epochfence run`."""

@@ -1,0 +1,191 @@
+"""Supervises the ranks of one group that start and stop together on this machine."""
+
+import asyncio
+import logging
+import signal
+import time
+from collections.abc import Mapping
+from contextlib import AsyncExitStack, suppress
+from enum import Enum, auto
+
+from epochfence.errors import RefusedError
+from epochfence.launcher.environment import LOOPBACK_HOST, create_rank_environment, reserve_port
+from epochfence.launcher.output import STDERR, STDOUT, create_line_writer
+from epochfence.launcher.placement import Assignment
+from epochfence.launcher.policy import FailureHistory, HealthMonitor
+from epochfence.launcher.process import ChildProcess, describe_exit, start_process
+from epochfence.launcher.rendezvous import RendezvousClient
+from epochfence.launcher.settings import LauncherSettings, PrefixMode, RestartScope
+from epochfence.launcher.watcher import REQUEST_TIMEOUT_SECONDS, StatusWatcher
+from epochfence.member.dialer import find_local_host
+from epochfence.protocol.records import Address
+from epochfence.protocol.service_messages import CommandResult, Drain
+
+logger = logging.getLogger(__name__)
+CHECK_SECONDS = 0.05
+STALE_STATUS_SECONDS = 0.25
+"""A status from this soon after a start may describe the previous processes."""
+
+
+class Outcome(Enum):
+    SUCCEEDED = auto()
+    STOPPED = auto()
+    """It is not needed any more: the job has finished, or the launcher is stopping."""
+    ABANDONED = auto()
+    FAILED_AFTER_LEAVING = auto()
+
+
+class GroupSupervisor:
+    def __init__(
+        self,
+        settings: LauncherSettings,
+        assignment: Assignment,
+        environment: Mapping[str, str],
+        watcher: StatusWatcher,
+    ) -> None:
+        self._settings, self._assignment = settings, assignment
+        self._environment, self._watcher = environment, watcher
+        self.group = assignment.group
+        self.failures = FailureHistory()
+        self.health = HealthMonitor(settings.silence_timeout)
+        self.rendezvous: RendezvousClient | None = None
+        ranks = assignment.ranks
+        if settings.restart_scope is RestartScope.GROUP and len(ranks) < settings.group_size:
+            self.rendezvous = RendezvousClient(
+                self.group, ranks.start // len(ranks), settings.group_size // len(ranks)
+            )
+        self._processes: dict[int, ChildProcess] = {}
+        self._is_stopping = False
+
+    @property
+    def is_running(self) -> bool:
+        return bool(self._processes)
+
+    def _log_event(self, level: int, text: str) -> None:
+        logger.log(level, "group %d: %s", self.group, text, extra={"group": self.group})
+
+    async def supervise_ranks(self) -> Outcome:
+        """Restart the ranks until they exit with code 0. Cancelling this kills them."""
+        while not self._is_stopping:
+            started_at = time.monotonic()
+            if (cause := await self._run_ranks()) is None:
+                return Outcome.SUCCEEDED
+            if self._is_stopping:
+                break
+            await self._watcher.refresh_status()
+            backoff = self.failures.record_failure(
+                f"in group {self.group}, {cause}",
+                time.monotonic() - started_at,
+                self._watcher.saved_step,
+            )
+            if outcome := self._find_final_outcome(cause):
+                return outcome
+            self._log_event(logging.WARNING, f"{cause}; restarting in {backoff:g} s")
+            await asyncio.sleep(backoff)
+        return Outcome.STOPPED
+
+    def _find_final_outcome(self, cause: str) -> Outcome | None:
+        watcher, max_restarts = self._watcher, self._settings.max_restarts
+        if watcher.is_job_finished and watcher.was_unfinished:
+            self._log_event(logging.WARNING, f"{cause}; not restarting, since the job has finished")
+            has_left = watcher.get_group_state(self.group) == "finished"
+            return Outcome.FAILED_AFTER_LEAVING if has_left else Outcome.STOPPED
+        if max_restarts is not None and self.failures.total_count > max_restarts:
+            self._log_event(logging.ERROR, f"{cause}; --max-restarts={max_restarts} is reached")
+            return Outcome.ABANDONED
+        return None
+
+    async def _run_ranks(self) -> str | None:
+        """Run the ranks once. Return the cause of the failure, or None."""
+        self.health = HealthMonitor(self._settings.silence_timeout)
+        async with AsyncExitStack() as stack:
+            master = await self._agree_on_master(stack)
+            try:
+                for rank in self._assignment.ranks:
+                    self._processes[rank] = await self._start_rank(rank, master, stack)
+                pids = ", ".join(f"rank {r} (pid {p.pid})" for r, p in self._processes.items())
+                self._log_event(logging.INFO, f"started {pids}")
+                cause = await self._wait_for_failure()
+                if cause and self.rendezvous:
+                    self.rendezvous.leave_round()
+                return cause
+            finally:
+                self._signal_ranks(signal.SIGKILL)
+                self._processes.clear()
+
+    async def _agree_on_master(self, stack: AsyncExitStack) -> Address | None:
+        settings, master = self._settings, None
+        if settings.restart_scope is RestartScope.RANK:
+            return None
+        if self._assignment.ranks.start == 0:
+            host = LOOPBACK_HOST
+            if self.rendezvous:
+                host = settings.advertise_host or await asyncio.to_thread(
+                    find_local_host, self._watcher.quorum
+                )
+            reservation = stack.enter_context(reserve_port(settings.ports))
+            master = Address(host, reservation.getsockname()[1])
+        if self.rendezvous is None:
+            return master
+        self._log_event(logging.INFO, "waiting for the group's other launchers")
+        return await self.rendezvous.join_round(master)
+
+    async def _start_rank(
+        self, rank: int, master: Address | None, stack: AsyncExitStack
+    ) -> ChildProcess:
+        settings, prefix = self._settings, f"[group {self.group} rank {rank}] "
+        variables = create_rank_environment(
+            settings, self._assignment, rank, master, self.failures.total_count
+        )
+        process = start_process(
+            settings.command,
+            {**self._environment, **variables},
+            create_line_writer(STDOUT, prefix if settings.prefix_mode is PrefixMode.ALL else ""),
+            create_line_writer(STDERR, "" if settings.prefix_mode is PrefixMode.NONE else prefix),
+        )
+        return await stack.enter_async_context(process)
+
+    async def _wait_for_failure(self) -> str | None:
+        watcher, started_at = self._watcher, time.monotonic()
+        while True:
+            running = [p.exited for p in self._processes.values() if not p.exited.done()]
+            round_end = self.rendezvous.round_end if self.rendezvous else None
+            # A rank that fails after the group has left must not interrupt its siblings' output.
+            is_finished = watcher.was_unfinished and watcher.is_job_finished
+            if not (running and is_finished and watcher.get_group_state(self.group) == "finished"):
+                for rank, process in self._processes.items():
+                    if process.exited.done() and (exit_code := process.exited.result()):
+                        return f"rank {rank} {describe_exit(exit_code)}"
+            if not running:
+                return round_end.reason if round_end and not watcher.is_job_finished else None
+            if round_end and not (round_end.is_draining or watcher.is_job_finished):
+                return round_end.reason
+            if watcher.requested_at > started_at + STALE_STATUS_SECONDS:
+                state = watcher.get_group_state(self.group)
+                if fault := self.health.find_fault(state, watcher.requested_at):
+                    return fault
+            await asyncio.wait(running, timeout=CHECK_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+
+    def _signal_ranks(self, signal_number: int) -> None:
+        for process in self._processes.values():
+            process.send_signal(signal_number)
+
+    async def drain_ranks(self) -> None:
+        """Make the ranks exit at a step boundary, and restart them no more.
+
+        The service drains the group. A scheduler may already have signalled the members, and a
+        second SIGTERM would end them at once, so only groups that it cannot drain get one.
+        """
+        self._is_stopping = True
+        if self.rendezvous:
+            self.rendezvous.announce_stop()
+        if not self.is_running:
+            return
+        answer = None
+        await self._watcher.refresh_status()
+        if time.monotonic() - self._watcher.requested_at < REQUEST_TIMEOUT_SECONDS:
+            with suppress(RefusedError):
+                command = Drain(self.group, force=True)
+                answer = await self._watcher.send_command(command, self._settings.drain_timeout)
+        if not (isinstance(answer, CommandResult) and answer.is_successful):
+            self._signal_ranks(signal.SIGTERM)

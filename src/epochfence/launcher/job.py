@@ -1,0 +1,263 @@
+"""Runs one machine's share of a job, and decides when and how the launcher ends."""
+
+import asyncio
+import logging
+import signal
+import time
+from collections.abc import Callable, Coroutine, Iterable
+from typing import Any
+
+from epochfence.errors import ConfigurationError
+from epochfence.launcher.environment import LOOPBACK_HOST, create_job_environment
+from epochfence.launcher.errors import CommandError, ExitCode
+from epochfence.launcher.group import CHECK_SECONDS, GroupSupervisor, Outcome
+from epochfence.launcher.placement import Assignment, assign_groups, assign_members
+from epochfence.launcher.policy import find_crash_loop
+from epochfence.launcher.service import ServiceSupervisor, run_export, supervise_exports
+from epochfence.launcher.settings import LauncherSettings, RestartScope
+from epochfence.launcher.watcher import StatusWatcher
+from epochfence.protocol.records import Address
+from epochfence.protocol.sockets import raise_file_limit
+from epochfence.protocol.status import Status
+
+logger = logging.getLogger(__name__)
+LATE_GROUP_SECONDS = 3.0
+"""After the job has finished, a group that is outside it and makes no progress is killed."""
+RELAUNCH_SECONDS = 60.0
+"""The same limit if the job was finished from the start, since the members may extend it."""
+IDLE_SERVICE_SECONDS = 60.0
+_WILDCARD_HOSTS = {"0.0.0.0": LOOPBACK_HOST, "::": "::1"}
+
+
+async def _cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:
+    """Cancel each task once, so that its cleanup is not interrupted."""
+    tasks = list(tasks)
+    for task in tasks:
+        if not task.cancelling():
+            task.cancel()
+    if tasks:
+        await asyncio.wait(tasks)
+    for task in tasks:
+        if not task.cancelled():
+            task.exception()  # Only the first error is reported.
+
+
+class _SignalReceivedError(Exception):
+    pass
+
+
+class Launcher:
+    def __init__(self, settings: LauncherSettings) -> None:
+        self._settings = settings
+        self._watcher = StatusWatcher(settings.quorum, settings.token)
+        self._groups: dict[GroupSupervisor, asyncio.Task[Outcome]] = {}
+        self._background: list[asyncio.Task[Any]] = []
+        self._signals: list[int] = []
+        self._progress: dict[int, tuple[object, float]] = {}
+
+    async def run_job(self) -> int:
+        """Return the exit code. Raises CommandError and the errors of `epochfence.errors`."""
+        raise_file_limit()
+        for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+            if number != signal.SIGHUP or signal.getsignal(number) is not signal.SIG_IGN:
+                asyncio.get_running_loop().add_signal_handler(number, self._signals.append, number)
+        try:
+            await self._supervise_job()
+        except _SignalReceivedError:
+            name = signal.Signals(self._signals[0]).name
+            logger.info("received %s; draining. A second signal kills the members.", name)
+            return 128 + self._signals[0]
+        finally:
+            await self._stop_groups()
+            await _cancel_tasks(self._background)
+        return ExitCode.SUCCESS
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
+        self._background.append(asyncio.create_task(coroutine))
+        return self._background[-1]
+
+    async def _wait_until(self, is_done: Callable[[], bool]) -> None:
+        """Raises the first error of any task."""
+        while True:
+            for task in (*self._background, *self._groups.values()):
+                if task.done() and not task.cancelled():
+                    task.result()
+            if self._signals:
+                raise _SignalReceivedError
+            if is_done():
+                return
+            await asyncio.sleep(CHECK_SECONDS)
+
+    async def _supervise_job(self) -> None:
+        settings, watcher = self._settings, self._watcher
+        if settings.group_count is not None:
+            self._assign_members(settings.group_count)  # Fails before anything starts.
+        if settings.service:
+            service = ServiceSupervisor(settings, settings.service)
+            self._start_task(service.supervise_service())
+            await self._wait_until(service.listening.is_set)
+            host, port = service.address.host, service.address.port
+            watcher.quorum = settings.quorum or (Address(_WILDCARD_HOSTS.get(host, host), port),)
+        self._start_task(watcher.poll_status())
+        await self._wait_until(lambda: watcher.status is not None)
+        group_count = self._get_status().group_count
+        if (settings.group_count or 0) > group_count:
+            raise ConfigurationError(
+                f"--groups={settings.group_count}, but the quorum service has {group_count} groups"
+            )
+        assignments = self._assign_members(settings.group_count or group_count)
+        member_count = sum(len(assignment.ranks) for assignment in assignments)
+        self._start_groups(assignments, member_count)
+        exporter = None
+        if (assignments[0].group, assignments[0].ranks.start) == (0, 0):
+            exporter = self._start_task(self._export_periodically())
+        await self._wait_until(self._check_groups)
+        await self._wait_until(self._start_task(watcher.refresh_status()).done)
+        is_whole_job = member_count == group_count * settings.group_size
+        if settings.service and not is_whole_job:
+            await self._wait_until(self._start_task(self._serve_other_launchers()).done)
+        await _cancel_tasks([exporter] if exporter else [])
+        self._check_outcomes()
+        if watcher.is_job_finished:
+            logger.info("the job finished at saved step %d", watcher.saved_step)
+            if is_whole_job:
+                await self._wait_until(self._start_task(self._export_final_step()).done)
+
+    def _get_status(self) -> Status:
+        assert self._watcher.status is not None
+        return self._watcher.status
+
+    def _assign_members(self, group_count: int) -> list[Assignment]:
+        settings = self._settings
+        if settings.groups:
+            assignments = assign_groups(settings.groups, group_count, settings.group_size)
+        else:
+            assignments = assign_members(settings.position, group_count, settings.group_size)
+        if settings.restart_scope is RestartScope.GROUP:
+            return assignments
+        return [
+            Assignment(whole.group, range(rank, rank + 1), whole.first_local_index + offset)
+            for whole in assignments
+            for offset, rank in enumerate(whole.ranks)
+        ]
+
+    def _start_groups(self, assignments: list[Assignment], member_count: int) -> None:
+        settings, quorum = self._settings, self._watcher.quorum
+        environment = create_job_environment(settings, quorum, member_count)
+        for assignment in assignments:
+            group = GroupSupervisor(settings, assignment, environment, self._watcher)
+            self._groups[group] = asyncio.create_task(group.supervise_ranks())
+            if group.rendezvous:
+                self._start_task(group.rendezvous.maintain_connection(quorum, settings.token))
+
+    def _find_groups(self, outcome: Outcome) -> list[GroupSupervisor]:
+        return [
+            group
+            for group, task in self._groups.items()
+            if task.done() and not task.cancelled() and task.result() is outcome
+        ]
+
+    def _check_groups(self) -> bool:
+        """Return whether all groups have ended. Raises CommandError if the job cannot go on."""
+        watcher, status = self._watcher, self._get_status()
+        active = [group for group, task in self._groups.items() if not task.done()]
+        if not active:
+            return True
+        spare_count = status.group_count - status.min_replicas
+        succeeded = {group.group for group in self._find_groups(Outcome.SUCCEEDED)}
+        left = {group for group in succeeded if watcher.get_group_state(group) == "finished"}
+        # Programs that stop before their final step end the job once too few groups remain.
+        watcher.has_ended_early |= watcher.was_unfinished and len(left) > spare_count
+        if watcher.is_job_finished:
+            self._cancel_late_groups(active)
+            if watcher.was_unfinished:
+                return False
+        else:
+            self._progress.clear()
+        if reason := find_crash_loop([group.failures for group in active], watcher.saved_step):
+            raise CommandError(f"giving up: {reason}", ExitCode.MEMBERS_FAILED)
+        abandoned = self._find_groups(Outcome.ABANDONED)
+        # A new job starts only once every group has reported.
+        if len({group.group for group in abandoned}) > (spare_count if status.epoch else 0):
+            raise self._create_abandonment_error(abandoned[0])
+        return False
+
+    def _cancel_late_groups(self, active: list[GroupSupervisor]) -> None:
+        watcher, now = self._watcher, time.monotonic()
+        timeout = LATE_GROUP_SECONDS if watcher.was_unfinished else RELAUNCH_SECONDS
+        transfers = {transfer.group: transfer.progress for transfer in self._get_status().transfers}
+        for group in active:
+            state = watcher.get_group_state(group.group)
+            was_drained = state == "absent" and group.health.has_connected
+            if group.is_running and (
+                was_drained or state in ("training", "spare", "draining", "ready", "finished")
+            ):
+                continue  # It may evaluate or save its model for any length of time.
+            progress = (state, transfers.get(group.group))
+            if group.group not in self._progress or self._progress[group.group][0] != progress:
+                self._progress[group.group] = (progress, now)
+            task = self._groups[group]
+            if now - self._progress[group.group][1] > timeout and not task.cancelling():
+                logger.info("group %d: stopping, since the job has finished", group.group)
+                task.cancel()
+
+    def _create_abandonment_error(self, group: GroupSupervisor) -> CommandError:
+        return CommandError(
+            f"giving up: --max-restarts={self._settings.max_restarts} is reached; "
+            f"{group.failures.last_cause}",
+            ExitCode.MEMBERS_FAILED,
+        )
+
+    def _check_outcomes(self) -> None:
+        if failed := self._find_groups(Outcome.FAILED_AFTER_LEAVING):
+            message = f"the job finished, but {failed[0].failures.last_cause}"
+            raise CommandError(message, ExitCode.MEMBERS_FAILED)
+        if not self._watcher.is_job_finished and (failed := self._find_groups(Outcome.ABANDONED)):
+            raise self._create_abandonment_error(failed[0])
+
+    async def _serve_other_launchers(self) -> None:
+        """Keep the service until the other groups are gone and their launchers have seen that."""
+        logger.info("keeping the quorum service for the other launchers")
+        watcher, active_at = self._watcher, time.monotonic()
+        while True:
+            status = self._get_status()
+            if any(g.state not in ("absent", "silent", "finished") for g in status.group_details):
+                active_at = max(active_at, watcher.requested_at)
+            timeout = IDLE_SERVICE_SECONDS
+            if watcher.is_job_finished:
+                timeout = LATE_GROUP_SECONDS + watcher.poll_seconds
+            if time.monotonic() - active_at > timeout:
+                return
+            await asyncio.sleep(CHECK_SECONDS)
+
+    async def _export_periodically(self) -> None:
+        if (directory := self._settings.export_directory) is None:
+            return
+        while not self._watcher.saved_step:
+            await asyncio.sleep(CHECK_SECONDS)
+        await supervise_exports(self._settings, ",".join(map(str, self._watcher.quorum)), directory)
+
+    async def _export_final_step(self) -> None:
+        settings = self._settings
+        if settings.export_directory is None or settings.data_directory is None:
+            return
+        output = settings.export_directory / f"final-step-{self._watcher.saved_step}"
+        arguments = [f"--data-dir={settings.data_directory}", f"--output={output}"]
+        if not output.exists() and (exit_code := await run_export(settings, arguments)):
+            message = f"the job finished, but the export to {output} failed"
+            raise CommandError(message, max(exit_code, ExitCode.FAILURE))
+
+    async def _stop_groups(self) -> None:
+        """Drain the running groups until the timeout or a second signal, then kill them."""
+        deadline = time.monotonic() + self._settings.drain_timeout
+        drains = [
+            asyncio.create_task(group.drain_ranks())
+            for group, task in self._groups.items()
+            if not task.done()
+        ]
+        while len(self._signals) < 2 and any(group.is_running for group in self._groups):
+            if time.monotonic() > deadline:
+                logger.warning("killing the members that did not exit within --drain-timeout")
+                break
+            await asyncio.sleep(CHECK_SECONDS)
+        await _cancel_tasks([*drains, *self._groups.values()])

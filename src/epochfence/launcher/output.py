@@ -1,0 +1,51 @@
+"""Copies the output of child processes to the launcher's, in whole lines."""
+
+import os
+import select
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+
+STDOUT, STDERR = 1, 2
+READ_BYTES = 1 << 16
+MAX_LINE_BYTES = 16 << 20
+
+LineHandler = Callable[[bytes], None]
+"""Receives one or more whole lines."""
+_locks: dict[tuple[int, int], threading.Lock] = {}
+
+
+def create_line_writer(descriptor: int, prefix: str = "") -> LineHandler:
+    """Return a handler that writes to `descriptor`, and discards lines once that is closed."""
+
+    def write_lines(lines: bytes) -> None:
+        if prefix:
+            lines = b"".join(prefix.encode() + line for line in lines.splitlines(keepends=True))
+        remaining = memoryview(lines)
+        with suppress(OSError):
+            # After `2>&1`, two descriptors are one file and need one lock.
+            file_status = os.fstat(descriptor)
+            with _locks.setdefault((file_status.st_dev, file_status.st_ino), threading.Lock()):
+                while remaining:
+                    try:
+                        remaining = remaining[os.write(descriptor, remaining) :]
+                    except BlockingIOError:
+                        select.select([], [descriptor], [])
+
+    return write_lines
+
+
+def copy_lines(descriptor: int, handle_lines: LineHandler, terminators: bytes) -> None:
+    """Read `descriptor` until end of file, and close it. An unterminated line gets a newline."""
+    pending = bytearray()
+    with open(descriptor, "rb", buffering=0) as pipe:
+        while data := pipe.read(READ_BYTES):
+            end = max(map(data.rfind, terminators)) + 1
+            if not end and len(pending) > MAX_LINE_BYTES:
+                end = len(data)
+            if end:
+                handle_lines(bytes(pending) + data[:end])
+                pending.clear()
+            pending += data[end:]
+    if pending:
+        handle_lines(bytes(pending) + b"\n")

@@ -1,0 +1,76 @@
+"""When to kill a group, how long to wait before a restart, and when to give up. No I/O."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from epochfence.protocol.status import GroupState
+
+STACK_LOG_SECONDS = 2.0
+"""A group that was removed as hung has this long to log its stack."""
+FIRST_BACKOFF_SECONDS = 0.1
+MAX_BACKOFF_SECONDS = 15.0
+STABLE_SECONDS = 60.0
+MAX_START_FAILURES_OF_ALL = 3
+MAX_START_FAILURES_OF_ONE = 7
+MAX_STALLED_FAILURES_OF_ALL = 6
+_CONNECTED_STATES = frozenset({"training", "spare", "draining", "healing", "ready", "backoff"})
+
+
+class HealthMonitor:
+    """Follows the service's view of one start of a group."""
+
+    def __init__(self, silence_timeout: float) -> None:
+        self._silence_timeout = silence_timeout
+        self._state: GroupState = "absent"
+        self._changed_at = 0.0
+        self.has_connected = False
+
+    def find_fault(self, state: GroupState, now: float) -> str | None:
+        """Return why the group must be killed, given its `state` at time `now`."""
+        if state != self._state:
+            self._state, self._changed_at = state, now
+        self.has_connected |= state in _CONNECTED_STATES
+        duration = now - self._changed_at
+        if state == "hung" and duration >= STACK_LOG_SECONDS:
+            return "the service removed it as hung"
+        # Until this start connects, the silence is that of the previous one.
+        if state == "silent" and self.has_connected and duration >= self._silence_timeout:
+            return f"it was silent for {self._silence_timeout:g} s"
+        return None
+
+
+@dataclass
+class FailureHistory:
+    total_count: int = 0
+    recent_count: int = 0
+    """Failures since the last run that lasted STABLE_SECONDS."""
+    saved_step: int = 0
+    count_at_saved_step: int = 0
+    last_cause: str = ""
+
+    def record_failure(self, cause: str, run_seconds: float, saved_step: int = 0) -> float:
+        """Return the seconds to wait before the restart."""
+        if run_seconds >= STABLE_SECONDS:
+            self.recent_count = 0
+        if saved_step > self.saved_step:
+            self.saved_step, self.count_at_saved_step = saved_step, 0
+        self.total_count += 1
+        self.recent_count += 1
+        self.count_at_saved_step += 1
+        self.last_cause = cause
+        exponent = min(self.recent_count - 1, 32)
+        return min(FIRST_BACKOFF_SECONDS * 2.0**exponent, MAX_BACKOFF_SECONDS)
+
+
+def find_crash_loop(histories: Sequence[FailureHistory], saved_step: int) -> str | None:
+    """Return why further restarts are useless."""
+    counts = [h.count_at_saved_step if h.saved_step >= saved_step else 0 for h in histories]
+    cause = histories[counts.index(max(counts))].last_cause
+    if saved_step > 0:
+        if min(counts) >= MAX_STALLED_FAILURES_OF_ALL:
+            return f"every group failed {min(counts)} times after saved step {saved_step}; {cause}"
+    elif min(counts) >= MAX_START_FAILURES_OF_ALL:
+        return f"every group failed {min(counts)} times before any step was saved; {cause}"
+    elif max(counts) >= MAX_START_FAILURES_OF_ONE:
+        return f"a group failed {max(counts)} times before any step was saved; {cause}"
+    return None

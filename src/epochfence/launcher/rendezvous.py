@@ -1,0 +1,190 @@
+"""Starts and restarts together the launchers of a group that spans machines.
+
+Each launcher keeps a connection to the service's port and reports its state. The server starts a
+round once all are ready, and ends the round as soon as one launcher is outside it. It stores
+nothing: after a restart of the service the launchers report their rounds again, and no member is
+stopped.
+"""
+
+import asyncio
+import logging
+import secrets
+import socket
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from epochfence.errors import RefusedError
+from epochfence.protocol.connection import Connection
+from epochfence.protocol.handshake import Channel
+from epochfence.protocol.records import Address, Message
+from epochfence.protocol.service_messages import Refusal
+from epochfence.protocol.sockets import connect_async
+
+logger = logging.getLogger(__name__)
+RECONNECT_SECONDS = 0.3
+KEEPALIVE_SECONDS = 5
+
+
+class LauncherState(Message, frozen=True):
+    group: int
+    index: int
+    """Among the `count` launchers of the group."""
+    count: int
+    launcher_id: int
+    round_id: int | None = None
+    """The round whose members this launcher runs."""
+    is_ready: bool = False
+    master: Address | None = None
+    """Launcher 0's address for the next round."""
+    is_stopping: bool = False
+
+
+class StartRound(Message, frozen=True):
+    round_id: int
+    master: Address
+
+
+class EndRound(Message, frozen=True):
+    round_id: int
+    reason: str
+    is_draining: bool
+    """The members exit by themselves, and are then started again."""
+
+
+ServerMessage = StartRound | EndRound | Refusal
+
+
+def _enable_keepalive(connection: socket.socket) -> socket.socket:
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+        connection.setsockopt(socket.IPPROTO_TCP, option, KEEPALIVE_SECONDS)
+    return connection
+
+
+@dataclass
+class _Peer:
+    connection: Connection[LauncherState]
+    state: LauncherState
+
+
+class RendezvousServer:
+    def __init__(self) -> None:
+        self._groups: dict[int, dict[int, _Peer]] = {}
+
+    async def attach_launcher(self, client: socket.socket) -> None:
+        reported: list[LauncherState] = []
+
+        def handle_state(state: LauncherState) -> None:
+            reported[:] = [state]
+            self._handle_state(connection, state)
+
+        def handle_close() -> None:
+            for state in reported:
+                peers = self._groups.get(state.group, {})
+                if state.index in peers and peers[state.index].connection is connection:
+                    del peers[state.index]
+
+        connection: Connection[LauncherState] = Connection(
+            LauncherState, handle_state, handle_close
+        )
+        await connection.attach_socket(_enable_keepalive(client))
+
+    def _handle_state(self, connection: Connection[LauncherState], state: LauncherState) -> None:
+        peers = self._groups.setdefault(state.group, {})
+        name = f"launcher {state.index} of group {state.group}"
+        if any(peer.state.count != state.count for peer in peers.values()):
+            reason = f"{name} expects {state.count} launchers in its group, but the others do not"
+            connection.send_message(Refusal(reason))
+            connection.close()
+            return
+        if (previous := peers.get(state.index)) and previous.connection is not connection:
+            if previous.state.launcher_id != state.launcher_id:
+                previous.connection.send_message(Refusal(f"another process replaced {name}"))
+            previous.connection.close()
+        peers[state.index] = _Peer(connection, state)
+        self._advance_group(peers, state.count)
+
+    @staticmethod
+    def _advance_group(peers: dict[int, _Peer], count: int) -> None:
+        is_complete = set(peers) == set(range(count))
+        if is_complete and all(peer.state.is_ready for peer in peers.values()):
+            if master := peers[0].state.master:
+                start = StartRound(secrets.randbits(62), master)
+                for peer in peers.values():
+                    peer.state = replace(peer.state, round_id=start.round_id, is_ready=False)
+                    peer.connection.send_message(start)
+            return
+        for peer in peers.values():
+            if (round_id := peer.state.round_id) is None:
+                continue
+            for index, other in peers.items():
+                if other.state.is_stopping or other.state.round_id != round_id:
+                    action = "stopped" if other.state.is_stopping else "restarted its ranks"
+                    reason = f"launcher {index} of the group {action}"
+                    peer.connection.send_message(
+                        EndRound(round_id, reason, other.state.is_stopping)
+                    )
+
+
+class RendezvousClient:
+    def __init__(self, group: int, index: int, count: int) -> None:
+        self._state = LauncherState(group, index, count, secrets.randbits(62))
+        self._connection: Connection[ServerMessage] | None = None
+        self._masters: asyncio.Queue[Address] = asyncio.Queue()
+        self._refusal: Refusal | None = None
+        self.round_end: EndRound | None = None
+
+    async def maintain_connection(self, quorum: Sequence[Address], token: str) -> None:
+        """Run until cancelled. Raises RefusedError if the server refuses this launcher."""
+        while True:
+            for address in quorum:
+                try:
+                    await self._run_session(await connect_async(address, Channel.RENDEZVOUS, token))
+                except (OSError, RefusedError) as error:
+                    logger.debug("no rendezvous at %s: %r", address, error)
+                if self._refusal:
+                    raise RefusedError(self._refusal.reason)
+            await asyncio.sleep(RECONNECT_SECONDS)
+
+    async def _run_session(self, connected: socket.socket) -> None:
+        closed = asyncio.Event()
+        connection: Connection[ServerMessage] = Connection(
+            ServerMessage, self._handle_message, closed.set
+        )
+        try:
+            await connection.attach_socket(_enable_keepalive(connected))
+            self._connection = connection
+            self._report_state(self._state)
+            await closed.wait()
+        finally:
+            connection.close()
+
+    def _handle_message(self, message: ServerMessage) -> None:
+        match message:
+            case StartRound() if self._state.is_ready:
+                self._state = replace(self._state, round_id=message.round_id, is_ready=False)
+                self._masters.put_nowait(message.master)
+            case EndRound() if message.round_id == self._state.round_id:
+                if self.round_end is None or self.round_end.is_draining:
+                    self.round_end = message
+            case Refusal():
+                self._refusal = message
+
+    def _report_state(self, state: LauncherState) -> None:
+        self._state = state
+        if self._connection:
+            self._connection.send_message(state)
+
+    async def join_round(self, master: Address | None) -> Address:
+        """Wait for the group's other launchers, and return the address that launcher 0 gave."""
+        self.round_end = None
+        self._report_state(replace(self._state, round_id=None, is_ready=True, master=master))
+        return await self._masters.get()
+
+    def leave_round(self) -> None:
+        self._report_state(replace(self._state, round_id=None, is_ready=False))
+
+    def announce_stop(self) -> None:
+        self._report_state(replace(self._state, is_ready=False, is_stopping=True))

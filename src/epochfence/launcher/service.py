@@ -1,0 +1,121 @@
+"""Supervises the quorum service and the periodic exporter, each as its own process."""
+
+import asyncio
+import logging
+import signal
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+
+from epochfence.launcher.errors import CommandError, ExitCode
+from epochfence.launcher.output import STDERR, create_line_writer
+from epochfence.launcher.policy import FailureHistory
+from epochfence.launcher.process import (
+    EPOCHFENCE_COMMAND,
+    ChildProcess,
+    describe_exit,
+    start_process,
+)
+from epochfence.launcher.settings import LauncherSettings, ServiceSettings
+from epochfence.protocol.records import parse_address
+
+logger = logging.getLogger(__name__)
+LISTENING_PREFIX = "listening on "
+DASHBOARD_PREFIX = "dashboard on http://"
+STOP_TIMEOUT_SECONDS = 2.0
+MAX_SERVICE_FAILURES = 10
+"""Consecutive starts that end before the service listens."""
+
+
+async def _wait_or_terminate(process: ChildProcess) -> int:
+    """Return the exit code. On cancellation, the process gets time for a clean exit."""
+    try:
+        return await process.wait_for_exit()
+    finally:
+        process.send_signal(signal.SIGTERM)
+        with suppress(TimeoutError):
+            await asyncio.wait_for(process.wait_for_exit(), STOP_TIMEOUT_SECONDS)
+
+
+class ServiceSupervisor:
+    def __init__(self, settings: LauncherSettings, service: ServiceSettings) -> None:
+        self._settings, self._arguments = settings, service.arguments
+        self.address, self._http = service.listen, service.http
+        self.listening = asyncio.Event()
+        self._failed_start_count = 0
+
+    def _parse_output(self, lines: bytes) -> None:
+        """Keep the ports of the first start for all later starts."""
+        for line in lines.decode(errors="replace").splitlines():
+            if line.startswith(LISTENING_PREFIX):
+                self.address = parse_address(line.removeprefix(LISTENING_PREFIX))
+                self._failed_start_count = 0
+                self.listening.set()
+            elif line.startswith(DASHBOARD_PREFIX):
+                self._http = parse_address(line.removeprefix(DASHBOARD_PREFIX))
+            logger.info("quorum service: %s", line)
+
+    async def _run_service(self) -> int:
+        command = [*EPOCHFENCE_COMMAND, "serve", f"--listen={self.address}", *self._arguments]
+        command += [f"--http={self._http}"] if self._http else []
+        loop = asyncio.get_running_loop()
+
+        def handle_stdout(lines: bytes) -> None:
+            loop.call_soon_threadsafe(self._parse_output, lines)
+
+        async with start_process(
+            command, self._settings.environment, handle_stdout, create_line_writer(STDERR)
+        ) as process:
+            logger.info("started the quorum service (pid %d)", process.pid)
+            return await _wait_or_terminate(process)
+
+    async def supervise_service(self) -> None:
+        """Restart the service until it is fenced. Cancelling this stops it."""
+        failures = FailureHistory()
+        while True:
+            started_at = time.monotonic()
+            self._failed_start_count += 1
+            exit_code = await self._run_service()
+            cause = f"the quorum service {describe_exit(exit_code)}"
+            if exit_code == ExitCode.FENCED and self.listening.is_set():
+                logger.warning("another quorum service has taken over; this one stays stopped")
+                return
+            if not self.listening.is_set() or self._failed_start_count >= MAX_SERVICE_FAILURES:
+                raise CommandError(f"{cause} before it listened", max(exit_code, ExitCode.FAILURE))
+            backoff = failures.record_failure(cause, time.monotonic() - started_at)
+            logger.warning("%s; restarting in %g s", cause, backoff)
+            await asyncio.sleep(backoff)
+
+
+async def run_export(settings: LauncherSettings, arguments: Sequence[str]) -> int:
+    command = [*EPOCHFENCE_COMMAND, "export", f"--log-format={settings.log_format}", *arguments]
+    environment = {k: v for k, v in settings.environment.items() if k != "EPOCHFENCE_QUORUM"}
+
+    def log_lines(lines: bytes) -> None:
+        for line in lines.decode(errors="replace").splitlines():
+            logger.info("%s", line)
+
+    async with start_process(
+        command, environment, log_lines, create_line_writer(STDERR)
+    ) as process:
+        return await _wait_or_terminate(process)
+
+
+async def supervise_exports(settings: LauncherSettings, quorum: str, directory: Path) -> None:
+    arguments = [
+        f"--quorum={quorum}",
+        f"--output={directory}",
+        f"--interval={settings.export_interval}",
+        f"--keep={settings.export_keep}",
+    ]
+    failures = FailureHistory()
+    while True:
+        started_at = time.monotonic()
+        exit_code = await run_export(settings, arguments)
+        if exit_code == ExitCode.CONFIGURATION:
+            raise CommandError(f"cannot export to --export-dir={directory}", exit_code)
+        cause = f"the exporter {describe_exit(exit_code)}"
+        backoff = failures.record_failure(cause, time.monotonic() - started_at)
+        logger.warning("%s; restarting in %g s", cause, backoff)
+        await asyncio.sleep(backoff)

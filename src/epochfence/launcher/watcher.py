@@ -1,0 +1,109 @@
+"""Polls the job's status for the launcher."""
+
+import asyncio
+import logging
+import math
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+
+from epochfence.errors import RefusedError
+from epochfence.protocol.connection import Connection
+from epochfence.protocol.handshake import Channel
+from epochfence.protocol.records import Address
+from epochfence.protocol.service_messages import FromService, GetStatus, ToService
+from epochfence.protocol.sockets import connect_async
+from epochfence.protocol.status import GroupState, Status
+
+logger = logging.getLogger(__name__)
+MIN_POLL_SECONDS = 0.25
+POLL_SECONDS_PER_GROUP = 0.02
+"""A status grows with the job, and so does the number of launchers that poll."""
+MAX_POLL_SECONDS = 10.0
+REQUEST_TIMEOUT_SECONDS = 2.0
+WARNING_SECONDS = 10.0
+
+
+class StatusWatcher:
+    def __init__(self, quorum: Sequence[Address], token: str) -> None:
+        self.quorum, self._token = tuple(quorum), token
+        self.status: Status | None = None
+        """The last status. It is kept while the service is unreachable."""
+        self.requested_at = -math.inf
+        self.was_unfinished = False
+        """The job was seen unfinished, so a finished status is not left by an earlier launch."""
+        self.has_ended_early = False
+
+    @property
+    def saved_step(self) -> int:
+        return (self.status.saved_step or 0) if self.status else 0
+
+    @property
+    def poll_seconds(self) -> float:
+        interval = POLL_SECONDS_PER_GROUP * (self.status.group_count if self.status else 0)
+        return min(max(interval, MIN_POLL_SECONDS), MAX_POLL_SECONDS)
+
+    @property
+    def is_job_finished(self) -> bool:
+        """A program may iterate again after its final step, so a group must also have left."""
+        status = self.status
+        return self.has_ended_early or (
+            status is not None
+            and status.is_finished
+            and any(group.state == "finished" for group in status.group_details)
+        )
+
+    def get_group_state(self, group: int) -> GroupState:
+        details = self.status.group_details if self.status else ()
+        return details[group].state if group < len(details) else "absent"
+
+    async def send_command(self, command: ToService, timeout: float) -> FromService | None:
+        """Return the first answer of any address. Raises RefusedError."""
+        for address in self.quorum:
+            with suppress(OSError):
+                async with asyncio.timeout(timeout):
+                    if answer := await self._request_answer(address, command):
+                        return answer
+        return None
+
+    async def _request_answer(self, address: Address, command: ToService) -> FromService | None:
+        answers: asyncio.Queue[FromService | None] = asyncio.Queue()
+        connection: Connection[FromService] = Connection(
+            FromService, answers.put_nowait, lambda: answers.put_nowait(None)
+        )
+        try:
+            connected = await connect_async(address, Channel.SERVICE, self._token)
+            await connection.attach_socket(connected)
+            connection.send_message(command)
+            return await answers.get()
+        finally:
+            connection.close()
+
+    async def refresh_status(self) -> None:
+        requested_at = time.monotonic()
+        try:
+            answer = await self.send_command(GetStatus(), REQUEST_TIMEOUT_SECONDS)
+        except RefusedError:
+            if self.status is None:
+                raise
+            return  # The service was restarted with a wrong token. Members wait, too.
+        if isinstance(answer, Status) and requested_at > self.requested_at:
+            self.status, self.requested_at = answer, requested_at
+            self.was_unfinished |= not self.is_job_finished
+
+    async def wait_for_status(self) -> Status:
+        warn_at = time.monotonic() + REQUEST_TIMEOUT_SECONDS
+        await self.refresh_status()
+        while self.status is None:
+            if time.monotonic() > warn_at:
+                warn_at += WARNING_SECONDS
+                addresses = ",".join(map(str, self.quorum))
+                logger.warning("waiting for the quorum service at %s", addresses)
+            await asyncio.sleep(MIN_POLL_SECONDS)
+            await self.refresh_status()
+        return self.status
+
+    async def poll_status(self) -> None:
+        while True:
+            await self.wait_for_status()
+            await asyncio.sleep(self.poll_seconds)

@@ -1,0 +1,148 @@
+"""What `epochfence run` restarts, and when it ends."""
+
+import os
+import re
+import signal
+import sys
+
+import pytest
+from jobs.job import wait_for_result
+from launcher.commands import (
+    REPOSITORY,
+    Workspace,
+    create_program_command,
+    is_alive,
+    wait_for_steps,
+)
+
+from epochfence.protocol.client import fetch_status
+from epochfence.protocol.records import parse_addresses
+
+
+def get_restarted(workspace: Workspace) -> set[tuple[int, int]]:
+    return {(e.group, e.rank) for e in workspace.get_events("started") if e.restart_count}
+
+
+def test_example_trains_and_resumes_from_the_printed_directory(workspace):
+    example = ("--", sys.executable, REPOSITORY / "examples/train_numpy.py")
+    first = workspace.run_command("run", "--groups=2", "--history-dir=h", *example, "--steps=20")
+    assert "step 20 " in first.stdout
+    workspace.run_command("check", "h")
+    (directory,) = re.findall(r"--data-dir (\S+)", first.stderr)
+    second = workspace.run_command(
+        "run", "--groups=2", "--data-dir", directory, *example, "--steps=40"
+    )
+    assert re.findall(r"^step (\d+)", second.stdout, re.MULTILINE) == ["40"]
+
+
+@pytest.mark.parametrize(("scope", "expected"), [("group", {(1, 0), (1, 1)}), ("rank", {(1, 1)})])
+def test_failure_restarts_only_its_scope(workspace, scope, expected):
+    arguments = ("--groups=2", "--group-size=2", "--min-replicas=1", f"--restart-scope={scope}")
+    launcher = workspace.start_command("run", *arguments, *create_program_command(has_daemon=True))
+    quorum = launcher.wait_for_address()
+    wait_for_steps(quorum, 0, 1)
+    victim = workspace.wait_for_event("started", group=1, rank=1)
+    os.kill(victim.pid, signal.SIGKILL)
+    restarted = workspace.wait_for_event("started", group=1, rank=1, restart_count=1)
+    wait_for_steps(quorum, 0, 1)
+    assert get_restarted(workspace) == expected
+    assert not is_alive(victim.daemon)
+    assert (restarted.variables["RANK"], restarted.variables["WORLD_SIZE"]) == ("1", "2")
+    assert ("MASTER_PORT" in restarted.variables) == (scope == "group")
+
+
+def test_service_restarts_on_its_ports(workspace):
+    launcher = workspace.start_command("run", "--http=127.0.0.1:0", *create_program_command())
+    quorum = launcher.wait_for_address()
+    before = wait_for_steps(quorum, 0)
+    os.kill(launcher.get_child_pids()[0], signal.SIGKILL)
+    assert len(set(launcher.wait_for_matches(r"dashboard on (\S+)", 2))) == 1
+    after = wait_for_steps(quorum, 0)
+    assert (after.job_id, after.term > before.term) == (before.job_id, True)
+    assert not get_restarted(workspace)
+
+
+def test_hung_group_logs_its_stack_and_is_restarted(workspace):
+    arguments = ("--groups=3", "--progress-timeout=2")
+    launcher = workspace.start_command("run", *arguments, *create_program_command())
+    quorum = launcher.wait_for_address()
+    wait_for_steps(quorum, 0, 1, 2)
+    workspace.set_flag("hang-1")
+    workspace.wait_for_event("started", group=1, restart_count=1)
+    wait_for_steps(quorum, 0, 1, 2)
+    assert re.search(r"\[group 1 rank 0\] .*in block_forever", launcher.stderr)
+
+
+def test_silent_group_is_restarted(workspace):
+    arguments = ("--groups=3", "--silence-timeout=2")
+    launcher = workspace.start_command("run", *arguments, *create_program_command())
+    quorum = launcher.wait_for_address()
+    wait_for_steps(quorum, 0, 1, 2)
+    os.kill(workspace.wait_for_event("started", group=2).pid, signal.SIGSTOP)
+    workspace.wait_for_event("started", group=2, restart_count=1)
+    wait_for_steps(quorum, 0, 1, 2)
+    assert "group 2: it was silent for 2 s" in launcher.stderr
+
+
+@pytest.mark.parametrize("is_early_exit", [False, True])
+def test_job_ends_although_a_restarted_group_is_still_starting(workspace, is_early_exit):
+    workspace.set_flag("hold-last-step")
+    program = create_program_command(steps=100_000 if is_early_exit else 100)
+    launcher = workspace.start_command("run", "--groups=3", *program)
+    addresses = parse_addresses(launcher.wait_for_address())
+    wait_for_result(lambda: fetch_status(addresses).saved_step, "a saved step")
+    workspace.set_flag("block-start-1")
+    os.kill(workspace.wait_for_event("started", group=1).pid, signal.SIGKILL)
+    late = workspace.wait_for_event("started", group=1, restart_count=1)
+    (workspace.directory / "hold-last-step").unlink()
+    if is_early_exit:
+        workspace.set_flag("break")
+    assert launcher.wait_for_exit() == 0
+    assert {event.group for event in workspace.get_events("finished")} == {0, 2}
+    assert not is_alive(late.pid)
+
+
+def test_failure_after_the_last_step_is_reported_and_not_restarted(workspace):
+    workspace.set_flag("fail-at-end-1")
+    program = create_program_command(steps=3)
+    launcher = workspace.run_command("run", "--groups=2", *program, exit_code=8)
+    assert "the job finished, but in group 1, rank 0 exited with code 3" in launcher.stderr
+    assert not get_restarted(workspace)
+
+
+def test_broken_script_gives_up(workspace):
+    command = ("--", sys.executable, "-c", "pritn(1)")
+    launcher = workspace.run_command("run", "--groups=2", *command, exit_code=8)
+    assert "NameError" in launcher.stderr
+    assert "times before any step was saved" in launcher.stderr.splitlines()[-1]
+
+
+def test_max_restarts_bounds_the_starts(workspace):
+    command = ("--", "sh", "-c", "echo start; exit 1")
+    launcher = workspace.run_command("run", "--max-restarts=1", *command, exit_code=8)
+    assert launcher.stdout == "start\nstart\n"
+    assert "--max-restarts=1" in launcher.stderr.splitlines()[-1]
+
+
+def test_abandoned_groups_end_the_job_only_below_the_minimum(workspace):
+    arguments = ("--groups=3", "--max-restarts=0")
+    launcher = workspace.start_command("run", *arguments, *create_program_command())
+    quorum = launcher.wait_for_address()
+    wait_for_steps(quorum, 0, 1, 2)
+    os.kill(workspace.wait_for_event("started", group=2).pid, signal.SIGKILL)
+    wait_for_steps(quorum, 0, 1)
+    os.kill(workspace.wait_for_event("started", group=1).pid, signal.SIGKILL)
+    assert launcher.wait_for_exit() == 8
+    assert not any(map(is_alive, launcher.get_child_pids()))
+
+
+def test_exports_are_periodic_bounded_and_end_with_the_final_step(workspace):
+    workspace.set_flag("hold-last-step")
+    arguments = ("--export-dir=exports", "--export-interval=0.1", "--export-keep=1")
+    launcher = workspace.start_command("run", *arguments, *create_program_command(steps=40))
+    launcher.wait_for_matches("exported step")
+    (workspace.directory / "hold-last-step").unlink()
+    assert launcher.wait_for_exit() == 0
+    names = sorted(path.name for path in (workspace.directory / "exports").iterdir())
+    assert [name.rpartition("-")[0] for name in names] == ["final-step", "step"]
+    assert (workspace.directory / "exports/final-step-40/rank-0.safetensors").exists()

@@ -1,0 +1,119 @@
+"""Several launchers in one job. Each stands for a machine."""
+
+import os
+import signal
+import sys
+from pathlib import Path
+
+import pytest
+import yaml
+from launcher.commands import REPOSITORY, create_program_command, wait_for_steps
+
+from epochfence.launcher.environment import reserve_port
+
+FAKE_SRUN = """#!/usr/bin/env bash
+while [[ $1 == --* ]]; do shift; done
+for index in 0 1 2 3; do
+    SLURM_PROCID=$index SLURM_LOCALID=0 SLURM_STEP_NUM_TASKS=4 "$@" &
+done
+for index in 0 1 2 3; do wait -n || exit; done
+"""
+EXAMPLE = (sys.executable, str(REPOSITORY / "examples/train_numpy.py"), "--steps=20")
+
+
+def start_launcher(workspace, quorum, index, **program):
+    arguments = (f"--quorum={quorum}", "--group-size=2", f"--data-dir=machine-{index}")
+    command = create_program_command(**program)
+    return workspace.start_command("run", *arguments, *command, SLURM_PROCID=index, SLURM_NTASKS=4)
+
+
+def test_group_on_two_machines_restarts_together_with_a_fresh_rendezvous(workspace):
+    pytest.importorskip("torch")
+    service, quorum = workspace.start_service(2, "--min-replicas=1")
+    for index in range(4):
+        start_launcher(workspace, quorum, index, uses_torch=index >= 2)
+    wait_for_steps(quorum, 0, 1)
+    service.process.kill()
+    service.wait_for_exit()
+    workspace.start_service(2, "--min-replicas=1", f"--listen={quorum}")
+    wait_for_steps(quorum, 0, 1)
+    assert len(workspace.get_events("started")) == 4
+
+    os.kill(workspace.wait_for_event("started", group=1, rank=1).pid, signal.SIGKILL)
+    for rank in range(2):
+        assert workspace.wait_for_event("reduced", group=1, rank=rank, restart_count=1).total == 3
+    wait_for_steps(quorum, 0, 1)
+    assert len(workspace.get_events("started", group=0)) == 2
+    ports = [event.variables["MASTER_PORT"] for event in workspace.get_events("started", group=1)]
+    assert ports[0] == ports[1] != ports[2] == ports[3]
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
+def test_replaced_machine_rejoins_its_group(workspace, number):
+    _, quorum = workspace.start_service(2, "--min-replicas=1")
+    launchers = [start_launcher(workspace, quorum, index) for index in range(4)]
+    wait_for_steps(quorum, 0, 1)
+    launchers[2].process.send_signal(number)
+    launchers[2].wait_for_exit()
+    wait_for_steps(quorum, 0)
+    start_launcher(workspace, quorum, 2)
+    wait_for_steps(quorum, 0, 1)
+    assert len(workspace.get_events("started", group=1, rank=1)) == 2
+
+
+def test_torchrun_starts_one_launcher_per_member(workspace):
+    pytest.importorskip("torch")
+    _, quorum = workspace.start_service(2)
+    torchrun = (sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=4")
+    rendezvous = ("--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0", "--local-addr=127.0.0.1")
+    launcher = ("-m", "epochfence", "run", f"--quorum={quorum}", "--group-size=2")
+    program = create_program_command(steps=5, uses_torch=True)
+    assert workspace.start_program(*torchrun, *rendezvous, *launcher, *program).wait_for_exit() == 0
+    assert [event.total for event in workspace.get_events("reduced")] == [3] * 4
+    assert [event.weight for event in workspace.get_events("finished")] == [-5] * 4
+    variables = workspace.wait_for_event("started", group=1, rank=1).variables
+    assert [variables[name] for name in ("RANK", "WORLD_SIZE", "LOCAL_RANK")] == ["1", "2", "3"]
+
+
+def test_slurm_example_with_simulated_commands(workspace):
+    for name, text in {"srun": FAKE_SRUN, "scontrol": "#!/bin/sh\necho 127.0.0.1\n"}.items():
+        (workspace.directory / name).write_text(text)
+        (workspace.directory / name).chmod(0o755)
+    with reserve_port(None) as reservation:
+        environment = {
+            "PATH": f"{workspace.directory}:{Path(sys.executable).parent}:{os.environ['PATH']}",
+            "SLURM_JOB_ID": 1,
+            "SLURM_JOB_NODELIST": "node[1-4]",
+            "GROUP_COUNT": 2,
+            "LISTEN_HOST": "127.0.0.1",
+            "QUORUM_PORT": reservation.getsockname()[1],
+        }
+        script = REPOSITORY / "examples/slurm/train.sbatch"
+        batch = workspace.start_program("bash", script, *EXAMPLE, environment=environment)
+        assert batch.wait_for_exit() == 0
+    assert batch.stdout.count("finished with error") == 4
+
+
+def test_kubernetes_example_commands(workspace):
+    manifests = yaml.safe_load_all((REPOSITORY / "examples/kubernetes/job.yaml").read_text())
+    specs = {manifest["kind"]: manifest["spec"] for manifest in manifests}
+    (workspace.directory / "token").write_text("secret\n")
+
+    def get_arguments(kind):
+        command = specs[kind]["template"]["spec"]["containers"][0]["command"]
+        return command[1 : command.index("--") if "--" in command else None]
+
+    # A repeated option overrides the earlier one.
+    addresses = ("--listen=127.0.0.1:0", "--http=127.0.0.1:0")
+    paths = ("--data-dir=data", "--token-file=token")
+    quorum = workspace.start_command(
+        *get_arguments("Deployment"), *addresses, *paths
+    ).wait_for_address()
+    arguments = (*get_arguments("Job"), *paths, f"--quorum={quorum}", "--", *EXAMPLE)
+    pods = [
+        workspace.start_command(*arguments, JOB_COMPLETION_INDEX=index, OMP_NUM_THREADS=1)
+        for index in range(specs["Job"]["completions"])
+    ]
+    for index, pod in enumerate(pods):
+        assert pod.wait_for_exit() == 0
+        assert f"group {index // 2} finished" in pod.stdout
