@@ -122,7 +122,7 @@ class MemberClient:
         if self.history and not isinstance(command, Ping):
             self.history.write_event("command", command)
         if isinstance(command, Refusal):
-            self._link_failure = f"rank 0 refuses this rank: {command.reason}"
+            self._link_failure = f"refused: {command.reason}"
             self._refusals.handle_refusal(command)
             return
         if isinstance(command, ranks.Rollback | ranks.EnterEpoch):

@@ -61,7 +61,7 @@ class RefusalPolicy:
         self._was_accepted = True
 
     def handle_refusal(self, refusal: Refusal) -> None:
-        is_fatal = not self._was_accepted
+        is_fatal = refusal.is_fatal or not self._was_accepted
         if refusal.is_retryable:
             now = time.monotonic()
             if now - self._last_refused_at > DUPLICATE_TIMEOUT_SECONDS / 2:

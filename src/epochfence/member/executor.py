@@ -118,6 +118,7 @@ class RankExecutor:
             self.shard.byte_count,
             self.final_step,
             has_computed=self._gradients is not None,
+            gradient_layout=self._gradients.layout_digest if self._gradients else "",
         )
 
     def create_heartbeat(self) -> ranks.RankHeartbeat:
@@ -223,11 +224,12 @@ class RankExecutor:
 
     # A step.
 
-    def store_gradients(self, gradients: Gradients) -> bool:
-        """Copy `gradients` on the training thread. Returns whether they are finite."""
+    def submit_gradients(self, gradients: Gradients, request_id: int, seconds: float) -> None:
+        """Copy `gradients`, which took `seconds` to compute, on the training thread."""
         if self._gradients is None:
             self._gradients = GradientBuffer(gradients)
-        return self._gradients.store(gradients)
+        is_finite, layout = self._gradients.store(gradients), self._gradients.layout_digest
+        self._send_reply(ranks.Computed(request_id, is_finite, seconds, layout))
 
     def _enter_epoch(self, command: ranks.EnterEpoch) -> None:
         self._healer.stop()

@@ -73,7 +73,7 @@ class GroupMachine:
         self._heartbeat_at = -math.inf
         self._ping: tuple[float, str | None] = (now, None)
         self._welcome: messages.Welcome | None = None
-        self._is_reported = False
+        self._is_reported = self._is_layout_reported = False
         self._is_memory_dirty = False
         self._is_broken = False
         """The role belongs to an earlier formation."""
@@ -137,7 +137,7 @@ class GroupMachine:
             context.effects.append(SendToService(context.session, last_message))
             context.effects.append(CloseSession(context.session))
         context.session = None
-        context.is_synchronized = self._is_reported = False
+        context.is_synchronized = self._is_reported = self._is_layout_reported = False
         self._checkpoint = None
 
     def handle_session_closed(self, session: int, now: float) -> None:
@@ -223,6 +223,8 @@ class GroupMachine:
             self._dispatch_service_message(message)
         elif isinstance(message, messages.Welcome):
             self._handle_welcome(session, message)
+        if isinstance(message, Refusal) and self.context.session in (None, session):
+            self.context.broadcast_command(message)
         self._advance_role()
 
     def _dispatch_service_message(self, message: FromService) -> None:
@@ -387,6 +389,10 @@ class GroupMachine:
             return
         if self.context.session is not None and self._welcome and not self._is_reported:
             self._send_report(self._welcome)
+        is_layout_due = self.context.is_synchronized and not self._is_layout_reported
+        if is_layout_due and (layouts := self.ranks.get_gradient_layouts()):
+            self._is_layout_reported = True
+            self.context.send_message(messages.GradientLayouts(layouts))
         if self.role and not self._is_broken:
             self.role.advance()
 

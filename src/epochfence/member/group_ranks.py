@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from epochfence.protocol.rank_messages import Join, RankHeartbeat, RankReply, SetFinalStep
+from epochfence.protocol.rank_messages import Computed, Join, RankHeartbeat, RankReply, SetFinalStep
 from epochfence.protocol.records import NO_STEP, HealProgress
 from epochfence.protocol.service_messages import KeepAlive, Refusal
 
@@ -14,6 +14,7 @@ class _Rank:
     join: Join
     final_step: int
     heard_at: float
+    gradient_layout: str
     heartbeat: RankHeartbeat = field(default_factory=RankHeartbeat)
     extended_until: float = 0.0
 
@@ -66,6 +67,11 @@ class RankTable:
     def get_final_step(self) -> int:
         return min((rank.final_step for rank in self._ranks.values()), default=NO_STEP)
 
+    def get_gradient_layouts(self) -> tuple[str, ...]:
+        """Return an empty tuple until every rank has computed."""
+        layouts = tuple(self._ranks[rank].gradient_layout for rank in self.get_ranks())
+        return layouts if all(layouts) else ()
+
     def check_join(self, join: Join, job_id: str | None, now: float) -> Refusal | None:
         name = f"rank {join.rank} of group {join.group}"
         if join.group != self._group:
@@ -88,7 +94,9 @@ class RankTable:
         return None
 
     def add_rank(self, join: Join, now: float) -> None:
-        self._ranks[join.rank] = _Rank(join, join.description.final_step, now)
+        self._ranks[join.rank] = _Rank(
+            join, join.description.final_step, now, join.description.gradient_layout
+        )
 
     def remove_rank(self, rank: int) -> bool:
         return self._ranks.pop(rank, None) is not None
@@ -107,6 +115,8 @@ class RankTable:
         if isinstance(message, RankHeartbeat):
             entry.heartbeat = message
             entry.extended_until = now + message.extension_seconds
+        elif isinstance(message, Computed):
+            entry.gradient_layout = message.gradient_layout
         elif isinstance(message, SetFinalStep):
             entry.final_step = message.final_step
 

@@ -205,8 +205,6 @@ class Leader:
                 self._history.write_event("received", message)
             if isinstance(message, Refusal):
                 machine.connection_failure = f"{address} refuses this group: {message.reason}"
-                if machine.context.session in (None, session):
-                    self._refusals.handle_refusal(message)
             machine.handle_service_message(session, message, time.monotonic())
             self._execute_effects()
 

@@ -19,7 +19,7 @@ from epochfence.member.runtime import MemberRuntime
 from epochfence.member.settings import SettingKeywords, load_settings
 from epochfence.member.steps import SavedStep, Step
 from epochfence.monitoring.logs import configure_member_logging
-from epochfence.protocol.rank_messages import Compute, Computed, Finish, SetFinalStep
+from epochfence.protocol.rank_messages import Compute, Finish, SetFinalStep
 from epochfence.protocol.records import NO_STEP
 from epochfence.protocol.schedule import get_batch_index
 from epochfence.protocol.service_messages import Leave
@@ -217,8 +217,7 @@ class Replica:
             raise
         self._refused_gradients = None
         if executor.is_speculation_valid or not command.is_speculative:
-            is_finite = executor.store_gradients(gradients)
-            self._get_runtime().send_reply(Computed(command.request_id, is_finite, compute_seconds))
+            executor.submit_gradients(gradients, command.request_id, compute_seconds)
         self._unsubmitted = None
 
     def _wait_for_outcome(self) -> None:

@@ -151,6 +151,7 @@ class RankDescription(Record, frozen=True):
     shard_bytes: int
     final_step: int
     has_computed: bool
+    gradient_layout: str = ""
 
 
 class Join(Message, frozen=True):
@@ -178,6 +179,7 @@ class Computed(Message, frozen=True):
     request_id: int
     is_finite: bool = True
     compute_seconds: float = 0.0
+    gradient_layout: str = ""
 
 
 class Reduced(Message, frozen=True):

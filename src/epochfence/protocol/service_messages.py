@@ -128,6 +128,12 @@ class CheckpointWritten(Message, frozen=True):
     checkpoint_id: int
 
 
+class GradientLayouts(Message, frozen=True):
+    """The digest of each rank's gradient names, shapes and dtypes, once it has computed."""
+
+    layouts: tuple[str, ...]
+
+
 class TensorDigests(Message, frozen=True):
     digests: dict[str, str]
 
@@ -182,6 +188,8 @@ class Redirect(Message, frozen=True):
 class Refusal(Message, frozen=True):
     reason: str
     is_retryable: bool = False
+    is_fatal: bool = False
+    """The fault is the member's, even if the job has accepted it before."""
 
 
 class Ping(Message, frozen=True):
@@ -309,8 +317,8 @@ class SnapshotGrant(Message, frozen=True):
 ToService = (
     Hello | Report | Heartbeat | KeepAlive | ProposalSynced | Acknowledge | ReduceFailed
     | GradientRejected | StorageFailed | CheckpointWritten | TensorDigests | Position
-    | TransferFailed | Leave | GroupBroken | Superseded | GetStatus | Drain | Recover
-    | RequestSnapshot
+    | GradientLayouts | TransferFailed | Leave | GroupBroken | Superseded | GetStatus | Drain
+    | Recover | RequestSnapshot
 )  # fmt: skip
 FromService = (
     Welcome | Redirect | Refusal | Ping | Propose | Directive | Exclude | OpenTransfer | Follow

@@ -109,6 +109,8 @@ def _commit_step(state: JobState, value: StepValue) -> None:
     state.failed_links.clear()
 
     members = state.get_members()
+    if members and value.step > 0:
+        state.gradient_layouts = members[0].gradient_layouts or state.gradient_layouts
     _suspend_slow_disks(state, members)
     state.hold = plan_hold(state)
     state.send_message(members, state.create_directive())

@@ -206,7 +206,10 @@ class QuorumMachine:
                 state.first_position_at = min(state.first_position_at, state.now)
                 if state.is_at_head(group):
                     state.arrivals.record_change(state.now)
+                sessions.check_gradient_layouts(state, group)
                 state.request_advance()
+            case messages.GradientLayouts():
+                group.gradient_layouts = message.layouts
             case messages.ReduceFailed():
                 commit.handle_reduce_failure(state, group, message)
             case messages.GradientRejected():

@@ -86,6 +86,7 @@ class Group:
     heartbeat_at: float = -math.inf
     heard_at: float = -math.inf
     final_step: int = NO_STEP
+    gradient_layouts: tuple[str, ...] = ()
     # As a member.
     is_member: bool = False
     """The processes that the epoch admitted may still acknowledge."""
@@ -194,6 +195,7 @@ class JobState:
         """Proposals of earlier terms that may have become epochs."""
         self.highest_epoch_number = 0
         self.environment: dict[str, str] = {}
+        self.gradient_layouts: tuple[str, ...] = ()
         self.shard_bytes = 0
         self.update_bytes = 0
         # The current attempt.

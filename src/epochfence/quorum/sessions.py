@@ -1,5 +1,7 @@
 """Sessions of group leaders: identity checks, reports, and the end of a session."""
 
+from itertools import zip_longest
+
 from msgspec.structs import replace
 
 from epochfence.protocol.service_messages import (
@@ -36,6 +38,8 @@ def check_hello(state: JobState, hello: Hello) -> str | None:
     """Return why `hello` can never belong to this job."""
     if not 0 <= hello.group < len(state.groups):
         return f"group={hello.group} is outside 0..{len(state.groups) - 1}"
+    if not 0 <= hello.rank < hello.group_size:
+        return f"rank={hello.rank} is outside 0..group_size-1 with group_size={hello.group_size}"
     if state.job and hello.group_size != len(state.job.layouts):
         return f"group_size={hello.group_size}, but the job has {len(state.job.layouts)}"
     return _check_job_id(state, hello.group, hello.job_id)
@@ -67,7 +71,7 @@ def open_session(state: JobState, group: Group, connection: int, hello: Hello) -
 def close_session(state: JobState, group: Group) -> None:
     """Forget the connection. The group's processes may be alive and come back."""
     group.connection = group.report = group.position = None
-    group.heartbeat = Heartbeat()
+    group.heartbeat, group.gradient_layouts = Heartbeat(), ()
     if state.proposal:
         state.proposal.recipients.discard(group.id)
     checkpoints.end_write(state, group, is_written=False)
@@ -84,15 +88,33 @@ def end_incarnation(state: JobState, group: Group, cause: str) -> None:
     group.is_draining = group.is_hung = False
 
 
+def _compare_layouts(
+    subject: str, group: Group, layouts: tuple[str, ...], expected: tuple[str, ...]
+) -> str | None:
+    ranks = [rank for rank, (a, b) in enumerate(zip_longest(layouts, expected)) if a != b]
+    if not ranks:
+        return None
+    return (
+        f"the {subject} of rank {ranks[0]} of group {group.id} has another layout (tensor names, "
+        "shapes, dtypes or memory orders) than the job's"
+    )
+
+
+def check_gradient_layouts(state: JobState, group: Group) -> None:
+    """Refuse a learner that could never take part in the job's all-reduce."""
+    layouts, expected = group.gradient_layouts, state.gradient_layouts
+    if layouts and expected and (reason := _compare_layouts("gradient", group, layouts, expected)):
+        assert group.connection is not None
+        refuse_connection(state, group.connection, Refusal(reason, is_fatal=True))
+        close_session(state, group)
+
+
 def _check_report(state: JobState, group: Group, report: Report) -> str | None:
     assert state.job is not None
     if reason := _check_job_id(state, group.id, report.job_id):
         return reason
-    if report.layouts != state.job.layouts:
-        return (
-            f"the state of group {group.id} has another layout (ranks, tensor names, shapes or "
-            f"dtypes) than job {state.job.job_id}"
-        )
+    if reason := _compare_layouts("state", group, report.layouts, state.job.layouts):
+        return reason
     known = report.progress.commit
     if report.epoch_number > state.epoch_number or (known and known.value.step > state.saved_step):
         return (
