@@ -63,8 +63,8 @@ class Trainer:
     def block_on_flag(self, name: str, step_index: int) -> None:
         if self.has_flag(name):
             self.record_event("blocked", index=step_index)
-        while self.has_flag(name):
-            time.sleep(FLAG_POLL_SECONDS)
+            while self.has_flag(name):
+                time.sleep(FLAG_POLL_SECONDS)
 
     def create_state(self) -> dict[str, np.ndarray]:
         generator = np.random.default_rng(int(os.environ.get("TRAINER_SEED", 0)))

@@ -136,3 +136,24 @@ def test_sigterm_ends_a_forked_child_and_does_not_drain_its_parent(start_job):
     job.set_flag("terminate_child", node)
     assert job.wait_for_event("child_ended").exit_code == -signal.SIGTERM
     assert job.wait_for_more_steps().epoch == epoch
+
+
+def test_sigterm_ends_a_learner_and_changes_no_epoch(start_job):
+    job = start_job(group_size=2, padding_bytes=1 << 20)
+    epoch, nodes = job.remove_group(2).epoch, job.get_members(2)
+    job.start_slow_heal(2, 600)
+    job.wait_until(lambda status: status.transfers)
+    job.terminate(nodes[1])
+    job.wait_for_success(nodes)
+    status = job.wait_for_more_steps()
+    assert status.epoch == epoch and not status.transfers
+
+
+def test_sigint_interrupts_a_stalled_member(start_job):
+    job = start_job(group_count=2)
+    job.kill(*job.get_members(1))
+    (node,) = job.get_members(0)
+    job.wait_for_stall("below_minimum")
+    node.is_exit_expected = True
+    node.process.send_signal(signal.SIGINT)
+    assert job.wait_for_exit(node) == [-signal.SIGINT]

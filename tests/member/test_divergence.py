@@ -2,7 +2,9 @@
 
 import time
 
+import numpy as np
 from jobs.job import wait_for_result
+from jobs.trainer import Trainer
 
 
 def test_non_finite_gradient_is_left_out_and_its_batch_is_issued_again(start_job):
@@ -65,3 +67,33 @@ def test_persistent_mismatch_saves_nothing_and_names_the_tensors(start_job):
     assert job.require_status().saved_step == status.saved_step
     job.clear_flag("flip_bit", node)
     assert job.wait_for_more_steps().stall_reason is None
+
+
+class NonFiniteWarmupTrainer(Trainer):
+    def compute_gradients(self, step):
+        gradients = super().compute_gradients(step)
+        return {"gradient": np.full(100, np.inf)} if step.is_warmup else gradients
+
+
+def test_non_finite_warmup_gradient_is_discarded(start_job):
+    job = start_job(NonFiniteWarmupTrainer)
+    job.remove_group(2)
+    job.start(*job.get_members(2))
+    job.wait_for_groups(job.all_groups)
+    assert job.get_events("compute", is_warmup=True)
+    assert not job.wait_for_more_steps().counters["rejected_gradients"]
+
+
+class VersionedTrainer(Trainer):
+    def create_replica(self):
+        return super().create_replica(environment={"optimizer": f"rate-{self.learning_rate}"})
+
+
+def test_replay_mismatch_names_the_environment_entries_that_differ(start_job):
+    job = start_job(VersionedTrainer, padding_bytes=1 << 20)
+    job.remove_group(2)
+    (node,) = job.get_members(2)
+    job.set_trainer(node, learning_rate=0.25)
+    job.start_slow_heal(2, 0.5)
+    error = job.run_until_error(node).splitlines()[-1]
+    assert error.endswith("Differences: optimizer is rate-0.25 here and rate-0.125 on the source.")

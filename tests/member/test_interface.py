@@ -1,5 +1,6 @@
 """The Replica interface in the test's own process, as the only group of a real service."""
 
+import asyncio
 import gc
 import os
 import signal
@@ -9,6 +10,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import uvloop
 
 from epochfence import ConfigurationError, MemberReleased, Replica, StorageError
 
@@ -260,9 +262,9 @@ def list_resources() -> set[object]:
 
 @pytest.mark.parametrize("ending", ["finished", "unused", "exception", "failed_to_open"])
 def test_close_releases_every_resource_without_garbage_collection(ending, tmp_path):
+    # The padding is large enough to be hashed and copied by several threads.
     state = {"weights": np.zeros(4, np.float32), "padding": np.zeros(4 << 20, np.float64)}
-    with Replica(state, add_gradient) as replica:
-        run_steps(replica, 1)  # Libraries create their process-wide resources.
+    uvloop.run(asyncio.sleep(0))  # libuv opens one pipe per process.
     gc.collect()
     resources = list_resources()
     gc.disable()
@@ -288,3 +290,29 @@ def test_second_replica_on_the_same_data_directory_is_refused(state):
         with pytest.raises(StorageError, match="group-0/rank-0"):
             Replica(state, add_gradient).__enter__()
         assert run_steps(replica, 2) == [1, 2]
+
+
+def test_default_data_directory_is_below_the_working_directory(state, monkeypatch, tmp_path):
+    monkeypatch.delenv("EPOCHFENCE_DATA_DIR")
+    monkeypatch.chdir(tmp_path)
+    with Replica(state, add_gradient) as replica:
+        monkeypatch.chdir(tmp_path.parent)
+        run_steps(replica, 1)
+    service_name = os.environ["EPOCHFENCE_QUORUM"].replace(":", "-")
+    assert list((tmp_path / ".epochfence" / service_name / "group-0" / "rank-0").iterdir())
+
+
+def test_on_saved_may_use_the_saved_state_and_request_a_drain(state):
+    indexes = []
+
+    def handle_saved(saved):
+        with replica.use_saved_state() as saved_index:
+            assert saved_index == saved.index == state["weights"][0]
+        indexes.append(saved_index)
+        if saved_index == 3:
+            replica.request_drain()
+
+    replica = Replica(state, add_gradient, on_saved=handle_saved)
+    with pytest.raises(MemberReleased), replica:
+        run_steps(replica, 1_000_000)
+    assert indexes[:3] == [1, 2, 3] and indexes[-1] == state["weights"][0]

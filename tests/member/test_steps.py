@@ -222,3 +222,22 @@ def test_spare_computes_nothing_until_it_replaces_a_contributor(start_job):
     saved_steps = job.get_events("saved")
     assert str(spare) in saved_steps[-1].batch_indexes
     assert {len(saved.batch_indexes) for saved in saved_steps} == {2}
+
+
+def test_group_that_joins_past_its_final_step_ends_on_a_later_saved_step(start_job):
+    job = start_job(group_size=2)
+    before, nodes = job.remove_group(2), job.get_members(2)
+    job.set_trainer(*nodes, final_step=1)
+    job.restart(*nodes, wipe=True)
+    job.wait_for_success(nodes)
+    (index,) = {event.state_index for event in job.get_events("finished")}
+    for event in job.get_events("finished"):
+        assert event.weight == job.wait_for_event("saved", rank=event.rank, index=index).weight
+    assert index >= before.saved_step and job.wait_for_more_steps().epoch == before.epoch
+
+
+def test_group_leaves_whole_when_one_rank_leaves_its_loop(start_job):
+    job = start_job(LeavingTrainer, group_size=2)
+    job.set_flag("break_before_submit", job.get_members(2)[1])
+    job.wait_for_success(job.get_members(2))
+    job.wait_for_groups([0, 1])

@@ -29,7 +29,7 @@ class UnusualStateTrainer(Trainer):
 
     def create_state(self):
         self.tensors = create_unusual_tensors(seed=self.group)
-        return {**super().create_state(), **self.tensors}
+        return {**super().create_state(), **self.tensors, "tied": self.tensors["bfloat16"]}
 
     def apply_update(self, state, gradients, step_index):
         super().apply_update(state, gradients, step_index)

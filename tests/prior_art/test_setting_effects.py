@@ -169,7 +169,7 @@ def test_quorum_lists_addresses_at_which_a_service_takes_over(start_job):
     job.kill(job.services[0])
     job.start(job.services[1])
     after = job.wait_for_step(before.saved_step + 20)
-    assert after.job_id == before.job_id and after.term > before.term
+    assert (after.job_id, after.epoch) == (before.job_id, before.epoch)
 
 
 def test_group_rank_group_size_data_dir_history_dir_advertise_host_and_port_range(create_job):

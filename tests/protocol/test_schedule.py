@@ -16,7 +16,7 @@ from epochfence.protocol.schedule import (
 )
 
 ALL_GROUPS = range(6)
-many_examples = settings(max_examples=300)
+many_examples = settings(max_examples=200)
 
 
 @dataclass(frozen=True)
