@@ -46,10 +46,10 @@ def run_chaos(
     if seed is not None:
         scenario = msgspec.structs.replace(scenario, seed=seed)
     if dry_run:
-        print(msgspec.json.encode(scenario).decode())
+        typer.echo(msgspec.json.encode(scenario))
         return
     exit_on_sigterm()
     observer = Observer(lambda line: typer.echo(line, err=as_json))
     result = run_scenario(scenario, output_directory, observer)
-    print(msgspec.json.encode(result).decode() if as_json else "\n" + format_result(result))
+    typer.echo(msgspec.json.encode(result) if as_json else "\n" + format_result(result))
     raise typer.Exit(ExitCode.SUCCESS if result.is_passed else ExitCode.FAILURE)
