@@ -148,15 +148,21 @@ def _read_rank_file(path: Path, rank: int) -> tuple[dict[str, Array], ExportInfo
     return views, info
 
 
-def load_export(path: Path | str, rank: int, state: Mapping[str, Array]) -> ExportInfo:
-    """Verify the file of `rank` in the export directory `path`, then copy it into `state`."""
+def read_export(path: Path | str, rank: int) -> tuple[dict[str, Array], ExportInfo]:
+    """Return the verified tensors of `rank` in the export directory `path`."""
     rank_path = get_rank_path(Path(path), rank)
     try:
-        views, info = _read_rank_file(rank_path, rank)
+        return _read_rank_file(rank_path, rank)
     except FileNotFoundError as error:
         raise ConfigurationError(f"export {path} has no file {rank_path.name}") from error
     except (OSError, ValueError, LookupError, TypeError, SyntaxError, msgspec.DecodeError) as error:
         raise StorageError(f"{rank_path} is not a valid export: {error!r}") from error
+
+
+def load_export(path: Path | str, rank: int, state: Mapping[str, Array]) -> ExportInfo:
+    """Verify the file of `rank` in the export directory `path`, then copy it into `state`."""
+    views, info = read_export(path, rank)
+    rank_path = get_rank_path(Path(path), rank)
     exported = {name: f"{view.dtype}{list(view.shape)}" for name, view in views.items()}
     expected = {spec.name: f"{spec.dtype}{list(spec.shape)}" for spec in Layout(state).specs}
     for name in sorted(exported.keys() | expected.keys()):

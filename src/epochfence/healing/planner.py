@@ -7,10 +7,13 @@ from dataclasses import dataclass
 from epochfence.healing.fetcher import Fetcher, FetchScope, MissingDataError
 from epochfence.healing.history import HistoryEntry
 from epochfence.state import Manifest, Shard
+from epochfence.state.stripe_file import StripeFile
 
 Position = tuple[int, str]
 UPDATE_OVERHEAD_BYTES = 64 << 10
 """The cost of the round trips of one update, in bytes of a copy."""
+REPLAY_COUNT_PER_COPY = 256
+"""`apply_update` passes over the whole shard, so even a free update costs a part of a copy."""
 
 
 @dataclass(frozen=True)
@@ -20,9 +23,22 @@ class Plan:
     """The state to copy, or None if the live state is the base."""
 
 
+def _find_checkpoint_plans(
+    fetcher: Fetcher, bases: set[Position], retained: Position | None
+) -> list[Plan]:
+    """Sources can complete only the `retained` checkpoint; another must be whole on the disk."""
+    return [
+        Plan(base, manifest)
+        for base in bases
+        if (manifest := fetcher.read_local_manifest(base[1])) is not None
+        and (base == retained or len(fetcher.find_local_chunks(manifest)) == manifest.chunk_count)
+    ]
+
+
 def choose_plan(
     shard: Shard,
     fetcher: Fetcher,
+    local_files: list[StripeFile],
     scope: FetchScope,
     *,
     position: Position,
@@ -38,9 +54,8 @@ def choose_plan(
         return Plan(position, None)
     probe = FetchScope(scope.cancelled, is_missing_fatal=True)
     plans = [Plan(position, None)] if is_usable and step < snapshot[0] else []
-    if checkpoint is not None and checkpoint[0] < snapshot[0] and checkpoint not in unusable:
-        manifest = fetcher.read_local_manifest(checkpoint[1])
-        plans += [Plan(checkpoint, manifest)] if manifest is not None else []
+    older = {(f.step, f.checksum) for f in local_files if not f.is_update and f.step < snapshot[0]}
+    plans += _find_checkpoint_plans(fetcher, older.difference(unusable), checkpoint)
 
     update_bytes = 0
     try:
@@ -56,8 +71,13 @@ def choose_plan(
                 target.update_checksum, target.step, probe, is_update=True
             )[0].byte_count
 
+    local_bytes = {f.step: f.end_offset - f.data_offset for f in local_files if f.is_update}
+    step_bytes = max(UPDATE_OVERHEAD_BYTES, shard.byte_count // REPLAY_COUNT_PER_COPY)
+
     def count_bytes(plan: Plan) -> int:
-        byte_count = (snapshot[0] - plan.base[0]) * (update_bytes + UPDATE_OVERHEAD_BYTES)
+        steps = range(plan.base[0] + 1, snapshot[0] + 1)
+        byte_count = len(steps) * (update_bytes + step_bytes)
+        byte_count -= sum(min(n, update_bytes) for each, n in local_bytes.items() if each in steps)
         if plan.manifest is not None:
             present = shard.find_reusable_chunks(plan.manifest)
             present |= fetcher.find_local_chunks(plan.manifest)

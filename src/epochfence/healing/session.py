@@ -72,7 +72,7 @@ class HealSession:
         self._total_bytes = self._verified_bytes = 0
         self._verified_step = NO_STEP
         self._replay_seconds = 0.0
-        self._target_time = time.monotonic()
+        self._start_time = self._target_time = time.monotonic()
         self._adopt_command(command)
         self._thread = threading.Thread(target=self._run, name="epochfence-heal", daemon=True)
         self._thread.start()
@@ -110,6 +110,13 @@ class HealSession:
         with self._changed:
             self._stopped.set()
             self._cancel_attempt()
+        logger.info(
+            "heal ended at step %d after %.3f s: received %d state bytes and %d update bytes",
+            self._verified_step,
+            time.monotonic() - self._start_time,
+            self._fetcher.state_bytes,
+            self._fetcher.update_bytes,
+        )
 
     def join(self, timeout: float) -> None:
         self._thread.join(timeout)
@@ -202,6 +209,7 @@ class HealSession:
         plan = choose_plan(
             self._shard,
             self._fetcher,
+            self._learner.store.list_stripe_files(),
             FetchScope(cancelled),
             position=position,
             snapshot=snapshot,

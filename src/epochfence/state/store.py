@@ -89,6 +89,10 @@ class DiskStore:
         with self._lock:
             return self._stripe_files.get(checksum, [])[::-1]
 
+    def list_stripe_files(self) -> list[StripeFile]:
+        with self._lock:
+            return [entry for entries in self._stripe_files.values() for entry in entries]
+
     def read_manifest(self, checksum: str) -> Manifest | None:
         manifests = (entry.read_manifest() for entry in self.find_stripe_files(checksum))
         return next((manifest for manifest in manifests if manifest is not None), None)
@@ -214,12 +218,10 @@ class DiskStore:
             return skipped
 
     def _delete_obsolete(self, checkpoint_steps: set[int], log_floor: int) -> None:
-        with self._lock:
-            entries = [entry for group in self._stripe_files.values() for entry in group]
         newest_step = max(checkpoint_steps, default=-1)
         slots: list[Path] = []
         deleted: list[Path] = []
-        for entry in entries:
+        for entry in self.list_stripe_files():
             if entry.is_update:
                 if entry.step <= log_floor and self._remove_entry(entry):
                     # The directory entry of another process's file may not be durable.
