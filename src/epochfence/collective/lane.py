@@ -87,7 +87,7 @@ class Lane:
         except Exception as error:
             reduction.release_lane(False, CollectiveError((), f"cannot start: {error!r}"))
             return
-        self._next_tick = time.monotonic() + TICK_SECONDS
+        self._schedule_tick()
         self._queue_frames(self._operation)
         self._send_frames()
         self._resume_parked()

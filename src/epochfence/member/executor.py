@@ -253,6 +253,9 @@ class RankExecutor:
     def _start_reduce(self, command: ranks.Reduce) -> None:
         gradients = self._gradients
         assert gradients is not None and self.epoch is not None
+        # Without a reference to the last update, the next one reuses its buffer.
+        self._update = None
+        self._server.catalog.release_updates()
         update = self._update = gradients.create_update()
         self._request_id = command.request_id
 

@@ -194,7 +194,6 @@ class JobState:
         self.unresolved_proposals: list[EpochRecord] = []
         """Proposals of earlier terms that may have become epochs."""
         self.highest_epoch_number = 0
-        self.environment: dict[str, str] = {}
         self.gradient_layouts: tuple[str, ...] = ()
         self.shard_bytes = 0
         self.update_bytes = 0

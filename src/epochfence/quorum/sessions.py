@@ -179,7 +179,6 @@ def synchronize_group(state: JobState, group: Group) -> None:
             send_exclusion(state, group)
         transfers.resume_transfer(state, group, report.transfer)
         return
-    state.environment = state.environment or report.environment
     if report.attempt > state.attempt:
         # An earlier term started an attempt that only this group heard of.
         commit.start_attempt(state, report.attempt, discards_gradients=True)

@@ -129,8 +129,10 @@ def _announce_transfer(state: JobState, group: Group) -> None:
     assert heal.transfer is not None and state.job is not None and state.head is not None
     heal.directory_version, heal.announced_at = state.directory_version, state.now
     sources = state.get_directory(g for g in state.groups if g.is_formed and g is not group)
+    reports = (state.groups[source].report for source in heal.transfer.sources)
+    environment = next((report.environment for report in reports if report), {})
     message = OpenTransfer(
-        heal.transfer, state.job.job_id, sources, state.head, state.checkpoint, state.environment
+        heal.transfer, state.job.job_id, sources, state.head, state.checkpoint, environment
     )
     state.send_message([group], message)
 
