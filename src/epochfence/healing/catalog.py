@@ -23,7 +23,7 @@ class Catalog:
     def __init__(self, shard: Shard, store: DiskStore) -> None:
         self._shard = shard
         self._store = store
-        self._budget_bytes = max(MIN_RECENT_UPDATE_BYTES, shard.byte_count // 4)
+        self._budget_bytes = max(MIN_RECENT_UPDATE_BYTES, shard.byte_count // 8)
         self._lock = threading.Lock()
         self._recent_updates: deque[Update] = deque(maxlen=MAX_RECENT_UPDATE_COUNT)
         self._published: WeakValueDictionary[str, ChunkSet] = WeakValueDictionary()
@@ -34,9 +34,19 @@ class Catalog:
         with self._lock:
             if update not in self._recent_updates:
                 self._recent_updates.append(update)
-            count_limit = max(1, self._budget_bytes // max(1, update.byte_count))
-            while len(self._recent_updates) > count_limit:
-                self._recent_updates.popleft()
+            self._evict_updates(min_count=1)
+
+    def release_updates(self) -> None:
+        """Make room for the next update. One that exceeds the budget is then served from disk."""
+        with self._lock:
+            self._evict_updates(min_count=0)
+
+    def _evict_updates(self, min_count: int) -> None:
+        updates = self._recent_updates
+        while len(updates) > min_count:
+            if len(updates) * updates[0].byte_count <= self._budget_bytes:
+                return
+            updates.popleft()
 
     def publish_chunks(self, chunk_set: ChunkSet) -> None:
         """Offer `chunk_set` for as long as its owner references it."""
