@@ -14,7 +14,7 @@ from epochfence.cli import options
 from epochfence.errors import ConfigurationError
 from epochfence.launcher.placement import LauncherPosition, detect_position
 from epochfence.launcher.settings import LauncherSettings, PrefixMode, RestartScope, ServiceSettings
-from epochfence.quorum.settings import MAX_GROUP_COUNT, QuorumSettings, get_majority
+from epochfence.quorum.settings import QuorumSettings, get_majority
 
 
 def _choose_position(index: int | None, count: int | None, has_quorum: bool) -> LauncherPosition:
@@ -152,7 +152,7 @@ def run_members(
     from epochfence.member.settings import DEFAULT_DATA_DIRECTORY, MAX_GROUP_SIZE, parse_port_range
     from epochfence.monitoring.logs import LOG_FORMAT_VARIABLE, configure_logging
     from epochfence.protocol.handshake import load_token
-    from epochfence.protocol.records import parse_address, parse_addresses
+    from epochfence.protocol.records import MAX_GROUP_COUNT, parse_address, parse_addresses
 
     configure_logging(log_format.value)
     if shutil.which(command[0]) is None:
@@ -171,6 +171,7 @@ def run_members(
     position = _choose_position(launcher_index, launcher_count, has_quorum=bool(addresses))
 
     has_service = quorum is None or listen is not None
+    # The count of an existing service is not known yet, so any count must pass the checks.
     group_count = groups or (1 if has_service else MAX_GROUP_COUNT)
     service_options = _format_service_options(
         QuorumSettings(

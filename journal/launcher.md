@@ -1,0 +1,64 @@
+# The launcher
+
+Only the chosen designs were built. The alternatives were rejected by reasoning, not by measurement.
+
+## Leaving no process behind
+
+Problem: a member's descendants (data loader workers, the watchdog, daemons) must end with it, also
+when the launcher gets SIGKILL.
+
+| Option | Why not |
+|---|---|
+| `killpg` | Misses the watchdog, which has its own process group, and any daemon. Nobody calls it after a SIGKILL. |
+| `PR_SET_PDEATHSIG` alone | Reaches only direct children. |
+| One guard that finds a tag in `/proc/*/environ` | Reads unrelated processes' environments, and `setproctitle` overwrites the tag. |
+| The launcher as subreaper | Cannot tell which member an orphan belongs to, and dies with the SIGKILL. |
+| cgroups or a PID namespace | Need privileges that batch jobs often lack. |
+
+Chosen: one small subreaper per child, which runs without site-packages. End of file on its socket
+kills the tree, so the normal kill and the launcher's death are one code path. It costs one idle
+interpreter per member.
+
+## Stopping
+
+The first design forwarded SIGTERM. But Slurm and systemd signal every process of a job, and a
+member ends at once on its second SIGTERM, so forwarding would turn each drain into a crash. A shell
+wrapper would also die before its child had drained. The launcher asks the service to drain, and
+signals only groups that the service cannot drain.
+
+## Groups that span machines
+
+Problem: all launchers of a group need one new `MASTER_ADDR:MASTER_PORT` per start, before any
+member exists, with no shared disk.
+
+- A fixed port with a host list: each scheduler needs its own host lookup, and a slow old rank can
+  join the new store.
+- A port derived from a restart count: a replacement machine does not know the count.
+- The service's redirect to rank 0: `init_process_group` runs before the Replica opens.
+- Chosen: a channel on the service's port, outside the state machine. Launchers report their state
+  rather than events, so the server needs no log and its restart stops no member.
+
+A pod eviction drains the whole group, so ranks on the other machines exit with 0. Their launchers
+would end and strand the replacement. A stopping launcher therefore announces itself, and its peers
+then treat exit code 0 as a restart.
+
+`MASTER_PORT` stays bound, without listening, while the group runs. Otherwise an outgoing
+connection can take it during the seconds of `import torch`. `SO_REUSEADDR` is set after the bind,
+so that the store can bind the port and another launcher cannot.
+
+## The end of a job
+
+`is_finished` alone is not the end: a program may call `iter_steps` again, and a service still shows
+the previous launch as finished while new members import their libraries. The launcher also needs
+one group to have left, and waits 60 s instead of 3 s if it never saw the job unfinished.
+
+## Output
+
+stdout has no prefix, since programs parse it. stderr has one, since eight interleaved tracebacks
+are unreadable without it. Threads copy the pipes, so a slow reader of stdout blocks the members
+and not the supervision.
+
+## Giving up
+
+A total restart limit is wrong as a default: the reference job fails every 3 minutes for weeks. The
+default counts failures at one saved step, which separates a broken program from a broken machine.
