@@ -16,6 +16,7 @@ with no computation in between.
 import argparse
 import json
 import os
+import signal
 import statistics
 import sys
 import tempfile
@@ -99,8 +100,8 @@ class Run:
 
     def __init__(self, case: Case, options: argparse.Namespace, directory: Path) -> None:
         self.case, self.options = case, options
-        is_local = options.role == "all"
-        self.is_checked = is_local and (case.kind != "rounds" or options.check_rounds)
+        checked = ("all",) if case.kind == "rounds" else ("all", "faults")
+        self.is_checked = options.role == "all" and options.check in checked
         environment = {} if self.is_checked else {"EPOCHFENCE_HISTORY_DIR": ""}
         if options.quorum:
             environment["EPOCHFENCE_QUORUM"] = options.quorum
@@ -326,7 +327,12 @@ def parse_options(cores: list[int]) -> argparse.Namespace:
     parser.add_argument("--compute-seconds", type=float, default=0.2, help="in fault cases")
     parser.add_argument("--processes", type=int, default=len(cores) - 1, help="per member machine")
     parser.add_argument("--service-core", type=int, default=cores[0])
-    parser.add_argument("--check-rounds", action="store_true", help="record histories in rounds")
+    parser.add_argument(
+        "--check",
+        choices=("all", "faults", "none"),
+        default="faults",
+        help="the cases whose members record a history: slower, and 3 GB at 2,048 groups",
+    )
     parser.add_argument("--work-dir", help="the parent of the temporary directories")
     parser.add_argument("--role", choices=("all", "service", "members"), default="all")
     parser.add_argument("--quorum", metavar="HOST:PORT", help="the service's address")
@@ -345,6 +351,7 @@ def run_benchmark() -> None:
     options = parse_options(cores)
     if options.role != "members" and len(cores) > 1:
         os.sched_setaffinity(0, set(cores) - {options.service_core})
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Removes the directories.
     has_violations = False
     for case in options.cases or map(parse_case, DEFAULT_CASES):
         figures = run_case(case, options)

@@ -1,0 +1,102 @@
+"""Runs a service or a worker with one safety rule patched out.
+
+Usage: python defective_process.py DEFECT (serve OPTIONS... | worker)
+"""
+
+import runpy
+import sys
+from collections.abc import Callable
+from typing import Any
+
+from msgspec.structs import replace
+
+from epochfence.member import group_steps
+from epochfence.member.group_heal import HealDriver
+from epochfence.protocol.rank_messages import RankPosition
+from epochfence.quorum import commit, membership, model, removal, transfers
+from epochfence.state import GradientBuffer, Shard
+
+
+def wrap_function(owner: object, name: str, wrapper: Callable[..., Any]) -> None:
+    """`wrapper` gets the original function and its arguments."""
+    original = getattr(owner, name)
+    setattr(owner, name, lambda *arguments, **keywords: wrapper(original, *arguments, **keywords))
+
+
+def commit_without_all_acknowledgements() -> None:
+    def commit_early(original: Any, state: model.JobState) -> None:
+        if state.saved_step >= 3 and state.acknowledgements and len(state.get_members()) == 3:
+            commit._commit_step(state, next(iter(state.acknowledgements.values())).value)
+        else:
+            original(state)
+
+    wrap_function(commit, "try_commit", commit_early)
+
+
+def skip_rollback() -> None:
+    """The service retries step 3 once, and the members keep what they had applied."""
+
+    def retry_once(original: Any, state: model.JobState, value: Any) -> None:
+        if value.step == 3 and state.attempt == 0:
+            commit.start_attempt(state, 1, discards_gradients=False)
+        else:
+            original(state, value)
+
+    wrap_function(commit, "_commit_step", retry_once)
+    wrap_function(Shard, "restore", lambda original, shard: True)
+
+
+def double_gradient() -> None:
+    def store_doubled(original: Any, buffer: GradientBuffer, gradients: Any) -> Any:
+        return original(buffer, {name: 2 * array for name, array in gradients.items()})
+
+    wrap_function(GradientBuffer, "store", store_doubled)
+
+
+def admit_without_checksum_match() -> None:
+    """The leader reports the newest saved step as its position, and starts no heal."""
+
+    def claim_target(original: Any, driver: HealDriver) -> None:
+        target = driver._newest_target
+        if target and target.step and driver._positions:
+            driver._positions[0] = RankPosition(target.step, target.checksums[0])
+            driver._is_started = True
+        original(driver)
+
+    wrap_function(HealDriver, "advance", claim_target)
+
+
+def skip_batch() -> None:
+    def plan_with_gap(original: Any, *arguments: Any, **keywords: Any) -> Any:
+        schedule = original(*arguments, **keywords)
+        return replace(schedule, next_index=schedule.next_index + 1)
+
+    wrap_function(membership, "plan_schedule", plan_with_gap)
+
+
+def start_epoch_with_open_transfer() -> None:
+    def forget_transfer(original: Any, state: model.JobState, group: model.Group) -> None:
+        group.heal.transfer = None
+
+    wrap_function(transfers, "complete_transfer", forget_transfer)
+
+
+def rebuild_epoch_for_transfer() -> None:
+    def open_and_rebuild(original: Any, state: model.JobState, *arguments: Any) -> None:
+        if state.saved_step > 0 and not state.counters[model.Counter.TRANSFERS_ABORTED] % 2:
+            removal.require_epoch_change(state, "a transfer opened")
+        original(state, *arguments)
+
+    wrap_function(transfers, "_open_transfer", open_and_rebuild)
+
+
+def skip_stripes() -> None:
+    wrap_function(group_steps, "find_stripe", lambda original, holders, group: None)
+
+
+if __name__ == "__main__":
+    globals()[sys.argv.pop(1)]()
+    is_worker = sys.argv[1] == "worker"
+    runpy.run_module(
+        "epochfence.testing.chaos.worker" if is_worker else "epochfence", None, "__main__"
+    )
