@@ -130,7 +130,14 @@ class Testbed:
 
     def _get_route(self, client: str, address: Address) -> Address:
         assert self.proxy is not None
-        return self.proxy.get_route(client, self.find_node(address).name, address)
+        server = self.find_node(address)
+        # Behind a proxy that is busy with bulk data, heartbeats would be late.
+        if server.role == "service" and not any(
+            isinstance(fault, schema.NetworkFault) and "service" in (fault.channels or ["service"])
+            for fault in self.scenario.faults
+        ):
+            return address
+        return self.proxy.get_route(client, server.name, address)
 
     # Health.
 
