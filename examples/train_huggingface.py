@@ -7,7 +7,7 @@ import argparse
 
 import torch
 from language_model import read_text
-from transformers import AutoModelForCausalLM, AutoTokenizer, get_linear_schedule_with_warmup
+from transformers import AutoModelForCausalLM, AutoTokenizer, get_scheduler
 
 from epochfence.torch import Replica
 
@@ -22,7 +22,7 @@ tokens = AutoTokenizer.from_pretrained(arguments.model)(read_text(), verbose=Fal
 dataset = torch.tensor(tokens).unfold(0, CONTEXT_LENGTH, CONTEXT_LENGTH)
 model = AutoModelForCausalLM.from_pretrained(arguments.model).train()
 optimizer = torch.optim.AdamW(model.parameters(), lr=1e-4)
-scheduler = get_linear_schedule_with_warmup(optimizer, 2, arguments.steps)
+scheduler = get_scheduler("linear", optimizer, 2, arguments.steps)
 
 with Replica(model, optimizer, scheduler, max_grad_norm=1.0) as replica:
     loader = replica.create_loader(dataset, batch_size=4)

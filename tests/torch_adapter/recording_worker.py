@@ -31,6 +31,7 @@ class Model(nn.Module):
         self.norm, self.dropout = nn.BatchNorm1d(131), nn.Dropout(0.2)
         self.head = nn.Linear(131, 1)  # Rank 1 of a sharded group has empty shards of it.
         self.scale = nn.Parameter(torch.ones(1))
+        self.double()  # Summation error is then far below the effect of any wrong sample.
 
     def forward(self, inputs):
         hidden = self.tied(self.norm(self.first(self.frozen(inputs))).tanh())
@@ -45,7 +46,7 @@ def create_optimizer(model):
 
 def create_dataset():
     inputs = torch.randn(SAMPLE_COUNT, 5, generator=torch.Generator().manual_seed(0))
-    return torch.utils.data.TensorDataset(torch.arange(SAMPLE_COUNT), inputs)
+    return torch.utils.data.TensorDataset(torch.arange(SAMPLE_COUNT), inputs.double())
 
 
 def parallelize_model(model, mode):

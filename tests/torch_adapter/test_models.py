@@ -148,3 +148,19 @@ def test_only_the_adapter_needs_torch():
     result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
     assert result.stdout == "core imported\n"
     assert "epochfence.torch needs PyTorch" in result.stderr
+
+
+def test_hugging_face_model_equals_plain_training():
+    transformers = pytest.importorskip("transformers")
+    config = transformers.GPT2Config(vocab_size=50, n_positions=8, n_embd=8, n_layer=1, n_head=2)
+
+    def create_objects():
+        model = transformers.GPT2LMHeadModel(config)
+        optimizer = optim.AdamW(model.parameters())
+        return model, optimizer, transformers.get_linear_schedule_with_warmup(optimizer, 2, 10)
+
+    def compute_gradients(model, _):
+        inputs = torch.randint(50, (2, 8))
+        model(input_ids=inputs, labels=inputs).loss.backward()
+
+    assert_plain_equivalence(create_objects, compute_gradients)

@@ -96,16 +96,16 @@ def test_job_with_faults_equals_a_plain_loop(tmp_path, mode, group_size):
     for rank, model in enumerate(reference[-1][0]):
         weights = [torch.load(tmp_path / f"weights-{group}-{rank}.pt") for group in range(2)]
         torch.testing.assert_close(weights[0], weights[1], rtol=0, atol=0)
-        torch.testing.assert_close(weights[0], model.state_dict(), rtol=0, atol=1e-5)
+        torch.testing.assert_close(weights[0], model.state_dict(), rtol=0, atol=1e-10)
     updates = [record for record in records if record["kind"] == "update"]
     final_norm = next(r["norm"] for r in reversed(updates) if r["step"] == worker.FINAL_STEP)
-    assert final_norm == pytest.approx(reference[-1][1], rel=1e-4)
+    assert final_norm == pytest.approx(reference[-1][1], rel=1e-9)
     assert max(norm for _, norm in reference) > worker.MAX_GRAD_NORM
     assert losses
     for (step,), record in losses.items():
         torch.manual_seed(0)
         expected_loss = reference[step - 1][0][0](worker.create_dataset().tensors[1]).item()
-        assert record["loss"] == pytest.approx(expected_loss, rel=1e-4)
+        assert record["loss"] == pytest.approx(expected_loss, rel=1e-9)
 
     survivor_steps = [r["step"] for r in updates if (r["group"], r["rank"]) == (2, 0)]
     survivor_steps += [-r["step"] for r in updates if (r["group"], r["rank"]) == (1, 0)]

@@ -87,10 +87,14 @@ def test_refused_submission_keeps_its_gradient(cluster):
     LocalMember(objects).assert_equal(expected)
 
 
-def test_optimizer_step_is_refused_only_inside_the_replica(cluster):
+def test_optimizer_calls_are_refused_only_inside_the_replica(cluster):
     model, optimizer, _ = create_objects()
-    with pytest.raises(RuntimeError, match="do not call optimizer"), Replica(model, optimizer):
+    replica = Replica(model, optimizer)
+    with pytest.raises(RuntimeError, match="call it before creating the Replica"):
+        optimizer.load_state_dict(optimizer.state_dict())
+    with pytest.raises(RuntimeError, match="do not call optimizer"), replica:
         optimizer.step()
+    optimizer.load_state_dict(optimizer.state_dict())
     run_plain_step((model, optimizer, None), compute_gradients)
     assert len(optimizer.state) == 6
 

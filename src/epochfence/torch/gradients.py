@@ -22,7 +22,7 @@ PRESENCE_KEY = "presence"
 MAX_PACKED_ELEMENT_COUNT = 1 << 14
 """Up to this size, an extra copy into a shared array is cheaper than an array of its own."""
 ALIGNMENT_ELEMENT_COUNT = 16
-NORM_BLOCK_ELEMENT_COUNT = 1 << 16
+NORM_ROW_ELEMENT_COUNT = 1 << 10
 NORM_TASK_ELEMENT_COUNT = 1 << 21
 
 
@@ -82,15 +82,14 @@ def _get_local_gradient(parameter: Tensor) -> Tensor | None:
 
 
 def _sum_squares(values: Array) -> float:
-    # The result is part of the update. Unlike BLAS and torch, numpy's pairwise sum does not depend
-    # on the thread count or the instruction set.
-    sums = []
-    with np.errstate(over="ignore", under="ignore"):
-        for start in range(0, len(values), NORM_BLOCK_ELEMENT_COUNT):
-            block = values[start : start + NORM_BLOCK_ELEMENT_COUNT]
-            total = float(np.square(block).sum())
-            sums.append(total if total < math.inf else np.square(block, dtype=np.float64).sum())
-    return float(np.sum(sums))
+    # The result is part of the update. Unlike BLAS and torch, einsum does not depend on the thread
+    # count or on the CPU's extensions. Short rows bound the error of its float32 sums.
+    split_index = len(values) - len(values) % NORM_ROW_ELEMENT_COUNT
+    rows, tail = values[:split_index].reshape(-1, NORM_ROW_ELEMENT_COUNT), values[split_index:]
+    total = np.einsum("ij,ij->i", rows, rows).sum(dtype=np.float64)
+    if total == math.inf:
+        total, tail = 0.0, values
+    return float(total + np.einsum("i,i->", tail, tail, dtype=np.float64))
 
 
 class GradientBuckets:

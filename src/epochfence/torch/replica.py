@@ -66,6 +66,7 @@ class Replica:
         )
         self._contribution: dict[str, Array] | None = None
         self._resources = ExitStack()
+        self._resources.enter_context(optimizer.register_load_state_dict_pre_hook(_refuse_loading))
         self.extend_deadline = self._core.extend_deadline
         self.predict_batch_indexes = self._core.predict_batch_indexes
         self.request_drain = self._core.request_drain
@@ -196,6 +197,13 @@ class Replica:
         """
         with self._core.use_saved_state(timeout) as step_index, self._expose_state():
             yield step_index
+
+
+def _refuse_loading(*_: object) -> None:
+    raise RuntimeError(
+        "optimizer.load_state_dict() would replace tensors that the Replica holds; call it before "
+        "creating the Replica"
+    )
 
 
 def _is_parallelized(model: nn.Module) -> bool:

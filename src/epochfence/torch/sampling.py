@@ -14,7 +14,8 @@ def _mix_bits(values: Array) -> Array:
     """The finalizer of SplitMix64."""
     values = (values ^ (values >> 30)) * np.uint64(0xBF58476D1CE4E5B9)
     values = (values ^ (values >> 27)) * np.uint64(0x94D049BB133111EB)
-    return values ^ (values >> 31)
+    mixed: Array = values ^ (values >> 31)
+    return mixed
 
 
 def permute_indexes(indexes: range, size: int, seed: int) -> list[int]:

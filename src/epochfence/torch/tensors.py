@@ -5,7 +5,6 @@ import sys
 from typing import TYPE_CHECKING, TypeGuard
 
 import ml_dtypes
-import numpy as np
 import torch
 from torch import Tensor
 
@@ -69,4 +68,5 @@ def view_as_array(tensor: Tensor) -> Array:
     dtype = getattr(ml_dtypes, str(local.dtype).removeprefix("torch."), None)
     if dtype is None:
         return local.numpy()
-    return local.view(_INTEGER_DTYPES[local.element_size()]).numpy().view(np.dtype(dtype))
+    array: Array = local.view(_INTEGER_DTYPES[local.element_size()]).numpy().view(dtype)
+    return array

@@ -7,7 +7,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
-from epochfence import GROUP_SUM_KEY, ConfigurationError
+from epochfence.errors import ConfigurationError
 from epochfence.state.gradients import GROUP_SUM_KEY
 from epochfence.state.memory import Array
 from epochfence.torch.buffers import ModelBuffers
