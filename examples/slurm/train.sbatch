@@ -13,7 +13,7 @@ set -euo pipefail
 group_count=${GROUP_COUNT:-4}
 group_size=${GROUP_SIZE:-2}
 port=${QUORUM_PORT:-29510}
-# Submit again with the same DATA_DIRECTORY to resume. Other nodes need a shared file system.
+# Submit again with the same DATA_DIRECTORY to resume. To resume on other nodes, it must be shared.
 data_directory=${DATA_DIRECTORY:-$PWD/.epochfence/slurm-$SLURM_JOB_ID}
 service_host=$(scontrol show hostnames "$SLURM_JOB_NODELIST" | sed -n 1p)
 

@@ -71,8 +71,8 @@ def create_rank_environment(
         "EPOCHFENCE_LOCAL_INDEX": local_index,
         "EPOCHFENCE_RESTART_COUNT": restart_count,
         "RANK": rank,
-        # With one launcher per device, scripts expect the scheduler's device index.
-        "LOCAL_RANK": local_index if settings.position.local_index else local_rank,
+        # Under Slurm and torchrun, scripts expect an index that is unique on the machine.
+        "LOCAL_RANK": local_rank if settings.position.local_index is None else local_index,
         "LOCAL_WORLD_SIZE": len(assignment.ranks),
     }
     if master is not None:
