@@ -1,6 +1,6 @@
-"""Commit rate and service CPU time with and without dashboard viewers, measured alternately.
+"""Step time and service CPU time with and without dashboard viewers, measured alternately.
 
-The members have no data plane and no computation, so the commit barrier is the whole step.
+The members have no data plane. With --compute-seconds 0 the commit barrier is the whole step.
 """
 
 import argparse
@@ -74,6 +74,7 @@ def main() -> None:
     parser.add_argument("--viewers", type=int, default=100)
     parser.add_argument("--seconds", type=int, default=8)
     parser.add_argument("--repeats", type=int, default=5)
+    parser.add_argument("--compute-seconds", type=float, default=0.2)
     options = parser.parse_args()
     quorum, http = find_free_addresses()
     with ExitStack() as stack:
@@ -87,17 +88,23 @@ def main() -> None:
         share = -(-options.groups // MEMBER_PROCESS_COUNT)
         for first in range(0, options.groups, share):
             groups = f"{first}-{min(first + share, options.groups) - 1}"
-            module = "epochfence.testing.lightweight"
-            start_process(stack, "-m", module, "--groups", groups, "--quorum", quorum)
+            start_process(
+                stack, "-m", "epochfence.testing.lightweight", "--groups", groups,
+                "--quorum", quorum, "--compute-seconds", options.compute_seconds,
+            )  # fmt: skip
         wait_for_status(quorum, lambda status: status.counters["commits"] > 3)
         for viewer_count in [0, options.viewers] * options.repeats:
             before, cpu_before = fetch_status([quorum]), get_cpu_seconds(service_id)
             asyncio.run(run_viewers(http, viewer_count, options.seconds))
             after, cpu_after = fetch_status([quorum]), get_cpu_seconds(service_id)
             commit_count = after.counters["commits"] - before.counters["commits"]
-            rate = commit_count / (after.uptime_seconds - before.uptime_seconds)
-            cpu_ms = 1000 * (cpu_after - cpu_before) / commit_count
-            print(f"{viewer_count:5} viewers {rate:7.2f} commits/s {cpu_ms:7.2f} ms CPU/commit")
+            first_commit_at, last_commit_at = (
+                status.uptime_seconds - (status.saved_step_age_seconds or 0.0)
+                for status in (before, after)
+            )
+            step_ms = 1000 * (last_commit_at - first_commit_at) / commit_count
+            cpu_share = (cpu_after - cpu_before) / (after.uptime_seconds - before.uptime_seconds)
+            print(f"{viewer_count:5} viewers {step_ms:8.1f} ms/step {cpu_share:6.1%} service CPU")
 
 
 if __name__ == "__main__":

@@ -63,6 +63,17 @@ def test_dashboard_follows_a_failure_a_heal_and_a_service_restart(job, page):
     expect(page.locator("#phase")).to_have_text("training")
 
 
+def test_slow_learner_is_flagged_as_falling_behind(job, page):
+    job.start_service(3)
+    members = [job.start_member(group) for group in range(3)]
+    job.wait_for_training(3)
+    members[2].kill()
+    members[2].wait()
+    job.start_member(2, UPDATE_SECONDS="1")
+    page.goto(job.url)
+    expect(page.locator("#transfers tbody")).to_contain_text("falling behind")
+
+
 def test_job_text_is_not_parsed_as_html(job, page):
     job.start_diverging_job()
     page.goto(job.url)

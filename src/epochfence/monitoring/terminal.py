@@ -125,6 +125,7 @@ def _describe_transfer(transfer: TransferStatus) -> tuple[object, ...]:
 def render_status(status: Status) -> RenderableType:
     summary = create_summary(status)
     inactive = [g for g in status.group_details if g.state not in ("training", "spare", "finished")]
+    inactive.sort(key=lambda group: group.state == "healing")  # The transfers list those too.
     return Group(
         *_render_header(status, summary),
         *_render_groups(status, summary),

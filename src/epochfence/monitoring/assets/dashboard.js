@@ -90,7 +90,8 @@ function renderSample(sample) {
 function renderFailure(error) {
   const age = lastResponseAt && formatAge((performance.now() - lastResponseAt) / 1000);
   const note = age ? ` The data below arrived ${age}.` : "";
-  const reason = `The quorum service does not answer (${error.message}).${note}`;
+  const cause = error.name === "TimeoutError" ? "the request timed out" : error.message;
+  const reason = `The quorum service does not answer (${cause}).${note}`;
   renderPhase("unreachable", { title: "Service unreachable", reason, advice: UNREACHABLE_ADVICE });
 }
 

@@ -6,7 +6,7 @@ import {
 } from "./format.js";
 
 const MAX_INACTIVE_ROWS = 100;
-const ACTIVE_STATES = ["training", "spare", "finished"];
+const EXPECTED_STATES = ["training", "spare", "finished"];
 const SLOW_FACTOR = 1.5;
 
 /** A cell is a plain value, or {text, title, state, fraction, isProse}. */
@@ -62,7 +62,9 @@ function createTransferRow(transfer, savedStep) {
 }
 
 function renderInactiveGroups(status) {
-  const groups = status.group_details.filter((group) => !ACTIVE_STATES.includes(group.state));
+  const groups = status.group_details.filter((group) => !EXPECTED_STATES.includes(group.state));
+  // Healing groups come last, since the transfers list them too.
+  groups.sort((a, b) => (a.state === "healing") - (b.state === "healing"));
   const rows = groups.slice(0, MAX_INACTIVE_ROWS).map((group) => [
     group.group,
     { text: group.state, state: group.state },
