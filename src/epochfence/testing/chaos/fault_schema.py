@@ -57,7 +57,7 @@ class Fault(Table, frozen=True, kw_only=True, tag_field="kind", tag=_get_kind):
     target: Target
     count: Count = 1
     rank: Index | None = None
-    after: Literal["injection", "end", "recovery", "transfer"] = "injection"
+    after: Literal["injection", "end", "progress", "recovery", "transfer"] = "injection"
     at_seconds: Seconds = 0.0
     at_step: Index = 0
     delay: Seconds = 0.0

@@ -60,12 +60,14 @@ class FaultThread(threading.Thread):
     def _wait_for_triggers(self, earliest_time: float) -> None:
         testbed, fault, earlier = self._testbed, self._fault, self._earlier
         testbed.wait_until(lambda: all(thread.nodes for thread in earlier), "the earlier faults")
-        if fault.after in ("end", "recovery"):
+        if fault.after in ("end", "progress", "recovery"):
             testbed.wait_until(
                 lambda: all(thread.is_finished for thread in earlier), "the earlier faults to end"
             )
         if fault.after == "recovery":
             testbed.wait_for_recovery()
+        elif fault.after == "progress":
+            testbed.wait_for_steps(lambda _: True, "saved steps")
         elif fault.after == "transfer":
             testbed.wait_for_status(
                 lambda status: any(

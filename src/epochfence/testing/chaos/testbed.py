@@ -215,14 +215,20 @@ class Testbed:
     def sleep_until(self, wake_at: float) -> None:
         self.wait_until(lambda: time.monotonic() >= wake_at, "the scenario's next event")
 
-    def wait_for_recovery(self) -> Status:
-        """Wait until an epoch of all healthy groups has saved several steps."""
+    def wait_for_steps(self, is_eligible: Callable[[Status], bool], description: str) -> Status:
+        """Wait until an epoch whose status `is_eligible` has saved several more steps."""
         first_steps: dict[int, int] = {}
 
-        def is_recovered(status: Status) -> bool:
-            if not (has_epoch_saved_step(status) and self.get_healthy_groups() <= {*status.groups}):
+        def has_progressed(status: Status) -> bool:
+            if not (has_epoch_saved_step(status) and is_eligible(status)):
                 return False
             step = status.saved_step or 0
             return step >= first_steps.setdefault(status.epoch, step) + RECOVERY_STEP_COUNT
 
-        return self.wait_for_status(is_recovered, "saved steps of all healthy groups")
+        return self.wait_for_status(has_progressed, description)
+
+    def wait_for_recovery(self) -> Status:
+        return self.wait_for_steps(
+            lambda status: self.get_healthy_groups() <= {*status.groups},
+            "saved steps of all healthy groups",
+        )
