@@ -24,7 +24,8 @@ def iter_free_ports():
     """Yield ports below the ephemeral range, which no member takes while the service restarts."""
     for port in random.SystemRandom().sample(range(10_000, 30_000), 100):
         with suppress(OSError):
-            socket.create_server(("127.0.0.1", port)).close()
+            with socket.socket() as probe:
+                probe.bind(("0.0.0.0", port))  # Also fails if another local address has the port.
             yield port
 
 
