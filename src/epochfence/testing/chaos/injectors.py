@@ -19,7 +19,7 @@ from epochfence.testing.cluster import Node
 COMMAND_TIMEOUT_SECONDS = 60.0
 FENCED_EXIT_CODE = 6
 _IMPAIRING_KINDS = (
-    schema.Kill, schema.Pause, schema.Terminate, schema.Drain, schema.Hang, schema.HoldGil,
+    schema.Pause, schema.Terminate, schema.Drain, schema.Hang, schema.HoldGil,
     schema.NonFiniteGradient, schema.FullDisk, schema.BrokenDisk, schema.Partition,
     schema.HoldTraffic,
 )  # fmt: skip
@@ -33,7 +33,7 @@ class Injection:
 
 
 def is_impairing(fault: schema.Fault) -> bool:
-    """Return whether the targets of `fault` count as unhealthy while it lasts."""
+    """Return whether the targets of `fault` count as unhealthy even while they run."""
     return isinstance(fault, _IMPAIRING_KINDS)
 
 

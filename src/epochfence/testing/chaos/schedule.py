@@ -155,7 +155,8 @@ class FaultThread(threading.Thread):
             injected_at, names = time.monotonic(), [node.name for node in nodes]
             body = {"name": fault.kind, "targets": names, "id": fault_id}
             testbed.cluster.record_event("fault", body)
-            testbed.set_impaired(fault_id, nodes if is_impairing(fault) else ())
+            if is_impairing(fault):
+                testbed.set_impaired(fault_id, nodes)
             injection = Injector(testbed, fault_id, nodes, self._generator).inject_fault(fault)
         self.nodes = nodes
         targets = (
