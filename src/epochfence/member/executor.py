@@ -13,7 +13,7 @@ import time
 import traceback
 from collections.abc import Callable, Mapping, MutableMapping
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, TypeVar
@@ -173,6 +173,8 @@ class RankExecutor:
                 self._healer.stop()
                 self._run_on_trainer(partial(self._roll_back, command.request_id))
             case ranks.Heal():
+                if command.checkpoint is not None:
+                    self._run_in_pool(partial(self._bind_job, command.job_id))
                 self._healer.start(command)
             case messages.Follow():
                 self._healer.follow(command.target)
@@ -335,6 +337,11 @@ class RankExecutor:
             self._read_state(compute_checksum)
 
         self._run_on_trainer(apply_update)
+
+    def _bind_job(self, job_id: str) -> None:
+        """Mark a learner's disk, so that it never takes part in starting the job anew."""
+        with suppress(OSError):  # The first stripe's write tries again and reports the error.
+            self.store.bind_job(job_id)
 
     def _write_durably(self, write: Callable[[], None]) -> bool:
         try:

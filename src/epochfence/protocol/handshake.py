@@ -27,6 +27,7 @@ class Channel(IntEnum):
     GROUP = 2
     COLLECTIVE = 3
     CHUNKS = 4
+    RENDEZVOUS = 5
 
 
 def _sign(token: str, role: bytes, challenge: bytes, channel: int, nonce: bytes) -> bytes:

@@ -6,7 +6,7 @@ import os
 import resource
 import socket
 import weakref
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 from epochfence.errors import ConfigurationError, RefusedError
 from epochfence.protocol import handshake
@@ -61,12 +61,11 @@ def get_route(address: Address) -> Address:
     return resolve_address(address)
 
 
-def create_listener(host: str, ports: Iterable[int], token: str) -> socket.socket:
+def create_listener(host: str, ports: Sequence[int], token: str) -> socket.socket:
     """Return a non-blocking socket that listens on the first free port of `ports`."""
     try:
         ip_address = resolve_address(Address(host, 0)).host
         handshake.require_token(ip_address, token)
-        port = None
         for port in ports:
             try:
                 listener = socket.create_server(
@@ -80,7 +79,8 @@ def create_listener(host: str, ports: Iterable[int], token: str) -> socket.socke
                 return register_socket(listener)
     except OSError as error:
         raise ConfigurationError(f"cannot listen on {host}: {error}") from error
-    raise ConfigurationError(f"cannot listen on {host}: every port up to {port} is in use")
+    ports_text = f"port {ports[0]} is" if len(ports) == 1 else f"ports {ports[0]}-{ports[-1]} are"
+    raise ConfigurationError(f"cannot listen on {host}: {ports_text} in use")
 
 
 def receive_into(connection: socket.socket, buffer: memoryview) -> None:

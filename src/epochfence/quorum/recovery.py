@@ -39,6 +39,13 @@ def _find_missing_proof(
     settings = state.settings
     absent = set(range(settings.group_count)).difference(state.reports)
     if epoch is None:
+        # Ranks may bind their disks to a first epoch before their leader has synced its start.
+        new_job_ids = {None, *(p.job.job_id for p in proposals if p.base_commit is None)}
+        if bound := [g for g, report in state.reports.items() if report.job_id not in new_job_ids]:
+            return (
+                f"the disks of {format_groups(bound)} belong to job "
+                f"{state.reports[bound[0]].job_id}, but no reporting group remembers its history"
+            )
         if not absent:
             return None
         return (
@@ -69,7 +76,8 @@ def _find_missing_proof(
 
 def _create_job(state: JobState) -> JobRecord:
     layouts = Counter(report.layouts for report in state.reports.values()).most_common(1)[0][0]
-    job_id = f"{state.term.service_id:016x}"
+    bound_job_ids = (report.job_id for report in state.reports.values() if not state.is_forced)
+    job_id = next(filter(None, bound_job_ids), f"{state.term.service_id:016x}")
     return JobRecord(job_id, state.settings.group_count, state.settings.min_replicas, layouts)
 
 

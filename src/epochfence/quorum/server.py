@@ -7,6 +7,7 @@ import math
 import secrets
 import socket
 import time
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from epochfence.errors import EpochfenceError, ProtocolError
@@ -57,6 +58,8 @@ class QuorumServer:
             settings, self._log.initial_records, service_id, time.monotonic()
         )
         self._connections: dict[int, Connection[ToService]] = {}
+        self.channel_handlers: dict[int, Callable[[socket.socket], Awaitable[None]]] = {}
+        """Handlers of further channels on the service's port."""
         self._connection_ids = itertools.count()
         self._idle_timers: dict[int, asyncio.TimerHandle] = {}
         self._probes: set[asyncio.Task[None]] = set()
@@ -103,6 +106,9 @@ class QuorumServer:
             logger.debug("event loop: %s", context.get("message"))
 
     async def _attach(self, client: socket.socket, channel: int) -> None:
+        if handler := self.channel_handlers.get(channel):
+            await handler(client)
+            return
         if channel != Channel.SERVICE:
             raise ProtocolError(f"channel {channel} is not served by the quorum service")
         connection_id = next(self._connection_ids)

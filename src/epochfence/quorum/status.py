@@ -26,14 +26,15 @@ def _describe_shortage(state: JobState, healthy: set[int]) -> tuple[StallKind, s
     learners = [g for g in state.groups if g.is_learner and g.id not in healthy]
     absent = set(range(len(state.groups))) - healthy - {group.id for group in learners}
     suffix = f"; waiting for {format_groups(absent)}" if absent else ""
-    if not get_head_holders(state):
+    if not (get_head_holders(state) or any(group.is_formed for group in state.get_members())):
         for group in learners:
             if (progress := group.heartbeat.heal_progress) and progress.missing:
                 text = f"saved step {state.saved_step} cannot be rebuilt: {progress.missing}"
                 return "missing_data", text + suffix
     if learners:
         suffix += f"; {format_groups(group.id for group in learners)} healing or starting"
-    text = f"{len(healthy)} healthy groups are below min_replicas={state.settings.min_replicas}"
+    subject = "group is" if len(healthy) == 1 else "groups are"
+    text = f"{len(healthy)} healthy {subject} below min_replicas={state.settings.min_replicas}"
     return "below_minimum", text + suffix
 
 
