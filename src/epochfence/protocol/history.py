@@ -1,5 +1,6 @@
 """History files: the messages that one process sent and received, as JSON lines."""
 
+import logging
 import os
 import time
 from pathlib import Path
@@ -9,6 +10,7 @@ import msgspec
 
 from epochfence.errors import ConfigurationError
 
+logger = logging.getLogger(__name__)
 FORMAT_VERSION = 1
 EventKind = Literal["log", "sent", "received", "command", "reply", "saved", "counters"]
 """A log record of the service; a leader's traffic with the service; a rank's traffic with its
@@ -19,6 +21,7 @@ class HistoryWriter:
     """Appends one line per event without buffering, so a killed process loses none."""
 
     def __init__(self, directory: Path, name: str) -> None:
+        self._has_failed = False
         try:
             directory.mkdir(parents=True, exist_ok=True)
             flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND
@@ -32,7 +35,12 @@ class HistoryWriter:
         return None if directory is None else cls(directory, name)
 
     def _write_line(self, fields: dict[str, object]) -> None:
-        os.write(self._descriptor, msgspec.json.encode({"time": time.time(), **fields}) + b"\n")
+        try:
+            os.write(self._descriptor, msgspec.json.encode({"time": time.time(), **fields}) + b"\n")
+        except OSError as error:
+            if not self._has_failed:
+                logger.error("the history is incomplete from here on: %s", error)
+            self._has_failed = True
 
     def write_event(self, kind: EventKind, body: object) -> None:
         self._write_line({"kind": kind, "body": body})
