@@ -14,6 +14,7 @@ from epochfence.protocol.sockets import authenticate_client, get_route, register
 logger = logging.getLogger(__name__)
 MAX_WRITE_BUFFER_BYTES = 64 << 20
 ACCEPT_RETRY_SECONDS = 0.1
+MAX_ACCEPT_BATCH = 256
 PROBE_TIMEOUT_SECONDS = 1.0
 
 
@@ -89,6 +90,7 @@ async def accept_clients(
 
     async def admit_client(client: socket.socket) -> None:
         try:
+            client.setblocking(False)
             await on_client(client, await authenticate_client(register_socket(client), token))
         except (OSError, RefusedError) as error:
             logger.debug("rejected a connection: %r", error)
@@ -102,12 +104,15 @@ async def accept_clients(
     async with asyncio.TaskGroup() as tasks:
         while True:
             try:
-                client, _ = await loop.sock_accept(listener)
+                tasks.create_task(admit_client((await loop.sock_accept(listener))[0]))
+                # sock_accept alone takes one connection per iteration, too few for a storm.
+                for _ in range(MAX_ACCEPT_BATCH):
+                    tasks.create_task(admit_client(listener.accept()[0]))
+            except BlockingIOError:
+                continue
             except OSError as error:
                 logger.warning("cannot accept a connection: %s", error)
                 await asyncio.sleep(ACCEPT_RETRY_SECONDS)
-            else:
-                tasks.create_task(admit_client(client))
 
 
 async def is_process_dead(address: Address) -> bool:

@@ -7,9 +7,10 @@ from epochfence.quorum.removal import suspend_storage
 
 LOG_SHARD_RATIO = 8
 """A checkpoint is due once the log is this many times the size of the shard."""
-MIN_CHECKPOINT_STEPS = 32
+MIN_CHECKPOINT_STEPS = 8
 RETENTION_DELAY_SECONDS = 5.0
 MAX_RETAINED_INTERVALS = 8
+MIN_LEARNER_STEPS = 256
 SLOW_CHECKPOINT_SECONDS = 30.0
 SLOW_CHECKPOINT_FACTOR = 8
 
@@ -130,7 +131,7 @@ def update_retention(state: JobState, members: list[Group], synced: Snapshot) ->
 
     interval = _get_checkpoint_interval(state)
     # Learners spool updates as they are saved, so a slow one holds back a bounded number.
-    oldest_spooled = state.saved_step - MAX_RETAINED_INTERVALS * max(interval, MIN_CHECKPOINT_STEPS)
+    oldest_spooled = state.saved_step - max(MAX_RETAINED_INTERVALS * interval, MIN_LEARNER_STEPS)
     floor = min(
         synced.step,
         state.saved_step - int(_get_steps_per_shard(state)),
