@@ -168,9 +168,18 @@ class Run:
 
     def measure_resumption(self, since: float) -> float:
         """Return the time until the first step that no observer had seen before `since`."""
-        observers = self.read_saved_times()
-        known = max(step for times in observers for step, at in times.items() if at < since)
-        return min(at for times in observers for step, at in times.items() if step > known) - since
+        known = max(s for times in self.read_saved_times() for s, at in times.items() if at < since)
+        return self.wait_for_step(known + 1) - since
+
+    def wait_for_step(self, step: int) -> float:
+        """Return the time at which the first observer saw `step` or a later one."""
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            observers = self.read_saved_times()
+            if times := [at for seen in observers for s, at in seen.items() if s >= step]:
+                return min(times)
+            time.sleep(0.01)
+        raise TimeoutError(f"{self.case}: step {step} was not saved")
 
 
 def measure_rounds(run: Run) -> Figures:
@@ -245,27 +254,20 @@ def count_changes(before: Status, after: Status, *, is_restarted: bool = False) 
     }
 
 
+def get_copied_fraction(status: Status) -> float:
+    """Return the progress of the last group's transfer."""
+    own = [t.progress for t in status.transfers if t.group == status.group_count - 1]
+    return own[0].verified_bytes / own[0].total_bytes if own and own[0].total_bytes else 0.0
+
+
 def measure_storm(run: Run) -> Figures:
     group_count = run.case.group_count
     run.cluster.restart(*run.select_members(group_count - 1, group_count))
-    before = run.wait_until(
-        lambda status: any(
-            10 * transfer.progress.verified_bytes > transfer.progress.total_bytes > 0
-            for transfer in status.transfers
-        )
-    )
+    before = run.wait_until(lambda status: 0.1 < get_copied_fraction(status) < 0.5)
     time.sleep(4 * POLL_SECONDS)  # The other machines must see that status too.
     returned_at = inject_storm(run)
     # The window ends shortly before the learner's admission, which is an expected epoch change.
-    after = run.wait_until(
-        lambda status: (
-            len(status.groups) == group_count
-            or any(
-                transfer.progress.verified_bytes > 0.9 * transfer.progress.total_bytes > 0
-                for transfer in status.transfers
-            )
-        )
-    )
+    after = run.wait_until(lambda s: len(s.groups) == group_count or get_copied_fraction(s) > 0.9)
     run.wait_for_groups(group_count)
     figures = count_changes(before, after, is_restarted=run.case.kind.startswith("restart"))
     if returned_at is not None:
@@ -276,12 +278,7 @@ def measure_storm(run: Run) -> Figures:
 def measure_loss(run: Run) -> Figures:
     before, lost_count = run.wait_for_groups(run.case.group_count), run.case.group_count // 4
     # Every machine sees this step at the same moment.
-    step = max(epoch.first_step for epoch in before.recent_epochs) + LOSS_STEP_OFFSET
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while all(step not in times for times in run.read_saved_times()):
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"{run.case}: step {step} was not saved")
-        time.sleep(0.01)
+    run.wait_for_step(max(epoch.first_step for epoch in before.recent_epochs) + LOSS_STEP_OFFSET)
     run.cluster.record_event("fault", {"name": run.case.kind, "targets": []})
     lost_at = time.time()
     run.cluster.kill(*run.select_members(0, lost_count))

@@ -16,13 +16,8 @@ def run_check(
     """
     import msgspec
 
-    from epochfence.errors import ConfigurationError
     from epochfence.testing.checker import check_history, format_report
 
-    try:
-        report = check_history(history)
-    except ConfigurationError as error:
-        typer.echo(f"error: {error}", err=True)
-        raise typer.Exit(2) from error
+    report = check_history(history)
     typer.echo(msgspec.json.encode(report).decode() if as_json else format_report(report))
     raise typer.Exit(1 if report.violations else 0)

@@ -1,0 +1,53 @@
+# Control plane
+
+All figures are from `benchmarks/control_plane.py` on 32 shared cores at a load average of 45 to
+300. CPU time and bytes are usable; wall times are upper bounds.
+
+## Method
+
+Lightweight members run the real client on real sockets. A round is the time between two saved
+steps at one member, with no computation. The service is pinned to one core. For several machines,
+the roles follow one script and synchronize through the job's status, so no remote control is
+needed.
+
+Member ports are assigned from 10,000 upwards. With ephemeral ports, 16,384 listeners would take
+more than half of the 28,232 that outgoing connections need too.
+
+## Rounds
+
+| Shape | p50 ms | p99 ms | Service CPU ms per round | Read, written KB per round | Service MiB | Member cores |
+|---|---|---|---|---|---|---|
+| 1,000 x 1, 2 runs | 37-64 | 69-136 | 38-57 | 299-325, 277-313 | 46 | 3.0-4.5 |
+| 256 x 8, 2 runs | 40-45 | 63-88 | 17-20 | 200, 260 | 43 | 9.7-10.4 |
+
+At 1,000 x 1 the service is the limit: 33% of its time is socket writes, 27% the event loop with
+its reads, and 11% the state machine. At 256 x 8 it is 45% busy, and the members are the limit.
+2,048 x 8 has not been run.
+
+## Faults
+
+Losing 64 of 256 groups of 8 took one epoch, and a step was saved 0.23 s later.
+
+A restart on an empty disk showed two defects:
+
+1. The service accepted one connection per event-loop iteration. With 13% of a core and 2,048
+   members, clients timed out in the accept queue and queued again, and the job never started.
+2. Every report carried the whole epoch record, whose size grows with the group count, and the
+   service kept each copy.
+
+Prototypes at 1,000 x 1, three runs side by side, from the new listening socket to a saved step:
+
+| Variant | Seconds | Service CPU s | Read MB | Peak MiB |
+|---|---|---|---|---|
+| Baseline | 1.28-1.99 | 1.11-1.50 | 20-27 | 315-417 |
+| Drain the accept queue | 0.99-1.56 | 0.97-1.40 | 21-30 | 326-468 |
+| Also name the newest reported epoch in each Welcome | 0.96-1.31 | 0.63-0.71 | 2-3 | 56-73 |
+
+At 2,048 x 1, the first change alone took 10.1 s, 9.3 s of CPU and 1.9 GiB.
+
+## What failed
+
+- Comparing the variants by wall time alone: two runs gave no consistent order. CPU time and bytes
+  did, with the service at a raised priority.
+- Recording member histories at 2,048 x 1. They wrote 2 to 4 GB, and two of three runs lost groups
+  during the restart; the load of the machine is a further possible cause. `--check none` omits them.
