@@ -13,9 +13,9 @@ from epochfence.state import DiskStore, GradientBuffer, RecordFile, Shard, Updat
 from epochfence.state.record_file import MIN_REGION_BYTES
 
 
-def create_update(step, value=1.0):
-    update = GradientBuffer({"a": np.zeros(50_000, np.float32)}).create_update()
-    update.segments[0][:] = np.arange(50_000) * value
+def create_update(step, value=1.0, size=50_000):
+    update = GradientBuffer({"a": np.zeros(size, np.float32)}).create_update()
+    update.segments[0][:] = np.arange(size) * value
     update.seal(UpdateLink(step, "base", "", 1))
     return update
 
@@ -74,6 +74,27 @@ def test_an_update_takes_one_sync(store, monkeypatch):
     monkeypatch.setattr(files, "sync_directory", calls.append)
     store.write_update(create_update(2), Stripe(0, 1))
     assert len(calls) == 1
+
+
+@pytest.mark.parametrize("is_direct_supported", [True, False])
+def test_large_update_with_a_partial_block_is_readable(store, monkeypatch, is_direct_supported):
+    open_file = os.open
+
+    def refuse_direct(path, flags, mode=0o777):
+        if flags & getattr(os, "O_DIRECT", 0):
+            raise OSError(errno.EINVAL, "Invalid argument")
+        return open_file(path, flags, mode)
+
+    if not is_direct_supported:
+        monkeypatch.setattr(os, "open", refuse_direct)
+    update = create_update(1, size=1_000_003)
+    stripes = [Stripe(0, 5), Stripe(3, 5)]
+    for stripe in stripes:
+        store.write_update(update, stripe)
+    store.close()
+    with closing(DiskStore(store.directory)) as reopened:
+        indexes = read_valid_chunks(reopened, update.manifest.checksum)
+    assert indexes == set(range(update.manifest.chunk_count))
 
 
 def test_retain_bounds_disk_use_and_keeps_newer_data(store):

@@ -1,6 +1,7 @@
 """Fetches the updates after a base step ahead of their replay."""
 
 import threading
+import time
 from collections.abc import Callable
 
 from epochfence.healing.catalog import Catalog
@@ -36,6 +37,8 @@ class UpdateFeed:
         self._on_error = on_error
         self._replay_step = self._fetch_step = base_step + 1
         self._pending: set[int] = set()
+        self.fetch_seconds = 0.0
+        """The duration of the last fetch of an update."""
         self._threads = [
             threading.Thread(target=self._fetch_updates, name="epochfence-updates", daemon=True)
             for _ in range(FETCH_THREAD_COUNT)
@@ -84,7 +87,9 @@ class UpdateFeed:
     def _fetch_update(self, step: int) -> None:
         checksum = self._history.resolve_step(step, self._scope).update_checksum
         publish = self._catalog.publish_chunks
+        start_time = time.monotonic()
         update, staging = self._fetcher.fetch_update(checksum, step, self._scope, publish)
+        self.fetch_seconds = time.monotonic() - start_time
         self._spool.add_update(update, staging, is_urgent=step == self._replay_step)
 
     def wait_for_update(self, timeout: float | None) -> bool:

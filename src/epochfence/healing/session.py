@@ -291,6 +291,10 @@ class HealSession:
                 now = time.monotonic()
                 start_time = max(start_time, self._target_time)
                 self._replay_seconds, start_time = (now - start_time) / update_count, now
+                if self._shard.position[0] >= history.target.step:
+                    # The service holds a boundary for this long, and the next update is not
+                    # spooled as these may have been.
+                    self._replay_seconds = max(self._replay_seconds, feed.fetch_seconds)
                 self._report_position(self._shard.position)
 
         while feed.wait_for_update(None):

@@ -1,6 +1,8 @@
 """The versioned, checksummed envelope of all disk formats, and durable file operations."""
 
+import errno
 import fcntl
+import mmap
 import os
 import struct
 import time
@@ -16,6 +18,8 @@ from epochfence.errors import StorageError
 FORMAT_VERSION = 1
 MAX_PAYLOAD_BYTES = 256 << 20
 MAX_VECTOR_LENGTH = 1024
+BLOCK_BYTES = 4096
+"""The alignment of the addresses, offsets and lengths of direct writes."""
 LOCK_TIMEOUT_SECONDS = 3.0
 LOCK_RETRY_SECONDS = 0.02
 _PREAMBLE = struct.Struct("<8sII16s")
@@ -89,6 +93,38 @@ def _transfer_at(
 
 def write_at(descriptor: int, offset: int, views: Sequence[memoryview | bytes]) -> None:
     _transfer_at(os.pwritev, descriptor, offset, views)
+
+
+def align_to_block(byte_count: int) -> int:
+    return -(-byte_count // BLOCK_BYTES) * BLOCK_BYTES
+
+
+def _pad_to_block(view: memoryview | bytes) -> memoryview:
+    if isinstance(view, memoryview) and not len(view) % BLOCK_BYTES:
+        return view
+    padded = memoryview(mmap.mmap(-1, align_to_block(len(view)), flags=mmap.MAP_PRIVATE))
+    padded[: len(view)] = view
+    return padded
+
+
+def overwrite_durably(path: Path, views: Sequence[memoryview | bytes], *, is_direct: bool) -> None:
+    """Write `views` at the start of `path`, and sync once.
+
+    `is_direct` bypasses the page cache if the file system can. It needs page-aligned memoryviews,
+    and pads each view to whole blocks.
+    """
+    if is_direct and hasattr(os, "O_DIRECT"):
+        try:
+            with open_descriptor(path, os.O_WRONLY | os.O_DIRECT) as descriptor:
+                write_at(descriptor, 0, list(map(_pad_to_block, views)))
+                sync_data(descriptor)
+            return
+        except OSError as error:
+            if error.errno != errno.EINVAL:
+                raise
+    with open_descriptor(path, os.O_WRONLY) as descriptor:
+        write_at(descriptor, 0, views)
+        sync_data(descriptor)
 
 
 def read_at(descriptor: int, offset: int, views: Sequence[memoryview]) -> None:

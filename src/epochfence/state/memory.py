@@ -3,11 +3,12 @@
 import mmap
 import os
 import sys
+import threading
 import weakref
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import cache
 from typing import Any, TypeVar
 
@@ -22,6 +23,7 @@ MAX_THREAD_COUNT = 8
 MIN_BYTES_PER_THREAD = 4 << 20
 MIN_MAPPED_BYTES = 256 << 10
 MAX_FREE_BUFFER_COUNT = 2
+SWITCH_INTERVAL_SECONDS = 100e-6
 _MADV_WIPEONFORK = 18
 
 
@@ -70,12 +72,50 @@ def get_thread_limit() -> int:
     return min(MAX_THREAD_COUNT, cpu_count or 1)
 
 
-@cache
-def _get_executor() -> ThreadPoolExecutor:
-    return ThreadPoolExecutor(MAX_THREAD_COUNT, "epochfence-memory")
+class _Helpers:
+    """The threads of `map_parallel`. Threads start on demand."""
+
+    def __init__(self) -> None:
+        self.reset()
+
+    def reset(self) -> None:
+        self.executor = ThreadPoolExecutor(MAX_THREAD_COUNT, "epochfence-memory")
+        self._lock = threading.Lock()
+        self._call_count = 0
+        self._switch_seconds = sys.getswitchinterval()
+
+    @contextmanager
+    def shorten_switch_interval(self) -> Iterator[None]:
+        """Beside a pure-Python thread, every item waits one switch interval for the GIL."""
+        with self._lock:
+            if not self._call_count:
+                self._switch_seconds = sys.getswitchinterval()
+                sys.setswitchinterval(min(self._switch_seconds, SWITCH_INTERVAL_SECONDS))
+            self._call_count += 1
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._call_count -= 1
+                if not self._call_count:
+                    # The interpreter truncates to microseconds.
+                    sys.setswitchinterval(self._switch_seconds + 1e-7)
+
+    def reset_in_child(self) -> None:
+        if self._call_count:
+            sys.setswitchinterval(self._switch_seconds)
+        self.reset()
 
 
-os.register_at_fork(after_in_child=_get_executor.cache_clear)
+_helpers = _Helpers()
+os.register_at_fork(after_in_child=_helpers.reset_in_child)
+
+
+def stop_helper_threads() -> None:
+    """End the threads of `map_parallel`. Concurrent and later calls still complete."""
+    executor = _helpers.executor
+    _helpers.executor = ThreadPoolExecutor(MAX_THREAD_COUNT, "epochfence-memory")
+    executor.shutdown()
 
 
 def count_threads(byte_count: int) -> int:
@@ -96,14 +136,15 @@ def map_parallel(
         for index in indexes:
             results[index] = function(items[index])
 
-    helpers = []
-    with suppress(RuntimeError):  # The executor refuses work during interpreter shutdown.
-        for _ in range(helper_count):
-            helpers.append(_get_executor().submit(process_items))
-    try:
-        process_items()
-    finally:
-        for helper in helpers:
-            if not helper.cancel():
-                helper.result()
+    futures = []
+    with _helpers.shorten_switch_interval():
+        with suppress(RuntimeError):  # The executor or the interpreter is shutting down.
+            for _ in range(helper_count):
+                futures.append(_helpers.executor.submit(process_items))
+        try:
+            process_items()
+        finally:
+            for future in futures:
+                if not future.cancel():
+                    future.result()
     return results

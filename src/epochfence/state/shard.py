@@ -9,7 +9,7 @@ from epochfence.errors import ConfigurationError
 from epochfence.protocol.records import NO_STEP, Stripe
 from epochfence.state.layout import Layout
 from epochfence.state.manifest import ChunkSet, Manifest
-from epochfence.state.memory import Array
+from epochfence.state.memory import Array, stop_helper_threads
 from epochfence.state.saved_copy import Pin, SavedCopy, Staging
 
 
@@ -159,7 +159,8 @@ class Shard:
             return True
 
     def close(self) -> None:
-        """Free the saved copy and all pins."""
+        """Free the saved copy, all pins and the helper threads."""
         with self._lock:
             self._manifest, self._is_saved = None, False
             self._saved.close()
+        stop_helper_threads()

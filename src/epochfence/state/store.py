@@ -21,6 +21,8 @@ from epochfence.state.stripe_file import StripeFile, encode_header
 
 logger = logging.getLogger(__name__)
 SLOT_BATCH_COUNT = 32
+MIN_DIRECT_WRITE_BYTES = 1 << 20
+"""Allocating page cache for a new slot can take longer than the write and the sync."""
 CHECKPOINT_SYNC_BYTES = 4 << 20
 """Bounds the dirty checkpoint data that a concurrent sync of an update can wait for."""
 
@@ -145,16 +147,14 @@ class DiskStore:
             return
         header = encode_header(manifest, step, stripe)
         chunks = [update.chunks[index] for index in get_stripe_chunks(manifest.chunk_count, stripe)]
-        path = self._acquire_slot()
+        end = len(header) + sum(map(len, chunks))
+        path, is_direct = self._acquire_slot(), end >= MIN_DIRECT_WRITE_BYTES
         try:
-            with files.open_descriptor(path, os.O_WRONLY) as descriptor:
-                files.write_at(descriptor, 0, [header, *chunks])
-                files.sync_data(descriptor)
+            files.overwrite_durably(path, [header, *chunks], is_direct=is_direct)
         except OSError:
             path.unlink(missing_ok=True)
             self._delete_free_slots()
             raise
-        end = len(header) + sum(map(len, chunks))
         self._add_entry(
             StripeFile(path, manifest.checksum, step, stripe, len(header), end, True, True)
         )

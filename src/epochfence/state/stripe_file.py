@@ -28,14 +28,15 @@ def _read_header(path: Path) -> tuple[_Header, int, int] | None:
     """Return the header, the offset of the first chunk and the file size."""
     with suppress(OSError, msgspec.DecodeError), files.open_descriptor(path) as descriptor:
         if (payload := files.read_envelope(descriptor, 0, MAGIC, path)) is not None:
-            data_offset = files.ENVELOPE_BYTES + len(payload)
+            data_offset = files.align_to_block(files.ENVELOPE_BYTES + len(payload))
             return _decoder.decode(payload), data_offset, os.fstat(descriptor).st_size
     return None
 
 
 def encode_header(manifest: Manifest, step: int, stripe: Stripe) -> bytes:
     header = _Header(step, stripe, manifest.checksum, manifest.encoding)
-    return files.encode_envelope(MAGIC, msgspec.msgpack.encode(header))
+    envelope = files.encode_envelope(MAGIC, msgspec.msgpack.encode(header))
+    return envelope.ljust(files.align_to_block(len(envelope)), b"\0")
 
 
 @dataclass(eq=False, slots=True)
