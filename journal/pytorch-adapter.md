@@ -1,0 +1,80 @@
+# The PyTorch adapter
+
+The core fixes its state's layout at construction, hashes the state while user code runs, and
+replays updates on a member that is alone. PyTorch creates optimizer state lazily, mutates buffers
+in the forward pass and keeps hyperparameters in Python objects. The timings below are CPU times
+from a 32-core EPYC host with a load average of 90 to 150; wall times varied by up to 6x.
+
+## Lazy optimizer state
+
+| Option | Result |
+|---|---|
+| A dummy step with zero gradients | Not built: the design notes found it inexact for NAdam, dampened SGD and Adagrad. It also cannot express a parameter whose first gradient comes late. |
+| A table of initial values per optimizer | Not built: it excludes third-party optimizers, and dampened SGD has no initial value, since its first step takes another branch. |
+| Take the layout from the saved step | Needs a core whose layout changes. |
+| **Preallocated slots and a presence byte per entry** | Chosen. A copy of the optimizer steps once per distinct shape to show the layout. The real optimizer creates each entry itself, which then moves into its slot. |
+
+Bitwise equal to plain training for 13 optimizers and 9 more option sets in float32 and bf16, with
+a rollback before every step and a learner joining at every step. It costs a second copy of the
+optimizer state during the first step, and about 0.14 ms per parameter at start-up. The same trial
+step finds collectives (Adafactor and Muon on DTensors) and state in attributes.
+
+SparseAdam could be replayed with a row mask, but the update would be dense, which defeats its use.
+
+## Buffers
+
+The state holds a copy, and new values travel in the update as float64 with a changed flag per
+buffer. The first idea was to send differences. On paper it fails for a buffer that starts at
+infinity, such as a quantization observer: the difference is not finite, so every step is rejected.
+Sending all values without flags fails for a constant mask of -inf. Sending only the buffers that
+the first step changed would miss a BatchNorm in a conditional branch, so that rule applies only
+above 65,536 elements, where a constant mask would otherwise cost traffic.
+
+## The gradient norm
+
+The norm is part of the update, so it must be bitwise equal on all groups. For 128 MiB:
+
+| Method | CPU ms | Note |
+|---|---|---|
+| `np.square(block).sum()`, blocks of 65,536 | 19.8 | First version; the largest cost of the adapter in a profile |
+| **`einsum` over rows of 1,024, summed in float64** | 6.0 | Relative error 2e-9; the same bits when unaligned and with AVX2 and AVX-512 disabled |
+| `einsum` in float64 | 38.0 | Kept for overflow |
+| BLAS `dot` | 5.6 | Relative error 5e-4 |
+
+## Thread count
+
+With 1, 3 and 7 threads, no optimizer varied in float32 or float64 on a 301 x 1013 matrix. In bf16,
+SGD, ASGD and Adafactor did. Elementwise optimizers on wide floats keep their threads. All else runs
+on one, including Muon and Adafactor in float32, whose reductions may split at other sizes.
+
+## Gradients
+
+Parameters of up to 16,384 elements share one array per dtype; larger ones are submitted in place.
+The update is copied once before the optimizer runs, together with clipping and the cast, because
+foreach SGD with Nesterov momentum writes into gradients while the core hashes them. Without the
+core, a step through the adapter takes 238 ms against a plain 264 ms for 4,000 tensors, 568 against
+578 ms for one of 128 MiB, and 3.8 against 2.9 ms for 1 MiB. Packing was not measured by itself.
+
+## Data
+
+A table of a permutation needs 8 bytes per sample in every worker, and NumPy does not promise the
+same stream across versions. A Feistel network needs neither. One endless DataLoader iterator takes
+its indexes from the forecast, so a wrong forecast drains the queue but restarts no worker.
+
+## What the proofs found
+
+- A real bug. To save a call, the generators were seeded again after loading only when there were no
+  workers. But `iter(DataLoader)` draws a seed from the global generator, so the first step's dropout
+  differed from its recorded seed. All checksums agreed; only the plain loop saw it (error 0.02).
+- The recovery test first ran in float32 with a bound of 1e-5, and failed once at 1.9e-5 in a
+  BatchNorm mean. Instead of widening the bound it now runs in float64 with a bound of 1e-10. The
+  errors are at most 2e-14, so the float32 error was rounding.
+- The plot script first required a relative weight error below 1e-3, a guess. It measured 2.1e-3
+  after 800 steps, although the losses agreed to 2e-5. The bound now comes from a control: a second
+  plain loop with the samples of each step reversed. In a new run the job was 2.0e-3 from the
+  plain loop and the control 1.6e-3, so float32 summation order alone gives that distance.
+
+## Accelerators
+
+Refused. A host mirror could be tested here only against CPU tensors, which says nothing about
+streams, pinned memory or the determinism of kernels, and it would copy the whole state per step.
