@@ -173,6 +173,10 @@ class SlowDisk(AgentFault, frozen=True, kw_only=True):
     seconds: Seconds
 
 
+class LimitChunkRate(AgentFault, frozen=True, kw_only=True):
+    bytes_per_second: Rate
+
+
 class NetworkFault(Fault, frozen=True, kw_only=True):
     peers: Literal["service", "members"] | tuple[Index, ...] | GroupRange | None = None
     direction: Literal["both", "outgoing", "incoming"] = "both"
@@ -207,7 +211,7 @@ class TruncateWire(NetworkFault, frozen=True, kw_only=True):
 
 AnyAgentFault = (
     Hang | HoldGil | Slow | FlipMemory | NonFiniteGradient | ClockJump | FullDisk | BrokenDisk
-    | SlowDisk
+    | SlowDisk | LimitChunkRate
 )  # fmt: skip
 AnyFault = (
     AnyAgentFault | Kill | PowerLoss | Start | Pause | Terminate | Drain | CopyDisk | CorruptDisk

@@ -20,6 +20,7 @@ from epochfence.state import files
 from epochfence.state.memory import Array
 from epochfence.testing.chaos import fault_schema as schema
 from epochfence.testing.chaos.agent import Agent, replace_attribute
+from epochfence.testing.chaos.chunk_rate import limit_chunk_rate
 from epochfence.testing.chaos.control import (
     REPLACED_VARIABLE,
     BreakpointHit,
@@ -64,6 +65,7 @@ class MemberHooks:
         self._patch_files()
         self._patch_history()
         self._patch_chunk_receiver()
+        limit_chunk_rate(agent)
 
     def compute_gradients(self, step: Step) -> dict[str, Array]:
         if step.is_warmup:

@@ -136,7 +136,9 @@ class Scenario(Table, frozen=True, kw_only=True):
                     raise ValueError(f'{key}.{name} needs target="service" or "everything"')
             elif fault.target == "service" and fault.disk != "kept":
                 raise ValueError(f"{key}.disk is for members; use service_disk")
-        is_for_members = isinstance(fault, schema.TrainerFault | schema.Drain | schema.Duplicate)
+        is_for_members = isinstance(
+            fault, schema.TrainerFault | schema.LimitChunkRate | schema.Drain | schema.Duplicate
+        )
         is_process_fault = type(fault) in (schema.Kill, schema.Pause, schema.Start)
         errors = {
             f"rank={fault.rank} is outside 0..{self.workload.group_size - 1}": (
