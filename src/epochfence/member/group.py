@@ -35,7 +35,7 @@ HEARTBEAT_SECONDS = 0.1
 PING_SECONDS = 0.5
 PAUSE_SECONDS = 0.3
 SERVICE_SILENCE_SECONDS = 2.0
-SILENT_HEARTBEAT_SECONDS = 0.5
+SPARSE_HEARTBEAT_SECONDS = 0.5
 DRAIN_WITHOUT_SERVICE_SECONDS = 2.0
 LEAVE_WITHOUT_SERVICE_SECONDS = 15.0
 
@@ -71,6 +71,7 @@ class GroupMachine:
         self.connection_failure = "not connected yet"
         self._now = self._service_heard_at = self._synchronized_at = now
         self._heartbeat_at = -math.inf
+        self._heartbeat_commit = progress.commit
         self._ping: tuple[float, str | None] = (now, None)
         self._welcome: messages.Welcome | None = None
         self._is_reported = self._is_layout_reported = False
@@ -149,7 +150,7 @@ class GroupMachine:
         context, role = self.context, None if self._is_broken else self.role
         membership, joins = context.membership, self.ranks.get_joins()
         epoch_number = membership.epoch.number if membership.epoch else 0
-        if epoch_number == welcome.known_epoch:
+        if membership.epoch and membership.epoch.order == welcome.known_epoch:
             membership = replace(membership, epoch=None)
         self._is_reported = True
         context.send_when_durable(
@@ -425,7 +426,12 @@ class GroupMachine:
 
     def advance(self, now: float) -> None:
         self._set_time(now)
-        if self.is_service_responsive or now - self._heartbeat_at >= SILENT_HEARTBEAT_SECONDS:
+        # A saved step shows that the service has just had this group's acknowledgement.
+        commit, is_stepping = self.context.progress.commit, self.context.is_synchronized
+        is_implied = is_stepping and commit is not self._heartbeat_commit
+        self._heartbeat_commit = commit
+        is_overdue = now - self._heartbeat_at >= SPARSE_HEARTBEAT_SECONDS
+        if is_overdue or (self.is_service_responsive and not is_implied):
             self._send_heartbeat()
         reason = self.get_stall_reason()
         if reason != self._ping[1] or now - self._ping[0] >= PING_SECONDS:

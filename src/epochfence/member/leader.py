@@ -4,7 +4,6 @@ import asyncio
 import itertools
 import socket
 import time
-from collections import deque
 from collections.abc import Callable
 from typing import Protocol
 
@@ -58,7 +57,6 @@ class Leader:
         self._sessions: dict[int, tuple[Connection[FromService], Address]] = {}
         self._session_changed = {address: asyncio.Event() for address in settings.quorum}
         self._ranks: dict[int, Connection[RankReply]] = {}
-        self._effects: deque[GroupEffect] = deque()
         self._is_executing = self._is_closed = False
         self._reconnect_at = 0.0
 
@@ -87,26 +85,32 @@ class Leader:
         self._execute_effects()
 
     def _execute_effects(self) -> None:
-        self._effects += self._machine.take_effects()
         # Rank 0 may reply from within a command. Other ranks must still see commands in order.
         if self._is_executing or self._is_closed:
             return
         self._is_executing = True
         try:
-            while self._effects:
-                self._execute_effect(self._effects.popleft())
+            while effects := self._machine.take_effects():
+                self._send_commands([e for e in effects if isinstance(e, SendToRanks)])
+                for effect in effects:
+                    self._execute_effect(effect)
         finally:
             self._is_executing = False
 
+    def _send_commands(self, effects: list[SendToRanks]) -> None:
+        frames: dict[int, list[bytes]] = {rank: [] for rank in self._ranks}
+        for effect in effects if frames else ():
+            frame = encode_frame(effect.command)
+            for rank in frames.keys() & effect.ranks:
+                frames[rank].append(frame)
+        for rank, rank_frames in frames.items():
+            if rank_frames:
+                self._ranks[rank].send_frames(*rank_frames)
+
     def _execute_effect(self, effect: GroupEffect) -> None:
         match effect:
-            case SendToRanks():
-                frame = encode_frame(effect.command) if effect.ranks != (0,) else b""
-                for rank in effect.ranks:
-                    if connection := self._ranks.get(rank):
-                        connection.send_frame(frame)
-                if 0 in effect.ranks:
-                    self._execute_locally(effect.command)
+            case SendToRanks() if 0 in effect.ranks:
+                self._execute_locally(effect.command)
             case SendToService() if effect.session in self._sessions:
                 if self._history and not isinstance(effect.message, Heartbeat):
                     self._history.write_event("sent", effect.message)

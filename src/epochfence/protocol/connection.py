@@ -1,6 +1,7 @@
 """Control connections and listeners on an asyncio event loop."""
 
 import asyncio
+import itertools
 import logging
 import socket
 from collections.abc import Awaitable, Callable
@@ -30,7 +31,7 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
         self._parser: FrameParser[MessageT] = FrameParser(message_type)
         self._on_message = on_message
         self._on_close = on_close
-        self._sequence = 0
+        self._sequence = itertools.count(1)
         self._transport: asyncio.Transport | None = None
         self._socket: socket.socket | None = None
 
@@ -65,13 +66,13 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
         self._transport = None
         self._on_close()
 
-    def send_frame(self, frame: bytes) -> None:
+    def send_frames(self, *frames: bytes) -> None:
+        """Send with one system call."""
         if self._transport is not None and not self._transport.is_closing():
-            self._sequence += 1
-            self._transport.write(number_frame(frame, self._sequence))
+            self._transport.write(b"".join(map(number_frame, frames, self._sequence)))
 
     def send_message(self, message: object) -> None:
-        self.send_frame(encode_frame(message))
+        self.send_frames(encode_frame(message))
 
     def close(self) -> None:
         """Close after the buffered frames are written."""

@@ -176,7 +176,8 @@ class Superseded(Message, frozen=True):
 
 class Welcome(Message, frozen=True):
     term: Term
-    known_epoch: int
+    known_epoch: tuple[int, Term, int] | None
+    """The `order` of an epoch record that the report may omit."""
     heartbeat_timeout: float
 
 

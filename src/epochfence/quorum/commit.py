@@ -35,6 +35,7 @@ SLOW_SYNC_STEPS = 5
 
 def handle_acknowledge(state: JobState, group: Group, message: Acknowledge) -> None:
     assert state.epoch is not None
+    group.heard_at = max(group.heard_at, state.now)
     acknowledgement = message.acknowledgement
     step = acknowledgement.value.step
     expected_batch = get_batch_index(state.epoch.schedule, step, group.id)
@@ -61,11 +62,11 @@ def try_commit(state: JobState) -> None:
         or state.job != state.epoch.job
     ):
         return
-    tally = Tally(acknowledgement.value for acknowledgement in state.acknowledgements.values())
-    value, count = tally.most_common(1)[0]
-    if state.carried and state.carried.claims:
-        value = state.carried.value
-        count = tally[value]
+    values = [acknowledgement.value for acknowledgement in state.acknowledgements.values()]
+    is_fixed = state.carried is not None and bool(state.carried.claims)
+    value = state.carried.value if state.carried and is_fixed else values[0]
+    if (count := values.count(value)) < len(values) and not is_fixed:
+        value, count = Tally(values).most_common(1)[0]
     if count < len(state.epoch.groups):
         _handle_mismatch(state, value, count)
     elif state.carried or _are_retained_gradients_verified(state):

@@ -107,6 +107,7 @@ class QuorumMachine:
 
     def advance(self, now: float) -> None:
         state = self._set_time(now)
+        state.advanced_at = now
         state.wake_at = now + TICK_SECONDS + TICK_SECONDS_PER_GROUP * len(state.groups)
         if not state.is_recovered and state.has_new_reports:
             state.has_new_reports = False

@@ -38,6 +38,7 @@ from epochfence.quorum.settings import QuorumSettings
 
 HISTORY_LENGTH = 32
 MAX_LISTED_GROUPS = 16
+ADVANCE_SECONDS_PER_GROUP = 1e-5
 
 
 class Counter(StrEnum):
@@ -80,6 +81,7 @@ class Group:
     # The session.
     connection: int | None = None
     hello: Hello | None = None
+    welcomed_epoch: EpochRecord | None = None
     report: Report | None = None
     addresses: tuple[Address, ...] = ()
     heartbeat: Heartbeat = field(default_factory=Heartbeat)
@@ -176,7 +178,7 @@ class JobState:
         self.term = term
         self.now = now
         self.started_at = now
-        self.wake_at = now
+        self.wake_at = self.advanced_at = now
         self.effects: list[Effect] = []
         self.counters = dict.fromkeys(Counter, 0)
         self.groups = [Group(index) for index in range(settings.group_count)]
@@ -185,6 +187,8 @@ class JobState:
         self.is_recovered = False
         self.is_forced = False
         self.reports: dict[int, Report] = {}
+        self.reported_epochs: dict[tuple[int, Term, int], EpochRecord] = {}
+        """One copy of each record in the reports, since each is as large as the job."""
         self.has_new_reports = False
         self.recovery_reason = "no group has reported"
         self.job: JobRecord | None = None
@@ -287,7 +291,9 @@ class JobState:
         return self.now >= deadline
 
     def request_advance(self) -> None:
-        self.wake_at = min(self.wake_at, self.now)
+        # An advance visits every group, so a storm of requests must share one.
+        earliest = self.advanced_at + ADVANCE_SECONDS_PER_GROUP * len(self.groups)
+        self.wake_at = min(self.wake_at, max(self.now, earliest))
 
     def create_directive(self, *, discards_gradients: bool = False) -> Directive:
         return Directive(

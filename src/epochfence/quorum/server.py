@@ -168,7 +168,7 @@ class QuorumServer:
                     frame = encode_frame(effect.message)
                     for connection_id in effect.connections:
                         if connection := self._connections.get(connection_id):
-                            connection.send_frame(frame)
+                            connection.send_frames(frame)
                 case Close() if effect.connection in self._connections:
                     self._connections[effect.connection].close()
                 case Probe():

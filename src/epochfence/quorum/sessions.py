@@ -64,7 +64,9 @@ def open_session(state: JobState, group: Group, connection: int, hello: Hello) -
         end_incarnation(state, group, "was restarted")
     group.connection, group.hello = connection, hello
     group.heartbeat_at = state.now
-    welcome = Welcome(state.term, state.epoch_number, state.settings.heartbeat_timeout)
+    epochs = [state.epoch, *(() if state.is_recovered else state.reported_epochs.values())]
+    known = group.welcomed_epoch = max(filter(None, epochs), key=lambda e: e.order, default=None)
+    welcome = Welcome(state.term, known.order if known else None, state.settings.heartbeat_timeout)
     state.send_reply(connection, welcome, is_last=False)
 
 
@@ -146,9 +148,12 @@ def log_missed_decision(state: JobState, report: Report) -> bool:
 
 
 def handle_report(state: JobState, group: Group, report: Report) -> None:
-    if report.epoch_number and report.membership.epoch is None:
-        known = next((e for e, _ in state.recent_epochs if e.number == report.epoch_number), None)
-        report = replace(report, membership=replace(report.membership, epoch=known or state.epoch))
+    epoch = report.membership.epoch
+    if epoch is None:
+        epoch = group.welcomed_epoch if report.epoch_number else None
+    elif not state.is_recovered:
+        epoch = state.reported_epochs.setdefault(epoch.order, epoch)
+    report = replace(report, membership=replace(report.membership, epoch=epoch))
     group.report, group.addresses, group.final_step = report, report.addresses, report.final_step
     group.leaving_since, group.has_left = None, False
     group.heard_at = max(group.heard_at, state.now)
