@@ -71,6 +71,10 @@ async def _serve_until_signal(
     import signal
     from contextlib import AsyncExitStack, suppress
 
+    from epochfence.launcher.rendezvous import RendezvousServer
+    from epochfence.protocol.handshake import Channel
+
+    server.channel_handlers[Channel.RENDEZVOUS] = RendezvousServer().attach_launcher
     async with AsyncExitStack() as stack:
         lines = [f"listening on {server.address}"]
         if http_address is not None:
