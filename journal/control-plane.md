@@ -19,14 +19,26 @@ more than half of the 28,232 that outgoing connections need too.
 |---|---|---|---|---|---|---|
 | 1,000 x 1, 2 runs | 37-64 | 69-136 | 38-57 | 299-325, 277-313 | 46 | 3.0-4.5 |
 | 256 x 8, 2 runs | 40-45 | 63-88 | 17-20 | 200, 260 | 43 | 9.7-10.4 |
+| 2,048 x 8, 1 run of 17 rounds | 301 | 417 | 257 | 1,923, 1,935 | 71 | 19 |
 
 At 1,000 x 1 the service is the limit: 33% of its time is socket writes, 27% the event loop with
 its reads, and 11% the state machine. At 256 x 8 it is 45% busy, and the members are the limit.
-2,048 x 8 has not been run.
+At 2,048 x 8 it is 87% busy, at a raised priority; a round of 300 ms includes about three heartbeats
+per group. The start took 15 s. No p99 target is met at this load.
 
 ## Faults
 
 Losing 64 of 256 groups of 8 took one epoch, and a step was saved 0.23 s later.
+
+With 10 s of downtime and a 40 s transfer in flight, one run each, there was no epoch change, removal,
+aborted transfer or violation:
+
+| Case | Seconds to the next saved step |
+|---|---|
+| Service paused, 1,000 x 1 | 0.19 |
+| Half the members paused, 1,000 x 1 | 0.07 |
+| Service restarted on its disk, 256 x 8 | 0.28 |
+| Half the members paused, 256 x 8 | 0.19 |
 
 A restart on an empty disk showed two defects:
 
@@ -43,7 +55,8 @@ Prototypes at 1,000 x 1, three runs side by side, from the new listening socket 
 | Drain the accept queue | 0.99-1.56 | 0.97-1.40 | 21-30 | 326-468 |
 | Also name the newest reported epoch in each Welcome | 0.96-1.31 | 0.63-0.71 | 2-3 | 56-73 |
 
-At 2,048 x 1, the first change alone took 10.1 s, 9.3 s of CPU and 1.9 GiB.
+At 2,048 x 1, one run each, the first change alone took 10.1 s, 9.3 s of CPU and 1.9 GiB; both took
+1.37 s, 1.37 s of CPU and 493 MiB. Four other runs timed out or failed at the highest loads.
 
 ## What failed
 

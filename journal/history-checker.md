@@ -36,10 +36,10 @@ measured copy rate) and 38 ms in the median, gradient 4 ms. With 5,000 tensors t
 
 ## Evidence
 
-- 37 edits of a real history each fail exactly the intended promise, and 8 defects patched into the
+- 36 edits of a real history each fail exactly the intended promise, and 8 defects patched into the
   product are each reported (`tests/checker/`). P3 and P5 have edits but no patched defect.
-- 29 runs of 15 s with random kills, wiped disks, pauses, service restarts and kills of all
-  processes: 27 passed, with no false violation. The other two reported P6, correctly: processes
+- 37 runs of 15 s with random kills, wiped disks, pauses, service restarts and kills of all
+  processes: 35 passed, with no false violation. The other two reported P6, correctly: processes
   had crashed on source files that were being edited.
 - The first "admission without a checksum match" defect never got admitted, because the service
   also compares the learner's step. The defect now forges both.
