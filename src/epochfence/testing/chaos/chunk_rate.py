@@ -1,18 +1,21 @@
 """Limits a member's chunk traffic in its own process, for more groups than one proxy can carry."""
 
+import os
 import socket
 import threading
 import time
+from collections.abc import Callable
 from typing import Any
 
 from epochfence.healing.exchange import Exchange
 from epochfence.healing.server import ChunkServer
-from epochfence.state import Manifest
 from epochfence.testing.chaos.agent import Agent, replace_attribute
 from epochfence.testing.chaos.fault_schema import LimitChunkRate
 
 SLICE_BYTES = 32 << 10
 """Concurrent responses alternate in slices, as TCP connections share a link."""
+BURST_SECONDS = 0.02
+"""Makes up for a thread that wakes late."""
 
 
 class _Link:
@@ -23,39 +26,60 @@ class _Link:
         self._lock = threading.Lock()
         self._busy_until = 0.0
 
-    def wait_for_transmission(self, byte_count: int) -> None:
+    def transfer_slice(self, transfer: Callable[[int], int], byte_count: int) -> int:
+        """Call `transfer` with a byte limit, and wait until the link has carried its result."""
         if (fault := self._agent.apply_fault(LimitChunkRate)) is None:
-            return
-        ready_at = time.monotonic()
-        for start in range(0, byte_count, SLICE_BYTES):
-            seconds = min(SLICE_BYTES, byte_count - start) / fault.bytes_per_second
-            with self._lock:
-                ready_at = self._busy_until = max(self._busy_until, ready_at) + seconds
-            time.sleep(max(0.0, ready_at - time.monotonic()))
+            return transfer(byte_count)
+        byte_count = transfer(min(byte_count, SLICE_BYTES))
+        with self._lock:
+            started_at = max(self._busy_until, time.monotonic() - BURST_SECONDS)
+            ready_at = self._busy_until = started_at + byte_count / fault.bytes_per_second
+        time.sleep(max(0.0, ready_at - time.monotonic()))
+        return byte_count
+
+
+class _LimitedSocket:
+    """Has the socket methods that carry chunks."""
+
+    def __init__(self, connection: socket.socket, link: _Link) -> None:
+        self._connection, self._link = connection, link
+        self.fileno, self.sendall = connection.fileno, connection.sendall
+
+    def sendmsg(self, views: list[memoryview]) -> int:
+        return self._link.transfer_slice(
+            lambda limit: self._connection.send(views[0][:limit]), len(views[0])
+        )
+
+    def recvmsg_into(self, views: list[memoryview], _: int, flags: int) -> tuple[int]:
+        def receive_slice(limit: int) -> int:
+            return self._connection.recv_into(views[0], limit, flags)
+
+        return (self._link.transfer_slice(receive_slice, len(views[0])),)
 
 
 def limit_chunk_rate(agent: Agent) -> None:
-    """Delay both ends of each response. The delays overlap, so the slower link decides."""
-    uplink, downlink = _Link(agent), _Link(agent)
-    send_chunks, receive_chunks = ChunkServer._send_chunks, Exchange._receive_chunks
+    uplink, downlink, send_file = _Link(agent), _Link(agent), os.sendfile
 
-    def send_slowly(
-        server: ChunkServer,
-        connection: socket.socket,
-        manifest: Manifest,
-        copies: Any,
-        indexes: list[int],
-        copy_index: int,
-    ) -> None:
-        uplink.wait_for_transmission(sum(map(manifest.get_chunk_bytes, indexes)))
-        send_chunks(server, connection, manifest, copies, indexes, copy_index)
+    def wrap_method(method: Callable[..., None], link: _Link) -> Callable[..., None]:
+        def call_method(owner: object, connection: socket.socket, *arguments: Any) -> None:
+            is_limited = agent.apply_fault(LimitChunkRate)
+            method(
+                owner, _LimitedSocket(connection, link) if is_limited else connection, *arguments
+            )
 
-    def receive_slowly(
-        exchange: Exchange, connection: socket.socket, indexes: tuple[int, ...]
-    ) -> None:
-        if staging := exchange._staging:
-            downlink.wait_for_transmission(sum(map(staging.manifest.get_chunk_bytes, indexes)))
-        receive_chunks(exchange, connection, indexes)
+        return call_method
 
-    replace_attribute("epochfence.healing.server.ChunkServer._send_chunks", send_slowly)
-    replace_attribute("epochfence.healing.exchange.Exchange._receive_chunks", receive_slowly)
+    def send_file_slice(target: int, source: int, offset: int, byte_count: int) -> int:
+        return uplink.transfer_slice(
+            lambda limit: send_file(target, source, offset, limit), byte_count
+        )
+
+    replace_attribute("os.sendfile", send_file_slice)
+    replace_attribute(
+        "epochfence.healing.server.ChunkServer._send_chunks",
+        wrap_method(ChunkServer._send_chunks, uplink),
+    )
+    replace_attribute(
+        "epochfence.healing.exchange.Exchange._receive_chunks",
+        wrap_method(Exchange._receive_chunks, downlink),
+    )
