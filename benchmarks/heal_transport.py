@@ -1,16 +1,12 @@
 """Measures the state and healing packages without a service. Prints one JSON line per run.
 
-`mass` limits every member's link in both directions with tc, in network namespaces of its own:
-    unshare -rnm python benchmarks/heal_transport.py mass --learners 31
+`mass` limits every member's link in both directions with tc, in network namespaces of its own.
 """
 
 import argparse
-import ctypes
 import json
 import multiprocessing
-import os
 import statistics
-import subprocess
 import sys
 import tempfile
 import threading
@@ -21,7 +17,9 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
 
+import limited_links
 import numpy as np
+from real_jobs import MIB
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests" / "healing"))
 
@@ -31,7 +29,6 @@ from epochfence.protocol.rank_messages import Heal
 from epochfence.protocol.records import Address, StepValue, Stripe
 from epochfence.state import DiskStore, GradientBuffer, Shard, Update, UpdateLink
 
-MIB = 1 << 20
 REPLY_TIMEOUT_SECONDS = 300
 
 
@@ -97,29 +94,9 @@ class Worker:
         return self.member.server.sent_bytes
 
 
-def run_commands(text: str) -> None:
-    subprocess.run(["sh", "-ec", text], check=True)
-
-
-def connect_limited_link(index: int, megabits: int) -> str:
-    """Create a namespace whose link to the bridge is limited in both directions."""
-    limit = f"root tbf rate {megabits}mbit burst 128kb latency 20ms"
-    run_commands(f"""
-        ip netns add n{index}
-        ip link add v{index} type veth peer name eth0 netns n{index}
-        ip link set v{index} master br0 mtu 9000 up
-        ip -n n{index} link set eth0 mtu 9000 up
-        ip -n n{index} link set lo up
-        ip -n n{index} address add 10.77.0.{index + 1}/24 dev eth0
-        tc qdisc add dev v{index} {limit}
-        tc -n n{index} qdisc add dev eth0 {limit}""")
-    return f"10.77.0.{index + 1}"
-
-
-def serve_calls(pipe: Connection, namespace: str | None, *arguments: Any) -> None:
-    if namespace is not None:
-        descriptor = os.open(f"/run/netns/{namespace}", os.O_RDONLY)
-        assert ctypes.CDLL(None).setns(descriptor, 0) == 0
+def serve_calls(pipe: Connection, host_index: int | None, *arguments: Any) -> None:
+    if host_index is not None:
+        limited_links.enter_host(host_index)
     worker = Worker(*arguments)
     while (call := pipe.recv()) is not None:
         pipe.send(getattr(worker, call[0])(*call[1:]))
@@ -139,11 +116,11 @@ def start_workers(options: argparse.Namespace, hosts: list[str]) -> Iterator[lis
         try:
             for index, host in enumerate(hosts):
                 pipe, child_pipe = context.Pipe()
-                namespace = None if host == "127.0.0.1" else f"n{index}"
+                host_index = None if host == "127.0.0.1" else index
                 seed = 0 if index < options.sources else index
                 arguments = (
                     child_pipe,
-                    namespace,
+                    host_index,
                     Path(directory, str(index)),
                     seed,
                     options,
@@ -274,12 +251,11 @@ def main() -> None:
     options = parser.parse_args()
     hosts = ["127.0.0.1"] * (options.sources + 1)
     if options.mode == "mass":
-        links = subprocess.run(["ip", "-o", "link"], capture_output=True, check=True).stdout
-        if b"state UP" in links:
-            parser.error("mass must run in new namespaces: unshare -rnm python ...")
-        run_commands("mount -t tmpfs none /run; ip link add br0 type bridge; ip link set br0 up")
         count = options.sources + options.learners
-        hosts = [connect_limited_link(index, options.link_mbit) for index in range(count)]
+        limited_links.restart_in_private_network()
+        limited_links.create_hosts(count)
+        limited_links.limit_links(count, options.link_mbit)
+        hosts = list(map(limited_links.get_host_address, range(count)))
     for _ in range(options.runs):
         if options.mode in ("state", "disk"):
             result = (measure_state if options.mode == "state" else measure_disk)(options)

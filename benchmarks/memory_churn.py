@@ -19,11 +19,12 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TextIO
 
+from real_jobs import MIB, SERVICE_WITHOUT_BACKOFF
+
 from epochfence.testing.checker import check_history
 from epochfence.testing.cluster import Cluster, Node
 from epochfence.testing.workload import WorkloadSettings
 
-MIB = 1 << 20
 SAMPLE_SECONDS = 1.0
 HEAL_TIMEOUT_SECONDS = 180.0
 WINDOW_COUNT = 6
@@ -122,6 +123,7 @@ def run_churn(arguments: argparse.Namespace, directory: Path) -> dict[str, objec
         state_bytes=int(arguments.state_mib * MIB),
         gradient_bytes=int(arguments.gradient_mib * MIB),
         compute_seconds=arguments.compute_seconds,
+        distinct_initial_states=True,
     )
     interpreter_mib = measure_interpreter_bytes() / MIB
     samples: list[Sample] = []
@@ -134,6 +136,7 @@ def run_churn(arguments: argparse.Namespace, directory: Path) -> dict[str, objec
             group_count=arguments.groups,
             min_replicas=arguments.groups // 2,
             workload=workload,
+            service_command=SERVICE_WITHOUT_BACKOFF,
             environment={"EPOCHFENCE_HEAL_RATE_LIMIT": str(int(arguments.heal_mib_s * MIB))},
         ) as cluster,
     ):

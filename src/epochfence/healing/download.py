@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
-from queue import Empty, SimpleQueue
+from queue import Empty, Queue
 from typing import TYPE_CHECKING
 
 from epochfence.healing.exchange import Exchange
@@ -26,6 +26,8 @@ MAX_EXCHANGE_COUNT = 32
 FIRST_PROBE_COUNT, PROBE_CONCURRENCY = 2, 6
 MIN_BACKOFF_SECONDS, MAX_BACKOFF_SECONDS = 0.01, 0.25
 REFRESH_SECONDS = 0.1
+RECEIVING_FACTOR = 4
+"""A request whose bytes still arrive is overdue this many times later."""
 MAX_CORRUPTION_COUNT = 3
 CORRUPTION_MEMORY_SECONDS = 10.0
 
@@ -75,7 +77,8 @@ class Download:
         self._transfer: Transfer | None = None
         self._sources: dict[Address, _Source] = {}
         self._exchanges: list[Exchange] = []
-        self._finished: SimpleQueue[Exchange] = SimpleQueue()
+        # In CPython 3.11, SimpleQueue.get blocks forever if its timeout expires at a wake-up.
+        self._finished: Queue[Exchange] = Queue()
         self._staging: Staging | None = None
         self._needed: set[int] = set()
         self._manifest_count = 0
@@ -134,7 +137,10 @@ class Download:
         overdue: list[Exchange] = []
         threshold_seconds = self._link.overdue_seconds
         for exchange in self._exchanges:
-            if now - exchange.start_time > threshold_seconds:
+            seconds = now - exchange.start_time
+            if seconds > threshold_seconds and (
+                seconds > RECEIVING_FACTOR * threshold_seconds or not exchange.is_receiving()
+            ):
                 overdue.append(exchange)
                 threshold_seconds *= 1.5 if exchange.request.chunks else 1
         return overdue
@@ -306,8 +312,11 @@ class Download:
             self._limiter.charge_bytes(exchange.received_bytes - requested_bytes)
         if not exchange.verified:
             return
-        if not exchange.has_failed:
-            self._link.record_request(exchange.received_bytes, exchange.duration_seconds)
+        if not exchange.has_failed and (response := exchange.response):
+            is_shared = response.is_learner or response.is_contended
+            self._link.record_request(
+                exchange.received_bytes, exchange.duration_seconds, is_shared=is_shared
+            )
             self._fetcher.useful_addresses |= {exchange.address}
         for other in self._exchanges:
             if exchange.verified.keys().isdisjoint(other.request.chunks):

@@ -2,10 +2,12 @@
 
 import logging
 import socket
+import struct
+import sys
 import threading
 import time
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 from epochfence.errors import ProtocolError, RefusedError
 from epochfence.healing.messages import (
@@ -26,6 +28,10 @@ from epochfence.state.saved_copy import Staging
 logger = logging.getLogger(__name__)
 SILENCE_TIMEOUT_SECONDS = 3
 MAX_IDLE_CONNECTION_COUNT = 128
+RECEIVING_TIMEOUT_MS = 300
+"""Above TCP's smallest retransmission timeout."""
+_LAST_DATA_RECEIVED = struct.Struct("=52xI")
+"""`tcpi_last_data_recv` of `struct tcp_info`, in milliseconds."""
 
 
 class ConnectionPool:
@@ -99,6 +105,16 @@ class Exchange:
             self.is_interrupted = True
             if self._connection is not None:
                 shut_down(self._connection)
+
+    def is_receiving(self) -> bool:
+        """Return whether the kernel has recently received bytes of the response."""
+        with self._connection_lock, suppress(OSError):
+            if sys.platform == "linux" and self._connection and self.response:
+                info = self._connection.getsockopt(
+                    socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECEIVED.size
+                )
+                return bool(_LAST_DATA_RECEIVED.unpack(info)[0] < RECEIVING_TIMEOUT_MS)
+        return False
 
     def stop_writing(self) -> None:
         """Return once this exchange no longer writes to the staging buffer."""

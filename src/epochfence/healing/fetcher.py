@@ -6,7 +6,7 @@ import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
-from queue import Empty, SimpleQueue
+from queue import Empty, Queue
 
 from epochfence.healing.download import Download, DownloadCancelledError
 from epochfence.healing.exchange import ConnectionPool, Exchange
@@ -46,7 +46,7 @@ class _Workers:
     """Daemon threads on demand. A task never waits for a thread that a frozen source blocks."""
 
     def __init__(self) -> None:
-        self._tasks: SimpleQueue[Callable[[], None]] = SimpleQueue()
+        self._tasks: Queue[Callable[[], None]] = Queue()
         self._idle = threading.Semaphore(0)
 
     def submit(self, task: Callable[[], None]) -> None:

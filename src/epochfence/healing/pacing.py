@@ -5,7 +5,7 @@ import statistics
 import time
 from collections import deque
 
-MIN_STREAM_COUNT, MAX_STREAM_COUNT = 3, 8
+MIN_STREAM_COUNT, MAX_STREAM_COUNT = 3, 12
 MIN_BATCH_BYTES, MAX_BATCH_BYTES = 64 << 10, 8 << 20
 FAST_REQUEST_SECONDS, SLOW_REQUEST_SECONDS = 0.04, 0.2
 MIN_OVERDUE_SECONDS = 0.1
@@ -42,14 +42,18 @@ class LinkEstimate:
         self.overdue_seconds = 2 * MIN_OVERDUE_SECONDS
         self._durations: deque[float] = deque(maxlen=9)
 
-    def record_request(self, byte_count: int, seconds: float) -> None:
+    def record_request(self, byte_count: int, seconds: float, *, is_shared: bool) -> None:
+        """`is_shared`: the source also serves other learners, or is one."""
         self._durations.append(seconds)
         median_seconds = statistics.median(self._durations.copy())
         self.overdue_seconds = max(MIN_OVERDUE_SECONDS, OVERDUE_FACTOR * median_seconds)
         if median_seconds > SLOW_REQUEST_SECONDS:
-            self.stream_count = max(MIN_STREAM_COUNT, self.stream_count - 1)
             self.batch_bytes = max(MIN_BATCH_BYTES, self.batch_bytes // 2)
-        elif median_seconds < SLOW_REQUEST_SECONDS / 2:
+        # Among learners, few streams finish a chunk sooner, so that it can be forwarded. A lone
+        # learner needs many, since each gets a small share of a link that an all-reduce fills.
+        if is_shared and median_seconds > SLOW_REQUEST_SECONDS:
+            self.stream_count = max(MIN_STREAM_COUNT, self.stream_count - 1)
+        elif not is_shared or median_seconds < SLOW_REQUEST_SECONDS / 2:
             self.stream_count = min(MAX_STREAM_COUNT, self.stream_count + 1)
         if max(seconds, median_seconds) < FAST_REQUEST_SECONDS:
             self.batch_bytes = min(MAX_BATCH_BYTES, max(self.batch_bytes, 2 * byte_count))
