@@ -27,7 +27,10 @@ class Mutation:
 
 MUTATIONS = {
     "commit with one acknowledgement missing": Mutation(
-        commit.try_commit, "< len(state.epoch.groups)", "< max(1, len(state.epoch.groups) - 1)", ("P1",)
+        commit.try_commit,
+        "< len(state.epoch.groups)",
+        "< max(1, len(state.epoch.groups) - 1)",
+        ("P1",),
     ),
     "commit despite a checksum mismatch": Mutation(
         commit.try_commit, "if count < len(state.epoch.groups)", "if False", ("P1",)
@@ -76,10 +79,17 @@ MUTATIONS = {
         ("P1", "P3"),
     ),
     "start an epoch without a group of the previous one": Mutation(
-        membership.find_missing_confirmation, "voters.isdisjoint(previous.groups)", "False", ("P1", "P3", "P6"), 1214
+        membership.find_missing_confirmation,
+        "voters.isdisjoint(previous.groups)",
+        "False",
+        ("P1", "P3", "P6"),
+        1214,
     ),
     "recover without proof": Mutation(
-        recovery.try_recover, "= _find_missing_proof(state, epoch, newer)", "= None", ("P1", "P3", "P6")
+        recovery.try_recover,
+        "= _find_missing_proof(state, epoch, newer)",
+        "= None",
+        ("P1", "P3", "P6"),
     ),
     "replace a step that may have been saved": Mutation(
         carry.find_carried_step, "if not acknowledgements:", "if True:", ("P1", "P6")
@@ -94,7 +104,10 @@ MUTATIONS = {
         checkpoints.end_write, "if write.is_intact:", "if True:", ("P7",)
     ),
     "truncate the log past the checkpoint": Mutation(
-        checkpoints.update_retention, "Retain(steps, floor)", "Retain(steps, state.saved_step)", ("P7",)
+        checkpoints.update_retention,
+        "Retain(steps, floor)",
+        "Retain(steps, state.saved_step)",
+        ("P7",),
     ),
     "lose the batch of a removed group": Mutation(
         schedule.plan_schedule, "returned.append(batch_index)", "pass", ("P8",)
@@ -105,7 +118,7 @@ MUTATIONS = {
     "never remove a silent group": Mutation(
         detector.detect_failures, "_remove_silent_groups(", "print and (", ("P5",)
     ),
-}  # fmt: skip
+}
 
 
 def apply_mutation(monkeypatch, mutation):
@@ -114,7 +127,9 @@ def apply_mutation(monkeypatch, mutation):
     namespace = {}
     mutated = source.replace(mutation.original, mutation.replacement)
     exec(mutated, dict(mutation.function.__globals__), namespace)
-    monkeypatch.setattr(mutation.function, "__code__", namespace[mutation.function.__name__].__code__)
+    monkeypatch.setattr(
+        mutation.function, "__code__", namespace[mutation.function.__name__].__code__
+    )
 
 
 @pytest.mark.parametrize("mutation", MUTATIONS.values(), ids=MUTATIONS)

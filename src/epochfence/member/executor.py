@@ -323,18 +323,16 @@ class RankExecutor:
             self._server.add_update(update)
             return self._store_update(update, command.stripe)
 
-        stored = self._run_in_pool(seal_and_store)
-
-        def compute_checksum() -> None:
+        def compute_checksum(stored: Future[float | None]) -> None:
             manifest = self._applied = self.shard.compute_manifest()
-            stored.add_done_callback(
-                partial(self._reply_applied, command.request_id, manifest, update)
-            )
+            reply = partial(self._reply_applied, command.request_id, manifest, update)
+            stored.add_done_callback(reply)
 
         def apply_update() -> None:
             self.has_unsaved_step = self.is_speculation_valid = True
             self._call_apply_update(update, link)
-            self._read_state(compute_checksum)
+            # Started earlier, the write would take memory bandwidth from the critical path.
+            self._read_state(partial(compute_checksum, self._run_in_pool(seal_and_store)))
 
         self._run_on_trainer(apply_update)
 

@@ -113,7 +113,9 @@ def select_snapshot(state: JobState, learner: Group) -> Snapshot:
         # Learners on one snapshot serve each other, which is worth a longer replay.
         is_shared = any(group.heal.snapshot == newest for group in state.groups)
         max_lag = min(steps_per_shard, 32) / (2 if is_shared else 8)
-        if can_replay or state.is_at_head(learner) or state.saved_step - newest.step <= max_lag:
+        # The removals that stall a job may have taken every copy of some chunks.
+        is_recent = not state.causes and state.saved_step - newest.step <= max_lag
+        if can_replay or state.is_at_head(learner) or is_recent:
             return newest
     start_checkpoint(state)
     # Without a new checkpoint, a stalled job's members still serve the head from memory.

@@ -8,6 +8,7 @@ from functools import cached_property
 import numpy as np
 
 from epochfence.errors import ConfigurationError
+from epochfence.protocol.records import MAX_GROUP_COUNT
 from epochfence.state.layout import copy_elements
 from epochfence.state.manifest import (
     ChunkSet,
@@ -22,7 +23,6 @@ from epochfence.state.manifest import (
 from epochfence.state.memory import Array, BufferPool, allocate_buffer, map_parallel
 
 GROUP_SUM_KEY = "epochfence.group_sum"
-MAX_GROUP_COUNT = 65536
 BLOCK_BYTES = 4 << 20
 """A block is copied and then range-checked while it is in the cache."""
 MIN_PARALLEL_PIECE_BYTES = 256 << 10
