@@ -8,6 +8,7 @@ from typing import Annotated
 import typer
 
 from epochfence.errors import ConfigurationError
+from epochfence.quorum.settings import AppliedSteps
 
 
 class LogFormat(StrEnum):
@@ -76,3 +77,10 @@ BatchLookaheadOption = Annotated[
     int, typer.Option(help="Steps for which a group keeps its batches across an epoch change.")
 ]
 CheckpointIntervalOption = Annotated[int, typer.Option(help="The most steps between checkpoints.")]
+AppliedStepsOption = Annotated[
+    AppliedSteps,
+    typer.Option(
+        help="For a step that survivors have applied when a group fails: abort it, or carry it "
+        "into the next epoch with that group's unverified gradient."
+    ),
+]

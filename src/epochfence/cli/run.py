@@ -143,6 +143,7 @@ def run_members(
     reconfiguration_hold: options.ReconfigurationHoldOption = QuorumSettings.reconfiguration_hold,
     batch_lookahead: options.BatchLookaheadOption = QuorumSettings.batch_lookahead,
     checkpoint_interval: options.CheckpointIntervalOption = QuorumSettings.checkpoint_interval,
+    applied_steps: options.AppliedStepsOption = QuorumSettings.applied_steps,
 ) -> None:
     """Start, supervise and restart members, and a quorum service if none is given."""
     import asyncio
@@ -184,6 +185,7 @@ def run_members(
             reconfiguration_hold,
             batch_lookahead,
             checkpoint_interval,
+            applied_steps,
         )
     )
     if not has_service and (service_options or http):

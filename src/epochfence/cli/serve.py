@@ -30,6 +30,7 @@ def run_service(
     reconfiguration_hold: options.ReconfigurationHoldOption = QuorumSettings.reconfiguration_hold,
     batch_lookahead: options.BatchLookaheadOption = QuorumSettings.batch_lookahead,
     checkpoint_interval: options.CheckpointIntervalOption = QuorumSettings.checkpoint_interval,
+    applied_steps: options.AppliedStepsOption = QuorumSettings.applied_steps,
     http: options.HttpOption = None,
     history_directory: options.HistoryDirectoryOption = None,
     token_file: options.TokenFileOption = None,
@@ -53,6 +54,7 @@ def run_service(
         reconfiguration_hold,
         batch_lookahead,
         checkpoint_interval,
+        applied_steps,
     )
     http_address = None if http is None else parse_address(http)
     token = load_token(token_file=token_file)

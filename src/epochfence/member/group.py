@@ -239,6 +239,8 @@ class GroupMachine:
                 self._handle_proposal(message)
             case messages.Exclude():
                 self._handle_exclusion(message)
+            case messages.QueryStage() if isinstance(role, StepDriver):
+                role.report_stage()
             case messages.OpenTransfer() if isinstance(role, HealDriver):
                 role.open_transfer(message)
             case messages.Follow() if isinstance(role, HealDriver):

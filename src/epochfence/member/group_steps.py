@@ -23,6 +23,7 @@ from epochfence.protocol.service_messages import (
     Directive,
     GradientRejected,
     ReduceFailed,
+    StageReport,
     StorageFailed,
     ToService,
 )
@@ -143,6 +144,10 @@ class StepDriver:
             self._rollbacks.clear()
         if epoch.number != self.epoch.number:
             self._enter_epoch(epoch, directive.addresses or {})
+
+    def report_stage(self) -> None:
+        order = (self.epoch.number, self.step, self.attempt)
+        self._context.send_message(StageReport(*order, self._is_applied))
 
     def repeat_outcome(self) -> None:
         if self._outcome is not None:

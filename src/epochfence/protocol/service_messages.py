@@ -93,6 +93,13 @@ class AbortedResult(Record, frozen=True):
     checksums: Checksums
 
 
+class StageReport(Message, frozen=True):
+    epoch: int
+    step: int
+    attempt: int
+    is_applied: bool
+
+
 class Acknowledge(Message, frozen=True):
     acknowledgement: Acknowledgement
     update_bytes: int = 0
@@ -272,6 +279,10 @@ class DescribeState(Message, frozen=True):
     """A request for a digest of each tensor."""
 
 
+class QueryStage(Message, frozen=True):
+    """A request for a StageReport."""
+
+
 class Release(Message, frozen=True):
     """The group's processes may exit."""
 
@@ -319,10 +330,10 @@ ToService = (
     Hello | Report | Heartbeat | KeepAlive | ProposalSynced | Acknowledge | ReduceFailed
     | GradientRejected | StorageFailed | CheckpointWritten | TensorDigests | Position
     | GradientLayouts | TransferFailed | Leave | GroupBroken | Superseded | GetStatus | Drain
-    | Recover | RequestSnapshot
+    | Recover | RequestSnapshot | StageReport
 )  # fmt: skip
 FromService = (
     Welcome | Redirect | Refusal | Ping | Propose | Directive | Exclude | OpenTransfer | Follow
     | AbortTransfers | WriteCheckpoint | Retain | DescribeState | Release | Status
-    | CommandResult | SnapshotGrant
+    | CommandResult | SnapshotGrant | QueryStage
 )  # fmt: skip

@@ -49,6 +49,8 @@ def handle_acknowledge(state: JobState, group: Group, message: Acknowledge) -> N
     group.sync_seconds, group.aborted_results = message.sync_seconds, message.aborted_results
     if expected_batch is not None:
         group.rejected_gradient_count = 0
+    if state.causes:
+        state.request_advance()
     try_commit(state)
 
 

@@ -177,7 +177,9 @@ class QuorumMachine:
             return False
         if isinstance(message, messages.Acknowledge):
             order = message.acknowledgement.order
-        elif isinstance(message, messages.ReduceFailed | messages.GradientRejected):
+        elif isinstance(
+            message, messages.ReduceFailed | messages.GradientRejected | messages.StageReport
+        ):
             order = (message.epoch, message.step, message.attempt)
         else:
             return not (isinstance(message, messages.Position) and not group.is_learner)
@@ -211,6 +213,9 @@ class QuorumMachine:
                 state.request_advance()
             case messages.GradientLayouts():
                 group.gradient_layouts = message.layouts
+            case messages.StageReport() if state.stage_query:
+                state.stage_query.is_applied[group.id] = message.is_applied
+                state.request_advance()
             case messages.ReduceFailed():
                 commit.handle_reduce_failure(state, group, message)
             case messages.GradientRejected():

@@ -14,6 +14,7 @@ from epochfence.protocol.records import (
 from epochfence.protocol.schedule import plan_schedule
 from epochfence.protocol.service_messages import Propose
 from epochfence.quorum import transfers
+from epochfence.quorum.carrying import resolve_applied_step
 from epochfence.quorum.checkpoints import get_head_holders
 from epochfence.quorum.model import (
     Counter,
@@ -170,6 +171,7 @@ def _propose_epoch(state: JobState) -> None:
         or all(group.final_step <= state.saved_step for group in groups)
         or not all(group.is_formed for group in members)
         or not state.has_reached(_get_earliest_change(state, members))
+        or not resolve_applied_step(state, members)
     ):
         return
     record = _create_record(state, groups, [group.id for group in learners])

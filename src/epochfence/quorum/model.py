@@ -153,6 +153,13 @@ class CheckpointWrite:
     majority_seconds: float | None = None
 
 
+@dataclass(slots=True)
+class StageQuery:
+    order: tuple[int, int, int]
+    sent_at: float
+    is_applied: dict[int, bool] = field(default_factory=dict)
+
+
 class Debounce:
     """Delays a decision until its inputs stop changing, for a bounded time."""
 
@@ -205,6 +212,7 @@ class JobState:
         self.attempt = 0
         self.acknowledgements: dict[int, Acknowledgement] = {}
         self.hold: Hold | None = None
+        self.stage_query: StageQuery | None = None
         self.rejected_groups: set[int] = set()
         self.failed_links: dict[tuple[int, int], str] = {}
         self.retry_at: float | None = None

@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass
+from enum import StrEnum
 
 from epochfence.errors import ConfigurationError
 from epochfence.protocol.records import MAX_GROUP_COUNT
@@ -9,6 +10,11 @@ from epochfence.protocol.records import MAX_GROUP_COUNT
 
 def get_majority(group_count: int) -> int:
     return group_count // 2 + 1
+
+
+class AppliedSteps(StrEnum):
+    ABORT = "abort"
+    CARRY = "carry"
 
 
 @dataclass(frozen=True)
@@ -29,6 +35,13 @@ class QuorumSettings:
     """Steps for which a continuing group keeps its batches across an epoch change."""
     checkpoint_interval: int = 256
     """The most steps between checkpoints."""
+    applied_steps: AppliedSteps = AppliedSteps.ABORT
+    """What becomes of a step that survivors have applied when a group fails to acknowledge it.
+
+    CARRY saves one gradient computation per such fault, which is the longest stall after a crash.
+    It is off because the step then includes a gradient whose group's checksum was never compared.
+    Turn it on if crashes are frequent and corrupt weights are not; see journal/applied-steps.md.
+    """
 
     def __post_init__(self) -> None:
         integer_ranges = {

@@ -5,6 +5,7 @@ from functools import partial
 
 from epochfence.protocol.records import LogRecord
 from epochfence.protocol.service_messages import Leave
+from epochfence.quorum.settings import AppliedSteps
 from epochfence.testing.simulator.data_model import Disk, compute_digest
 from epochfence.testing.simulator.job import Job
 from epochfence.testing.simulator.member import MemberProcess
@@ -206,7 +207,9 @@ class FaultInjector:
         # Comparison needs a second group, and a service that has finished its recovery.
         services = list(self._job.iter_services())
         is_stable = len(services) == 1 and services[0].machine.state.is_recovered
-        if self._job.settings.min_replicas < 2 or not is_stable or len(self._job.services) > 1:
+        settings = self._job.settings
+        is_compared = settings.min_replicas > 1 and settings.applied_steps is AppliedSteps.ABORT
+        if not (is_compared and is_stable and len(self._job.services) == 1):
             return
         for member in self._choose_member():
             if member.epoch and services[0].machine.state.groups[member.group].is_member:

@@ -5,7 +5,7 @@ from typing import Any
 
 from epochfence.protocol.records import Address, LogRecord
 from epochfence.protocol.service_messages import Directive, Propose
-from epochfence.quorum.settings import QuorumSettings, get_majority
+from epochfence.quorum.settings import AppliedSteps, QuorumSettings, get_majority
 from epochfence.testing.simulator.data_model import Disk, UpdateLink, compute_digest
 from epochfence.testing.simulator.invariants import Invariants
 from epochfence.testing.simulator.member import MemberProcess
@@ -28,6 +28,7 @@ class Job:
             reconfiguration_hold=random.choice((0.0, 0.5, 2.0)),
             batch_lookahead=random.choice((2, 4)),
             checkpoint_interval=random.choice((3, 8, 256)),
+            applied_steps=AppliedSteps.CARRY if world.seed % 8 == 5 else AppliedSteps.ABORT,
         )
         self.group_size = random.choice((1, 1, 1, 2, 2, 3))
         self.compute_seconds = random.choice((0.03, 0.1, 0.1, 0.3, 1.2))

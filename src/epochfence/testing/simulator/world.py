@@ -13,6 +13,7 @@ RETRANSMIT_SECONDS = 0.1
 
 class World:
     def __init__(self, seed: int, trace: Callable[[str], None] | None) -> None:
+        self.seed = seed
         self.random = random.Random(seed)
         self.now = 0.0
         self.trace = trace
