@@ -8,6 +8,8 @@ from collections import deque
 MIN_STREAM_COUNT, MAX_STREAM_COUNT = 3, 12
 MIN_BATCH_BYTES, MAX_BATCH_BYTES = 64 << 10, 8 << 20
 FAST_REQUEST_SECONDS, SLOW_REQUEST_SECONDS = 0.04, 0.2
+FAST_PART_COUNT = 4
+"""On a fast link, further requests for a small object cost more CPU time than they save."""
 MIN_OVERDUE_SECONDS = 0.1
 OVERDUE_FACTOR = 3
 BURST_SECONDS = 0.1
@@ -40,6 +42,7 @@ class LinkEstimate:
         self.stream_count = 4
         self.batch_bytes = 1 << 20
         self.overdue_seconds = 2 * MIN_OVERDUE_SECONDS
+        self._is_fast = False
         self._durations: deque[float] = deque(maxlen=9)
 
     def record_request(self, byte_count: int, seconds: float, *, is_shared: bool) -> None:
@@ -55,9 +58,11 @@ class LinkEstimate:
             self.stream_count = max(MIN_STREAM_COUNT, self.stream_count - 1)
         elif not is_shared or median_seconds < SLOW_REQUEST_SECONDS / 2:
             self.stream_count = min(MAX_STREAM_COUNT, self.stream_count + 1)
+        self._is_fast = median_seconds < FAST_REQUEST_SECONDS
         if max(seconds, median_seconds) < FAST_REQUEST_SECONDS:
             self.batch_bytes = min(MAX_BATCH_BYTES, max(self.batch_bytes, 2 * byte_count))
 
     def count_batch_chunks(self, chunk_bytes: int, object_bytes: int) -> int:
-        share_bytes = max(4 * MIN_BATCH_BYTES, math.ceil(object_bytes / self.stream_count))
+        part_count = FAST_PART_COUNT if self._is_fast else self.stream_count
+        share_bytes = max(4 * MIN_BATCH_BYTES, math.ceil(object_bytes / part_count))
         return max(1, min(self.batch_bytes, share_bytes) // chunk_bytes)
