@@ -8,7 +8,7 @@ repetition is harmless.
 import struct
 import zlib
 from collections.abc import Iterator
-from functools import cache
+from functools import cache, lru_cache
 from typing import Any, Generic, TypeVar
 
 import msgspec
@@ -28,6 +28,7 @@ def _encode_header(length: int, crc: int, sequence: int) -> bytes:
     return fields + zlib.crc32(fields).to_bytes(4, "little")
 
 
+@lru_cache(maxsize=4)  # The connections of a broadcast mostly have equal sequence numbers.
 def number_frame(frame: bytes, sequence: int) -> bytes:
     """Return `frame` with a sequence number, so that a broadcast is encoded only once."""
     length, crc, _ = _FIELDS.unpack_from(frame)

@@ -36,6 +36,8 @@ PAUSE_SECONDS = 0.4
 PING_SECONDS = 0.5
 STATUS_CACHE_SECONDS_PER_GROUP = 2e-4
 NO_STORAGE_RETRY_SECONDS = 2.0
+_SESSION_MESSAGES = (messages.Heartbeat, messages.GroupBroken, messages.Superseded)
+_ATTEMPT_MESSAGES = (messages.ReduceFailed, messages.GradientRejected, messages.StageReport)
 
 
 class QuorumMachine:
@@ -169,25 +171,20 @@ class QuorumMachine:
     @staticmethod
     def _is_current(state: JobState, group: Group, message: ToService) -> bool:
         """The fence. A session fixes the term and incarnation; this checks the rest."""
-        if isinstance(message, messages.Heartbeat | messages.GroupBroken | messages.Superseded):
-            return True
-        if isinstance(message, messages.Report):
-            return not group.is_formed
-        if not (group.is_formed and state.is_recovered):
-            return False
         if isinstance(message, messages.Acknowledge):
             order = message.acknowledgement.order
-        elif isinstance(
-            message, messages.ReduceFailed | messages.GradientRejected | messages.StageReport
-        ):
+        elif isinstance(message, _SESSION_MESSAGES):
+            return True
+        elif isinstance(message, _ATTEMPT_MESSAGES):
             order = (message.epoch, message.step, message.attempt)
+        elif isinstance(message, messages.Report):
+            return not group.is_formed
+        elif isinstance(message, messages.Position):
+            return group.is_learner and state.is_recovered
         else:
-            return not (isinstance(message, messages.Position) and not group.is_learner)
-        return group.is_member and order == (
-            state.epoch_number,
-            state.saved_step + 1,
-            state.attempt,
-        )
+            return group.is_formed and state.is_recovered
+        is_member = group.is_member and group.is_formed
+        return is_member and order == (state.epoch_number, state.saved_step + 1, state.attempt)
 
     def _handle_group_message(self, state: JobState, group: Group, message: ToService) -> None:
         match message:
