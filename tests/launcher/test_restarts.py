@@ -113,8 +113,52 @@ def test_failure_after_the_last_step_is_reported_and_not_restarted(workspace):
 def test_broken_script_gives_up(workspace):
     command = ("--", sys.executable, "-c", "pritn(1)")
     launcher = workspace.run_command("run", "--groups=2", *command, exit_code=8)
-    assert "NameError" in launcher.stderr
-    assert "times before any step was saved" in launcher.stderr.splitlines()[-1]
+    last_line = launcher.stderr.splitlines()[-1]
+    assert "times before any step was saved" in last_line
+    assert "exited with code 1 after NameError: name 'pritn' is not defined" in last_line
+
+
+@pytest.mark.parametrize(
+    ("script", "expected_suffix"),
+    [
+        (
+            "echo '[rank0]: a.b.DataError: x' >&2; echo warning >&2; exit 1",
+            " after a.b.DataError: x",
+        ),
+        ("echo AssertionError >&2; exit 1", " after AssertionError"),
+        ("echo '    raise ValueError(x)' >&2; exit 1", "exited with code 1"),
+        ("echo 'ValueError: handled' >&2; exit 3", "exited with code 3"),
+    ],
+)
+def test_final_error_names_only_an_uncaught_exception(workspace, script, expected_suffix):
+    launcher = workspace.run_command(
+        "run", "--max-restarts=0", "--", "sh", "-c", script, exit_code=8
+    )
+    assert launcher.stderr.splitlines()[-1].endswith(expected_suffix)
+
+
+def test_interrupted_job_ends_with_its_resume_command(workspace):
+    launcher = workspace.start_command("run", "--data-dir=job", *create_program_command())
+    wait_for_steps(launcher.wait_for_address(), 0)
+    launcher.process.send_signal(signal.SIGINT)
+    assert launcher.wait_for_exit() == 130
+    drained_step = launcher.wait_for_matches(r"was drained at saved step (\d+)")[0]
+    assert launcher.stderr.splitlines()[-1].endswith(
+        f"stopped at saved step {drained_step}; to resume, repeat the command with --data-dir job"
+    )
+
+
+def test_stopping_a_duplicate_launcher_does_not_drain_the_running_group(workspace):
+    launcher = workspace.start_command("run", *create_program_command())
+    quorum = launcher.wait_for_address()
+    before = wait_for_steps(quorum, 0)
+    arguments = (f"--quorum={quorum}", "--data-dir=duplicate", "--drain-timeout=2")
+    duplicate = workspace.start_command("run", *arguments, *create_program_command())
+    duplicate.wait_for_matches("already runs this group")
+    duplicate.wait_for_matches("duplicate process")
+    duplicate.process.send_signal(signal.SIGINT)
+    assert duplicate.wait_for_exit() == 130
+    assert wait_for_steps(quorum, 0).epoch == before.epoch
 
 
 def test_max_restarts_bounds_the_starts(workspace):

@@ -10,9 +10,9 @@ from enum import Enum, auto
 
 from epochfence.errors import RefusedError
 from epochfence.launcher.environment import LOOPBACK_HOST, create_rank_environment, reserve_port
-from epochfence.launcher.output import STDERR, STDOUT, create_line_writer
+from epochfence.launcher.output import STDERR, STDOUT, ExceptionRecorder, create_line_writer
 from epochfence.launcher.placement import Assignment
-from epochfence.launcher.policy import FailureHistory, HealthMonitor
+from epochfence.launcher.policy import CONNECTED_STATES, FailureHistory, HealthMonitor
 from epochfence.launcher.process import ChildProcess, describe_exit, start_process
 from epochfence.launcher.rendezvous import RendezvousClient
 from epochfence.launcher.settings import LauncherSettings, PrefixMode, RestartScope
@@ -25,6 +25,7 @@ logger = logging.getLogger(__name__)
 CHECK_SECONDS = 0.05
 STALE_STATUS_SECONDS = 0.25
 """A status from this soon after a start may describe the previous processes."""
+UNCAUGHT_EXCEPTION_EXIT_CODE = 1
 
 
 class Outcome(Enum):
@@ -55,7 +56,11 @@ class GroupSupervisor:
                 self.group, ranks.start // len(ranks), settings.group_size // len(ranks)
             )
         self._processes: dict[int, ChildProcess] = {}
+        self._recorders: dict[int, ExceptionRecorder] = {}
+        self._raising_rank: int | None = None
         self._is_stopping = False
+        self._is_duplicate = watcher.get_group_state(self.group) in CONNECTED_STATES
+        """The group's session at the service predates this launcher, so it is another's."""
 
     @property
     def is_running(self) -> bool:
@@ -66,6 +71,8 @@ class GroupSupervisor:
 
     async def supervise_ranks(self) -> Outcome:
         """Restart the ranks until they exit with code 0. Cancelling this kills them."""
+        if self._is_duplicate:
+            self._log_event(logging.WARNING, "another launcher or process already runs this group")
         while not self._is_stopping:
             started_at = time.monotonic()
             if (cause := await self._run_ranks()) is None:
@@ -74,7 +81,7 @@ class GroupSupervisor:
                 break
             await self._watcher.refresh_status()
             backoff = self.failures.record_failure(
-                f"in group {self.group}, {cause}",
+                f"in group {self.group}, {cause}{self._describe_exception()}",
                 time.monotonic() - started_at,
                 self._watcher.saved_step,
             )
@@ -83,6 +90,13 @@ class GroupSupervisor:
             self._log_event(logging.WARNING, f"{cause}; restarting in {backoff:g} s")
             await asyncio.sleep(backoff)
         return Outcome.STOPPED
+
+    def _describe_exception(self) -> str:
+        """Return a suffix for the cause of the last failure, whose output must be flushed."""
+        if self._raising_rank is None:
+            return ""
+        exception = self._recorders[self._raising_rank].last_exception
+        return f" after {exception}" if exception else ""
 
     def _find_final_outcome(self, cause: str) -> Outcome | None:
         watcher, max_restarts = self._watcher, self._settings.max_restarts
@@ -98,6 +112,7 @@ class GroupSupervisor:
     async def _run_ranks(self) -> str | None:
         """Run the ranks once. Return the cause of the failure, or None."""
         self.health = HealthMonitor(self._settings.silence_timeout)
+        self._raising_rank = None
         async with AsyncExitStack() as stack:
             master = await self._agree_on_master(stack)
             try:
@@ -137,11 +152,14 @@ class GroupSupervisor:
         variables = create_rank_environment(
             settings, self._assignment, rank, master, self.failures.total_count
         )
+        self._recorders[rank] = ExceptionRecorder(
+            create_line_writer(STDERR, "" if settings.prefix_mode is PrefixMode.NONE else prefix)
+        )
         process = start_process(
             settings.command,
             {**self._environment, **variables},
             create_line_writer(STDOUT, prefix if settings.prefix_mode is PrefixMode.ALL else ""),
-            create_line_writer(STDERR, "" if settings.prefix_mode is PrefixMode.NONE else prefix),
+            self._recorders[rank].record_lines,
         )
         return await stack.enter_async_context(process)
 
@@ -155,6 +173,8 @@ class GroupSupervisor:
             if not (running and is_finished and watcher.get_group_state(self.group) == "finished"):
                 for rank, process in self._processes.items():
                     if process.exited.done() and (exit_code := process.exited.result()):
+                        if exit_code == UNCAUGHT_EXCEPTION_EXIT_CODE:
+                            self._raising_rank = rank
                         return f"rank {rank} {describe_exit(exit_code)}"
             if not running:
                 return round_end.reason if round_end and not watcher.is_job_finished else None
@@ -162,6 +182,7 @@ class GroupSupervisor:
                 return round_end.reason
             if watcher.requested_at > started_at + STALE_STATUS_SECONDS:
                 state = watcher.get_group_state(self.group)
+                self._is_duplicate &= state in CONNECTED_STATES
                 if fault := self.health.find_fault(state, watcher.requested_at):
                     return fault
             await asyncio.wait(running, timeout=CHECK_SECONDS, return_when=asyncio.FIRST_COMPLETED)
@@ -175,6 +196,7 @@ class GroupSupervisor:
 
         The service drains the group. A scheduler may already have signalled the members, and a
         second SIGTERM would end them at once, so only groups that it cannot drain get one.
+        A duplicate also gets one, since the service would drain the other launcher's group.
         """
         self._is_stopping = True
         if self.rendezvous:
@@ -183,7 +205,8 @@ class GroupSupervisor:
             return
         answer = None
         await self._watcher.refresh_status()
-        if time.monotonic() - self._watcher.requested_at < REQUEST_TIMEOUT_SECONDS:
+        is_reachable = time.monotonic() - self._watcher.requested_at < REQUEST_TIMEOUT_SECONDS
+        if is_reachable and not self._is_duplicate:
             with suppress(RefusedError):
                 command = Drain(self.group, force=True)
                 answer = await self._watcher.send_command(command, self._settings.drain_timeout)

@@ -66,11 +66,26 @@ class Launcher:
         except _SignalReceivedError:
             name = signal.Signals(self._signals[0]).name
             logger.info("received %s; draining. A second signal kills the members.", name)
+            await self._stop_groups()
+            await self._log_resume_command()
             return 128 + self._signals[0]
         finally:
             await self._stop_groups()
             await _cancel_tasks(self._background)
         return ExitCode.SUCCESS
+
+    async def _log_resume_command(self) -> None:
+        """Stop the service first, so that this is the last line of the log."""
+        if self._settings.service is None:
+            return
+        await self._watcher.refresh_status()
+        await _cancel_tasks(self._background)
+        if self._watcher.saved_step:
+            logger.info(
+                "stopped at saved step %d; to resume, repeat the command with --data-dir %s",
+                self._watcher.saved_step,
+                self._settings.data_directory,
+            )
 
     def _start_task(self, coroutine: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
         self._background.append(asyncio.create_task(coroutine))

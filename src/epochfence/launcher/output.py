@@ -1,6 +1,7 @@
 """Copies the output of child processes to the launcher's, in whole lines."""
 
 import os
+import re
 import select
 import threading
 from collections.abc import Callable
@@ -9,6 +10,10 @@ from contextlib import suppress
 STDOUT, STDERR = 1, 2
 READ_BYTES = 1 << 16
 MAX_LINE_BYTES = 16 << 20
+_EXCEPTION_LINE = re.compile(
+    rb"^(?:\[rank\d+\]: )?((?:\w+\.){0,16}\w{0,64}(?:Error|Exception)(?:: [^\r\n]{0,500}|$))", re.M
+)
+"""The last line of a Python traceback, after the optional prefix of torch.distributed."""
 
 LineHandler = Callable[[bytes], None]
 """Receives one or more whole lines."""
@@ -33,6 +38,19 @@ def create_line_writer(descriptor: int, prefix: str = "") -> LineHandler:
                         select.select([], [descriptor], [])
 
     return write_lines
+
+
+class ExceptionRecorder:
+    """Passes lines on to `handle_lines`, and keeps the last one that names a Python exception."""
+
+    def __init__(self, handle_lines: LineHandler) -> None:
+        self._handle_lines = handle_lines
+        self.last_exception: str | None = None
+
+    def record_lines(self, lines: bytes) -> None:
+        self._handle_lines(lines)
+        if matches := _EXCEPTION_LINE.findall(lines):
+            self.last_exception = matches[-1].decode(errors="replace")
 
 
 def copy_lines(descriptor: int, handle_lines: LineHandler, terminators: bytes) -> None:

@@ -13,7 +13,7 @@ STABLE_SECONDS = 60.0
 MAX_START_FAILURES_OF_ALL = 3
 MAX_START_FAILURES_OF_ONE = 7
 MAX_STALLED_FAILURES_OF_ALL = 6
-_CONNECTED_STATES = frozenset({"training", "spare", "draining", "healing", "ready", "backoff"})
+CONNECTED_STATES = frozenset({"training", "spare", "draining", "healing", "ready", "backoff"})
 
 
 class HealthMonitor:
@@ -29,7 +29,7 @@ class HealthMonitor:
         """Return why the group must be killed, given its `state` at time `now`."""
         if state != self._state:
             self._state, self._changed_at = state, now
-        self.has_connected |= state in _CONNECTED_STATES
+        self.has_connected |= state in CONNECTED_STATES
         duration = now - self._changed_at
         if state == "hung" and duration >= STACK_LOG_SECONDS:
             return "the service removed it as hung"
