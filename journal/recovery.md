@@ -42,6 +42,7 @@ First run: 2 of 200 seeds failed; then 54 of 3,000; 16 of 6,000; 11 of 12,000.
 | 1681 | **A saved step was replaced.** A late report raised the attempt by one; the next recovery read that retry as proof that the step was not saved. | Adopt the reported attempt instead of starting a new one. |
 | 1793 | A storage failure that was reported just before a service crash was never repeated. | It is the attempt's outcome and is resent. |
 | 3212 | **A checkpoint was recorded with one copy.** Checkpoint ids restart in each term, and a write of the old term completed the new one. | The leader maps them to its own request ids. |
+| 8992 | A held boundary never ended when one reserved learner failed and another was ready. | The hold ends once, whatever becomes of its learners. |
 
 Duplicated messages were first planned as a simulator fault. A late duplicate of a held directive
 would hold a group for ever, and each message type had its own such case, so frames got sequence

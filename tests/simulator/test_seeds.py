@@ -17,6 +17,7 @@ REGRESSION_SEEDS = {
     1793: "a storage failure is lost in a restart of the service",
     1948: "a silent member keeps an unobtainable initial state",
     3212: "a checkpoint id of an earlier term completes a new checkpoint",
+    8992: "a hold never ends after one of its reserved learners fails",
 }
 
 

@@ -68,6 +68,7 @@ class RankExecutor:
         self.has_unsaved_step = False
         self.is_speculation_valid = False
         self._gradients: GradientBuffer | None = None
+        self._update_write: Future[float | None] | None = None
         # Of the event loop.
         self._head: StepValue | None = None
         self._update: Update | None = None
@@ -171,7 +172,7 @@ class RankExecutor:
                 self._reaffirm_step(command)
             case ranks.Rollback():
                 self._healer.stop()
-                self._run_on_trainer(partial(self._roll_back, command.request_id))
+                self._run_on_trainer(partial(self._roll_back, command))
             case ranks.Heal():
                 if command.checkpoint is not None:
                     self._run_in_pool(partial(self._bind_job, command.job_id))
@@ -332,7 +333,9 @@ class RankExecutor:
             self.has_unsaved_step = self.is_speculation_valid = True
             self._call_apply_update(update, link)
             # Started earlier, the write would take memory bandwidth from the critical path.
-            self._read_state(partial(compute_checksum, self._run_in_pool(seal_and_store)))
+            stored = self._run_in_pool(seal_and_store)
+            self._update_write = stored if command.stripe else self._update_write
+            self._read_state(partial(compute_checksum, stored))
 
         self._run_on_trainer(apply_update)
 
@@ -418,7 +421,7 @@ class RankExecutor:
 
         self.queue.put_item(announce_step)
 
-    def _roll_back(self, request_id: int) -> None:
+    def _roll_back(self, command: ranks.Rollback) -> None:
         shard = self.shard
         if shard.position[0] == NO_STEP:
             shard.save(shard.compute_manifest(), 0, "")
@@ -427,9 +430,11 @@ class RankExecutor:
         if self.has_unsaved_step:
             self.has_unsaved_step = self.is_speculation_valid = False
         aborted_checksum, self._applied = self._applied.checksum if self._applied else "", None
-        self._send_reply(
-            ranks.RankPosition(*shard.position, request_id, aborted_checksum=aborted_checksum)
-        )
+        reply = ranks.RankPosition(*shard.position, command.request_id, 0.0, aborted_checksum)
+        if command.waits_for_disk and self._update_write is not None:
+            self._update_write.add_done_callback(lambda _: self._send_reply(reply))
+        else:
+            self._send_reply(reply)
 
     @staticmethod
     def _raise_released(reason: str) -> None:

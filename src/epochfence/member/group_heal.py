@@ -27,7 +27,7 @@ class HealDriver:
         self._warmup: Gather[ranks.Computed] | None = None
         self._rollback: Gather[ranks.RankPosition] = context.create_gather()
         context.broadcast_command(ranks.CancelReduce())
-        context.broadcast_command(ranks.Rollback(self._rollback.request_id))
+        context.broadcast_command(ranks.Rollback(self._rollback.request_id, waits_for_disk=True))
 
     @property
     def transfer(self) -> TransferRecord | None:
@@ -115,4 +115,5 @@ class HealDriver:
         )
         if position != self._reported and self._context.is_synchronized:
             self._reported = position
-            self._context.send_message(position)
+            # A group whose disk hangs must not be admitted again.
+            self._context.send_when_durable(position)

@@ -68,7 +68,11 @@ def check_verdict(token: str, challenge: bytes, response: bytes, verdict: bytes)
     _, _, channel, nonce, _ = RESPONSE.unpack(response)
     code, signature = VERDICT.unpack(verdict)
     if code == _WRONG_TOKEN:
-        raise RefusedError("the remote side rejected the token; check EPOCHFENCE_TOKEN")
+        problem = "rejected the token" if token else "requires a token"
+        raise RefusedError(
+            f"the remote side {problem}; check --token-file, EPOCHFENCE_TOKEN_FILE or "
+            "EPOCHFENCE_TOKEN"
+        )
     expected = _sign(token, b"server", challenge, channel, nonce)
     if code != _ACCEPTED or not hmac.compare_digest(signature, expected):
         raise ProtocolError("the remote side did not prove that it has the token")

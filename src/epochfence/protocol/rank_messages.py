@@ -107,6 +107,8 @@ class Rollback(Message, frozen=True):
     """Restores the last saved state if a later step is applied. Answered with RankPosition."""
 
     request_id: int
+    waits_for_disk: bool = False
+    """Answer only once the last write of an update has ended."""
 
 
 class Heal(Message, frozen=True):

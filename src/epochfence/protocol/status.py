@@ -54,6 +54,7 @@ class Status(Message, frozen=True, omit_defaults=False):
     epoch: int
     """0 before the first epoch."""
     saved_step: int | None
+    """None before step 0 is saved, and while a recovery has not established it."""
     groups: tuple[int, ...]
     """The groups of the epoch."""
     transfers: tuple[TransferStatus, ...]

@@ -2,7 +2,7 @@
 
 from epochfence.protocol.records import STRIPE_COPY_COUNT
 from epochfence.quorum import departures
-from epochfence.quorum.membership import is_admissible, select_holders
+from epochfence.quorum.membership import get_ready_learners, is_admissible, select_holders
 from epochfence.quorum.model import Group, Hold, JobState
 from epochfence.quorum.removal import get_backoff, require_epoch_change
 
@@ -14,7 +14,9 @@ MAX_HOLD_DOUBLINGS = 3
 def _estimate_catch_up(state: JobState, group: Group) -> float | None:
     """Return the seconds until a close learner matches the commit that is being announced."""
     position = group.position
-    if position is None or not is_admissible(state, group) or state.now < group.heal.reserve_at:
+    if position is None or not is_admissible(state, group):
+        return None
+    if state.now < max(group.heal.reserve_at, group.eligible_at):
         return None
     if group.heal.transfer is None or group.heal.progress_marker[:1] == (0,):
         return None
@@ -76,7 +78,7 @@ def resolve_hold(state: JobState) -> None:
     for group in pending:
         group.heal.missed_hold_count += 1
         group.heal.reserve_at = state.now + get_backoff(0.1, group.heal.missed_hold_count, 10.0)
-    hold.reserved = [group for group in hold.reserved if group not in pending]
+    hold.reserved, hold.is_resolved = [], True
     if hold.is_voluntary_change:
         members = state.get_members()
         for group in members:
@@ -85,9 +87,7 @@ def resolve_hold(state: JobState) -> None:
         if _needs_other_holders(state, members):
             require_epoch_change(state, "the holders changed")
         # An admission adds no cause: if the learner dies first, the epoch goes on.
-        if state.causes or any(
-            is_admissible(state, group) and state.is_at_head(group) for group in hold.reserved
-        ):
+        if state.causes or get_ready_learners(state):
             return
     state.hold = None
     state.send_message(state.get_members(), state.create_directive())

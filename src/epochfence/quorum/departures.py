@@ -31,6 +31,12 @@ def handle_drain(state: JobState, connection: int, command: Drain) -> None:
         failure = f"group {command.group} is outside 0..{len(state.groups) - 1}"
     elif not group.is_formed:
         failure = f"group {group.id} is not connected"
+    elif not state.is_recovered:
+        # No step is running, and the group's report stays with the recovery.
+        group.removal_cause = "was drained"
+        group.drain_connections.append(connection)
+        release_group(state, group)
+        return
     elif group.is_member and len(remaining) < state.settings.min_replicas and not command.force:
         failure = (
             f"draining group {group.id} would leave {len(remaining)} groups, below "

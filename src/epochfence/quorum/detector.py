@@ -10,6 +10,7 @@ from epochfence.quorum.removal import remove_member
 
 GRACE_SECONDS = 2.0
 SETTLE_LIMIT_TIMEOUTS = 3
+LINK_RETRY_SECONDS = 5.0
 
 
 def grant_grace(state: JobState) -> None:
@@ -64,13 +65,17 @@ def _remove_hung_groups(state: JobState, members: list[Group], waiting: set[int]
     )
     if len(voters) < 2:
         voters = {group.id for group in members}
+    if 2 * len(voters.intersection(state.acknowledgements)) >= len(voters):
+        # The all-reduce has ended for most, so a group that is still in it is the one that lags.
+        waiting = waiting.intersection(state.acknowledgements)
     waiting_count = len(waiting & voters)
+    can_continue = waiting_count >= state.settings.min_replicas
     for group in members:
         if (
             group.id in waiting
             or group.id in state.acknowledgements
-            or state.now < group.heartbeat_at + group.heartbeat.extension_seconds
-            or 2 * waiting_count <= len(voters) - (group.id in voters)
+            or state.is_extended(group)
+            or not (can_continue or 2 * waiting_count > len(voters) - (group.id in voters))
         ):
             group.blocking_since = None
         elif group.blocking_since is None:
@@ -91,7 +96,10 @@ def remove_link_cover(state: JobState, links: Mapping[tuple[int, int], str]) -> 
         peers = {group for link in covered for group in link} - {chosen}
         partner = f" with {format_groups(peers)}" if peers else ""
         cause = f"cannot all-reduce{partner}: {reasons[covered[0]]}"
-        remove_member(state, state.groups[chosen], cause)
+        removed = state.groups[chosen]
+        remove_member(state, removed, cause)
+        # It still holds the head, so the epoch that removes it would admit it again.
+        removed.eligible_at = max(removed.eligible_at, state.now + LINK_RETRY_SECONDS)
         for link in covered:
             del reasons[link]
 

@@ -74,7 +74,7 @@ class QuorumMachine:
         log = [old.epoch, old.commit, *(group.heal.transfer for group in old.groups)]
         lower = Term(observed.counter, old.term.service_id)
         self._start_term(old.settings, list(filter(None, log)), lower, old.now)
-        self.state.counters = old.counters
+        self.state.counters, self.state.is_log_behind = old.counters, old.is_log_behind
         self.state.effects[:0] = old.effects
         drains = [connection for group in old.groups for connection in group.drain_connections]
         self.state.effects += map(Close, [*self._sessions, *old.leases, *drains])
@@ -288,7 +288,9 @@ class QuorumMachine:
                 self._handle_hello(state, connection, message)
             case messages.KeepAlive() if 0 <= message.group < len(state.groups):
                 group = state.groups[message.group]
-                if group.hello and group.hello.process_id == message.process_id:
+                # An epoch change cannot wait for a busy process that has also lost its session.
+                is_awaited = group.connection is None and (state.causes or state.hold)
+                if group.hello and group.hello.process_id == message.process_id and not is_awaited:
                     group.heard_at = max(group.heard_at, state.now)
             case messages.GetStatus():
                 state.send_reply(connection, self.get_status(), is_last=False)

@@ -156,15 +156,11 @@ def _create_record(state: JobState, groups: list[Group], admitted: list[int]) ->
 
 
 def _propose_epoch(state: JobState) -> None:
-    is_voluntary = state.hold is not None and state.hold.is_voluntary_change
-    if not (state.causes or is_voluntary):
+    hold = state.hold
+    if not (state.causes or (hold and hold.is_voluntary_change and hold.is_resolved)):
         return
     members, learners = state.get_members(), get_ready_learners(state)
     groups = members + learners
-    if not state.causes:
-        assert state.hold is not None
-        if not learners or not all(map(state.is_at_head, state.hold.reserved)):
-            return
     if (
         len(groups) < state.settings.min_replicas
         or state.head is None

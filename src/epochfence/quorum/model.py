@@ -132,6 +132,8 @@ class Hold:
     deadline: float
     reserved: list[Group] = field(default_factory=list)
     is_voluntary_change: bool = False
+    is_resolved: bool = False
+    """The reserved learners have caught up, failed or run out of time."""
 
 
 @dataclass(slots=True)
@@ -192,7 +194,7 @@ class JobState:
         self.directory_version = 0
         # History.
         self.is_recovered = False
-        self.is_forced = False
+        self.is_forced = self.is_log_behind = False
         self.reports: dict[int, Report] = {}
         self.reported_epochs: dict[tuple[int, Term, int], EpochRecord] = {}
         """One copy of each record in the reports, since each is as large as the job."""
@@ -291,6 +293,9 @@ class JobState:
             group.heartbeat.waiting_step == self.saved_step + 1
             and self.now - group.heartbeat_at <= self.settings.heartbeat_timeout
         )
+
+    def is_extended(self, group: Group) -> bool:
+        return self.now < group.heartbeat_at + group.heartbeat.extension_seconds
 
     def has_reached(self, deadline: float) -> bool:
         """Return whether `deadline` has passed. Otherwise request an advance at that time."""

@@ -57,7 +57,8 @@ def _find_missing_proof(
         return (
             f"job {job.job_id} has groups={job.group_count} and min_replicas={job.min_replicas}, "
             f"but the service has groups={settings.group_count} and "
-            f"min_replicas={settings.min_replicas}"
+            f"min_replicas={settings.min_replicas}; restart it with --groups {job.group_count} "
+            f"--min-replicas {job.min_replicas}"
         )
     accounted = {
         group
@@ -100,6 +101,7 @@ def _adopt_history(state: JobState, epoch: EpochRecord) -> None:
                 state.append_record(replace(transfer, state="aborted", reason=reason))
                 group.heal.transfer = None
         state.append_record(epoch)
+    state.is_log_behind |= (epoch, commit) != (state.epoch, state.commit)
     if commit and commit != state.commit:
         state.append_record(commit)
     state.job, state.epoch, state.commit = epoch.job, epoch, commit

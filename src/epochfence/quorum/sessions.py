@@ -98,7 +98,8 @@ def _compare_layouts(
         return None
     return (
         f"the {subject} of rank {ranks[0]} of group {group.id} has another layout (tensor names, "
-        "shapes, dtypes or memory orders) than the job's"
+        "shapes, dtypes or memory orders) than the job's; restore the program, or start a new job "
+        "with new data directories"
     )
 
 

@@ -15,6 +15,7 @@ from epochfence.quorum.checkpoints import get_head_holders
 from epochfence.quorum.model import Group, JobState, format_groups
 
 REPORT_DELAY_SECONDS = 2.0
+OVERDUE_STEP_COUNT = 3
 
 
 def _is_finished(state: JobState) -> bool:
@@ -36,6 +37,21 @@ def _describe_shortage(state: JobState, healthy: set[int]) -> tuple[StallKind, s
     subject = "group is" if len(healthy) == 1 else "groups are"
     text = f"{len(healthy)} healthy {subject} below min_replicas={state.settings.min_replicas}"
     return "below_minimum", text + suffix
+
+
+def _is_step_overdue(state: JobState, members: list[Group]) -> bool:
+    """Return whether the job is much slower than before, although no timeout is running."""
+    step_seconds = state.get_step_seconds()
+    if step_seconds is None or any(map(state.is_extended, members)):
+        return False
+    elapsed = state.now - max(state.commit_times[-1], state.epoch_started_at)
+    return elapsed > state.settings.progress_timeout + OVERDUE_STEP_COUNT * step_seconds
+
+
+def _get_known_saved_step(state: JobState) -> int | None:
+    """Return None while a later step than the service's last commit may be saved."""
+    is_uncertain = state.is_log_behind and state.carried and not state.commit_times
+    return state.saved_step if state.commit and state.is_recovered and not is_uncertain else None
 
 
 def find_stall(state: JobState) -> tuple[StallKind, str] | None:
@@ -64,6 +80,8 @@ def find_stall(state: JobState) -> tuple[StallKind, str] | None:
         for group in members
         if group.blocking_since and state.now - group.blocking_since > REPORT_DELAY_SECONDS
     ]
+    if not blocking and _is_step_overdue(state, members):
+        blocking = [group.id for group in members if not state.is_waiting(group)]
     return ("blocked", f"step {step} waits for {format_groups(blocking)}") if blocking else None
 
 
@@ -117,7 +135,7 @@ def create_status(state: JobState) -> Status:
         job_id=job.job_id if job else None,
         term=state.term.counter,
         epoch=state.epoch_number,
-        saved_step=state.saved_step if state.commit else None,
+        saved_step=_get_known_saved_step(state),
         groups=epoch.groups if epoch else (),
         transfers=tuple(
             _create_transfer_status(g, step_seconds) for g in state.groups if g.heal.transfer
