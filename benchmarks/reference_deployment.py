@@ -61,7 +61,10 @@ class Machine:
         if options.copy_seconds:
             self._heal_rate_limit = state_bytes / options.group_size / options.copy_seconds
             environment["EPOCHFENCE_HEAL_RATE_LIMIT"] = str(self._heal_rate_limit)
-        service_options = {"data_dir": data_directory / "service"}
+        service_options = {
+            "data_dir": data_directory / "service",
+            "applied_steps": options.applied_steps,
+        }
         if options.quorum:
             environment["EPOCHFENCE_QUORUM"] = service_options["listen"] = options.quorum
         self.cluster = cluster = Cluster(
@@ -73,6 +76,7 @@ class Machine:
                 state_bytes=state_bytes,
                 gradient_bytes=int(options.gradient_mib * MEBIBYTE),
                 compute_seconds=options.compute_seconds,
+                distinct_initial_states=options.distinct_initial_states,
             ),
             environment=environment,
             service_options=service_options,
@@ -177,9 +181,15 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--groups", type=int, default=16)
     parser.add_argument("--group-size", type=int, default=8)
     parser.add_argument("--min-replicas", type=int)
+    parser.add_argument("--applied-steps", help="the option of `epochfence serve`")
     parser.add_argument("--state-mib", type=float, default=256, help="per group")
     parser.add_argument("--gradient-mib", type=float, default=4, help="per group")
     parser.add_argument("--compute-seconds", type=float, default=1.0)
+    parser.add_argument(
+        "--distinct-initial-states",
+        action="store_true",
+        help="without it, an early restart replays from step 0 and copies nothing",
+    )
     parser.add_argument("--copy-seconds", type=float, default=40.0, help="0: no heal rate limit")
     parser.add_argument("--link-mbit", type=float, help="an external limit, for the ideal heal")
     parser.add_argument("--restart-seconds", type=float, default=0.5)

@@ -15,6 +15,7 @@ from epochfence.testing.workload import WorkloadSettings, read_workload_file
 Figures = dict[str, object]
 Interval = tuple[float, float]
 MAX_LISTED_ITEMS = 10
+NEARBY_STEP_COUNT = 8
 
 
 def summarize_values(values: Iterable[float]) -> Figures | None:
@@ -54,25 +55,37 @@ def compute_ideal_heal(plan: Plan, workload: WorkloadSettings, step_seconds: flo
     return round(workload.state_bytes / workload.group_size / rate, 3) or None
 
 
-def measure_epoch_stalls(report: Report, interval: Interval, step_seconds: float) -> Figures:
-    """A stall is the longest of the two steps that follow an epoch change, less a normal step."""
-    stalls: dict[str, list[float]] = {"removal_stall_seconds": [], "admission_stall_seconds": []}
+def measure_epoch_stalls(report: Report, interval: Interval) -> dict[str, list[float]]:
+    """Return by kind the time by which each epoch's first two steps exceed the nearby median."""
+    gaps = [later.time - earlier.time for earlier, later in pairwise(report.steps)]
+    kinds: dict[int, str] = {}
     for previous, epoch in pairwise(report.epochs):
-        steps = report.steps[epoch.first_step - 1 : epoch.first_step + 2]
-        if interval[0] <= epoch.time < interval[1] and len(steps) == 3:
-            kind = "removal" if set(previous.groups) - set(epoch.groups) else "admission"
-            gap = max(later.time - earlier.time for earlier, later in pairwise(steps))
-            stalls[f"{kind}_stall_seconds"].append(gap - step_seconds)
-    return {name: summarize_values(values) for name, values in stalls.items()}
+        if interval[0] <= epoch.time < interval[1] and 0 < epoch.first_step <= len(gaps):
+            is_removal = not set(previous.groups).issubset(epoch.groups)
+            if is_removal or epoch.first_step not in kinds:
+                kinds[epoch.first_step] = "removal" if is_removal else "admission"
+    stalls: dict[str, list[float]] = {"removal": [], "admission": []}
+    for step, kind in kinds.items():
+        nearby_gaps = gaps[max(0, step - NEARBY_STEP_COUNT) : step + NEARBY_STEP_COUNT]
+        # A late first step can shorten the second, whose computation it overlaps.
+        two_gaps = gaps[step - 1 : step + (step + 1 not in kinds)]
+        stalls[kind].append(sum(two_gaps) - len(two_gaps) * statistics.median(nearby_gaps))
+    return stalls
 
 
 def measure_phase(report: Report, plan: Plan, interval: Interval, step_seconds: float) -> Figures:
-    """Goodputs are relative to all groups saving a step every `step_seconds`."""
+    """`batch_goodput` is relative to all groups saving a step every `step_seconds`.
+
+    `stall_goodput` counts only absent groups and stalls, so drift in the step time cancels out.
+    """
     if not (steps := select_steps(report, [interval])):
         return {"step_seconds": None}
     group_count = max(len(epoch.groups) for epoch in report.epochs)
-    possible_step_count = sum(seconds for seconds, _ in steps) / step_seconds
-    batch_count = sum(count for _, count in steps)
+    total_seconds = sum(seconds for seconds, _ in steps)
+    step_rate_ratio = len(steps) * step_seconds / total_seconds
+    contributor_ratio = sum(count for _, count in steps) / group_count / len(steps)
+    stalls = measure_epoch_stalls(report, interval)
+    stall_ratio = sum(map(sum, stalls.values())) / total_seconds
     crashes = [crash for crash in plan.crashes if interval[0] <= crash.time < interval[1]]
     heals = [
         (crash.time, *heal)
@@ -83,10 +96,11 @@ def measure_phase(report: Report, plan: Plan, interval: Interval, step_seconds: 
     return {
         "crash_count": len(crashes),
         "step_seconds": summarize_values(seconds for seconds, _ in steps),
-        "step_rate_ratio": round(len(steps) / possible_step_count, 4),
-        "contributor_ratio": round(batch_count / group_count / len(steps), 4),
-        "batch_goodput": round(batch_count / group_count / possible_step_count, 4),
-        **measure_epoch_stalls(report, interval, step_seconds),
+        "step_rate_ratio": round(step_rate_ratio, 4),
+        "contributor_ratio": round(contributor_ratio, 4),
+        "batch_goodput": round(contributor_ratio * step_rate_ratio, 4),
+        "stall_goodput": round(contributor_ratio * (1 - stall_ratio), 4),
+        **{f"{kind}_stall_seconds": summarize_values(values) for kind, values in stalls.items()},
         "heal_seconds": summarize_values(end - start for _, start, end in heals),
         "absent_seconds": summarize_values(end - crash_time for crash_time, _, end in heals),
     }
