@@ -64,7 +64,7 @@ def test_exit_codes_of_unreachable_refusing_and_locked_services(workspace):
     _, quorum = workspace.start_service(1, "--token-file=token")
     workspace.run_command("drain", 0, f"--quorum={quorum}", exit_code=4)
     launcher = workspace.run_command("run", f"--quorum={quorum}", "--", "true", exit_code=4)
-    assert "rejected the token" in launcher.stderr
+    assert "requires a token" in launcher.stderr
     locked = workspace.run_command("run", "--data-dir=.", "--", "true", exit_code=5)
     assert "another service uses" in locked.stderr
 

@@ -190,3 +190,12 @@ def test_exports_are_periodic_bounded_and_end_with_the_final_step(workspace):
     names = sorted(path.name for path in (workspace.directory / "exports").iterdir())
     assert [name.rpartition("-")[0] for name in names] == ["final-step", "step"]
     assert (workspace.directory / "exports/final-step-40/rank-0.safetensors").exists()
+
+
+def test_interrupt_during_a_recovery_stall_does_not_wait_for_the_drain_timeout(workspace):
+    workspace.run_command("run", "--groups=2", "--data-dir=job", *create_program_command(steps=3))
+    launcher = workspace.start_command("run", "--data-dir=job", *create_program_command())
+    launcher.wait_for_matches("restart it with --groups 2 --min-replicas 2")
+    launcher.process.send_signal(signal.SIGINT)
+    assert launcher.wait_for_exit() == 130
+    assert "--drain-timeout" not in launcher.stderr
