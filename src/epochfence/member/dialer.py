@@ -82,7 +82,7 @@ class Dialer:
         try:
             connected = await connect_async(address, Channel.SERVICE, self._token)
         except OSError as error:
-            self.failure = f"{address}: {error or 'timed out'}"
+            self.failure = f"{address}: {str(error) or 'timed out'}"
         except RefusedError as error:
             self.failure = f"{address}: {error}"
             # One refusal may be a flipped bit in the handshake.

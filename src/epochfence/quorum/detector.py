@@ -91,7 +91,7 @@ def remove_link_cover(state: JobState, links: Mapping[tuple[int, int], str]) -> 
     reasons = {tuple(sorted(link)): reason for link, reason in links.items()}
     while reasons:
         degrees = Tally(group for link in reasons for group in link)
-        chosen = max(degrees, key=lambda g: (degrees[g], state.groups[g].failure_count, g))
+        chosen = max(degrees, key=lambda g: (degrees[g], state.groups[g].failed_at, g))
         covered = [link for link in reasons if chosen in link]
         peers = {group for link in covered for group in link} - {chosen}
         partner = f" with {format_groups(peers)}" if peers else ""

@@ -107,6 +107,7 @@ class Group:
     last_commit: CommitRecord | None = None
     is_hung: bool = False
     failure_count: int = 0
+    failed_at: float = -math.inf
     eligible_at: float = -math.inf
     position: Position | None = None
     heal: Heal = field(default_factory=Heal)

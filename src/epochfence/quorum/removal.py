@@ -43,6 +43,7 @@ def remove_member(state: JobState, group: Group, cause: str, *, is_failure: bool
         if state.now - group.admitted_at > STABLE_SECONDS:
             group.failure_count = 0
         group.failure_count += 1
+        group.failed_at = state.now
         if (excess := group.failure_count - FAILURES_WITHOUT_BACKOFF) > 0:
             group.eligible_at = state.now + get_backoff(0.5, excess, MAX_BACKOFF_SECONDS)
     if group.is_formed and group.leaving_since is None:
