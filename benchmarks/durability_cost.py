@@ -6,7 +6,7 @@ load. Each block has one checkpoint. The first block, whose files are all new, i
 default:       the product
 no_writes:     no update, checkpoint or acknowledgement is written
 no_syncs:      everything is written, and nothing is synced
-blocking:      the update is applied only once its stripe is synced
+blocking:      the training thread writes and syncs the update
 new_files:     each update gets a new file
 unpaced:       a checkpoint is synced once, at its end
 """
@@ -17,7 +17,6 @@ import os
 import statistics
 import sys
 import tempfile
-import threading
 from collections import defaultdict
 from collections.abc import Callable
 from itertools import pairwise
@@ -43,7 +42,7 @@ def get_variant(step: int, options: argparse.Namespace) -> str:
 
 
 def run_member(options: argparse.Namespace) -> None:
-    variant, stored_step, stored = "first_block", 0, threading.Condition()
+    variant, stripe = "first_block", None
     paced_bytes = store.CHECKPOINT_SYNC_BYTES
 
     def patch(owner: object, name: str, active: str, replacement: Callable[..., Any]) -> None:
@@ -54,37 +53,28 @@ def run_member(options: argparse.Namespace) -> None:
 
         setattr(owner, name, call_variant)
 
-    start_apply, store_update = RankExecutor._start_apply, RankExecutor._store_update
-    call_apply_update = RankExecutor._call_apply_update
+    start_apply, call_apply_update = RankExecutor._start_apply, RankExecutor._call_apply_update
 
     def select_variant(executor: RankExecutor, command: Any) -> None:
-        nonlocal variant
-        variant = get_variant(command.step, options)
+        nonlocal variant, stripe
+        variant, stripe = get_variant(command.step, options), command.stripe
         store.CHECKPOINT_SYNC_BYTES = 1 << 60 if variant == "unpaced" else paced_bytes
         start_apply(executor, command)
 
-    def store_and_notify(executor: RankExecutor, update: Any, stripe: Any) -> float | None:
-        nonlocal stored_step
-        seconds = store_update(executor, update, stripe)
-        with stored:
-            stored_step = update.link.step
-            stored.notify_all()
-        return seconds
-
-    def apply_once_stored(executor: RankExecutor, update: Any, link: Any) -> None:
-        with stored:
-            stored.wait_for(lambda: stored_step >= link.step)
+    def apply_and_store(executor: RankExecutor, update: Any, link: Any) -> None:
         call_apply_update(executor, update, link)
+        update.seal(link)
+        executor._store_update(update, stripe)  # The background write then finds it synced.
 
     def create_slot(disk: DiskStore) -> Path:
         return disk._create_files(disk._update_directory, "slot", 1)[0]
 
-    RankExecutor._start_apply, RankExecutor._store_update = select_variant, store_and_notify
+    RankExecutor._start_apply = select_variant
     patch(DiskStore, "write_update", "no_writes", lambda *_: None)
     patch(DiskStore, "write_checkpoint", "no_writes", lambda *_: None)
     patch(RecordFile, "write", "no_writes", lambda *_: None)
     patch(files, "sync_data", "no_syncs", lambda _: None)
-    patch(RankExecutor, "_call_apply_update", "blocking", apply_once_stored)
+    patch(RankExecutor, "_call_apply_update", "blocking", apply_and_store)
     patch(DiskStore, "_acquire_slot", "new_files", create_slot)
     run_worker()
 

@@ -248,3 +248,18 @@ def test_learners_converge_under_aborts_restarts_and_new_snapshots(create_job, s
     for learner in learners:
         start_heal(job, learner, transfer_id="last", epoch=31).wait_for_step(job.value)
         assert all(reply.checksum for reply in learner.replies)
+
+
+def test_update_above_the_memory_budget_is_served_from_disk(create_job, monkeypatch):
+    monkeypatch.setattr("epochfence.healing.catalog.MIN_RECENT_UPDATE_BYTES", 0)
+    job = create_job(4)
+    job.gradient_size *= 32
+    job.write_checkpoint()
+    value = job.run_steps(1)
+    for holder in job.holders:
+        assert holder.server.catalog.find_update(value.update_checksums[0]) is not None
+        holder.server.catalog.release_updates()
+        assert holder.server.catalog.find_update(value.update_checksums[0]) is None
+    learner = job.add_member(9)
+    learner.healer.start(job.create_command())
+    learner.wait_for_step(value)

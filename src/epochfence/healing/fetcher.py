@@ -107,7 +107,7 @@ class Fetcher:
         self._connections = ConnectionPool(token)
         self._workers = _Workers()
         self._state_link, self._update_link = LinkEstimate(), LinkEstimate()
-        self.buffers = BufferPool()
+        self.buffers = BufferPool(max_free_count=2)
 
     def start_exchange(self, exchange: Exchange, on_done: Callable[[Exchange], None]) -> None:
         self._workers.submit(lambda: exchange.run(self._connections, on_done))

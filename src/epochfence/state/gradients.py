@@ -161,7 +161,7 @@ class GradientBuffer:
         piece_count = sum(len(block.pieces) for block in self._blocks)
         is_parallel = self.byte_count >= piece_count * MIN_PARALLEL_PIECE_BYTES
         self._parallel_bytes = self.byte_count if is_parallel else 0
-        self._pool = BufferPool()
+        self._pool = BufferPool(max_free_count=1)
 
     def _plan_blocks(self, buffer: Array) -> list[_Block]:
         blocks, pieces = [], []

@@ -22,7 +22,6 @@ ResultT = TypeVar("ResultT")
 MAX_THREAD_COUNT = 8
 MIN_BYTES_PER_THREAD = 4 << 20
 MIN_MAPPED_BYTES = 256 << 10
-MAX_FREE_BUFFER_COUNT = 2
 SWITCH_INTERVAL_SECONDS = 100e-6
 _MADV_WIPEONFORK = 18
 
@@ -47,8 +46,8 @@ def allocate_buffer(byte_count: int) -> Array:
 class BufferPool:
     """Reuses a buffer once no array or memoryview references it, which avoids page faults."""
 
-    def __init__(self) -> None:
-        self._free: deque[mmap.mmap] = deque(maxlen=MAX_FREE_BUFFER_COUNT)
+    def __init__(self, max_free_count: int) -> None:
+        self._free: deque[mmap.mmap] = deque(maxlen=max_free_count)
 
     def acquire_buffer(self, byte_count: int) -> Array:
         """Return `byte_count` uninitialized bytes."""
@@ -72,14 +71,15 @@ def get_thread_limit() -> int:
     return min(MAX_THREAD_COUNT, cpu_count or 1)
 
 
+def _create_executor() -> ThreadPoolExecutor:
+    return ThreadPoolExecutor(MAX_THREAD_COUNT, "epochfence-memory")
+
+
 class _Helpers:
     """The threads of `map_parallel`. Threads start on demand."""
 
     def __init__(self) -> None:
-        self.reset()
-
-    def reset(self) -> None:
-        self.executor = ThreadPoolExecutor(MAX_THREAD_COUNT, "epochfence-memory")
+        self.executor = _create_executor()
         self._lock = threading.Lock()
         self._call_count = 0
         self._switch_seconds = sys.getswitchinterval()
@@ -104,7 +104,7 @@ class _Helpers:
     def reset_in_child(self) -> None:
         if self._call_count:
             sys.setswitchinterval(self._switch_seconds)
-        self.reset()
+        self.executor, self._lock, self._call_count = _create_executor(), threading.Lock(), 0
 
 
 _helpers = _Helpers()
@@ -113,8 +113,7 @@ os.register_at_fork(after_in_child=_helpers.reset_in_child)
 
 def stop_helper_threads() -> None:
     """End the threads of `map_parallel`. Concurrent and later calls still complete."""
-    executor = _helpers.executor
-    _helpers.executor = ThreadPoolExecutor(MAX_THREAD_COUNT, "epochfence-memory")
+    executor, _helpers.executor = _helpers.executor, _create_executor()
     executor.shutdown()
 
 
