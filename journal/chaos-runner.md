@@ -54,3 +54,33 @@ Each was changed before or soon after its first commit, and none of the changes 
 | `straggler-frozen`, `straggler-collective` | A removed member's frames are counted as stale. Survivors close its connections, so they are never read. | The frozen member wakes cut off from the service and dials its peers; frames between two survivors are held across an epoch change. |
 | `heal-under-churn`, `service-needs-proof` | Removals are the difference of two epochs' groups. That misses a group that is removed and readmitted in one epoch. | Such groups count, so `service-needs-proof` expects all four killed groups. |
 | Storms | A fixed 4 s between faults let a slow resumption go unmeasured. The learner could also return before its removal, which rightly aborted its first transfer. | Each fault waits for saved steps. |
+
+## Independent review of those changes
+
+By a helper who wrote neither the scenarios nor the system, at a load average of 50 to 190. "Original"
+is the committed version where there is one, else a reconstruction from the table above. Each ran once.
+
+| Change | Original, run again | Verdict |
+|---|---|---|
+| All heals | Not run. | Accepted. A replay from step 0 is a correct heal, and the change forces the longer path. |
+| `heal-short-steps` | Not run. | Accepted. A new job has to wait for every group, or blank groups could restart a job. |
+| `heal-by-replay` | With 2 MB shards and an early kill it copies nothing. | Accepted, and stricter. The planner charges 64 KiB per update, so 30 updates cost more than 2 MB. |
+| `straggler-control` | No removal, also with a 6 s hold; the stall is 2.6 s. | Accepted, but the explanation was incomplete: the leader reconnects after 2 s of silence, before the grace period ends, and a hold spares new connections. |
+| The same, as changed | The group reconnects and reports twice. | **Weaker than its description.** The reconnection closes the held session, and the stale message is the second report. `straggler-acknowledgement` now delivers the acknowledgement itself. |
+| `straggler-frozen` | Passed, with 10 rejected frames. | Accepted. The original depends on a race, which the added partition decides. |
+| `straggler-collective` | 0 stale frames, no violation. | Accepted. Frames that are never read change no state, and the replacement makes a survivor read them. |
+| `service-needs-proof` | Fails only on `removed_groups`. | Accepted. Groups 2 and 3 are killed, so they do lose their membership, and the stall pattern is stricter. |
+| `heal-under-churn` | Not run. | Accepted. Its bound of 7 removals is unchanged and equals its 7 kills. |
+| Storms | `storm-128` passed. | Accepted, and stricter: every resumption is measured, and no limit changed. An explicit abort at the learner's removal is what P4 requires. |
+| Limiter of `long/mass-recovery` | 344 s; the replacement took 25.6 s. Both miss 20 s. | **Not as strict, and it hid a defect.** See below. |
+
+The in-member limiter is the better model of a link, since the proxy's one core was the bottleneck.
+But it charges nothing for requests and probes, and it removed the only test with overloaded sources.
+Under the original, 187 of 216 transfers were aborted because "no source has" chunks or a manifest,
+although the survivor was saving steps throughout, and one learner fetched 127% of its bytes again.
+A slow source must not count as missing data. Separately, with 0.5 s of latency on chunks, no rate
+limit and 0.5 s steps, 7 learners replayed 1.1 steps/s and none was admitted in 123 s. Both were
+reported as defects of the healing code. The original has to be run again after their fixes.
+
+A partition also used to spare the watchdog's heartbeats. `gray-partition-holding-gil` fails without
+their route through the proxy (no removal), and passes with it.

@@ -14,8 +14,12 @@ import numpy as np
 
 from epochfence.healing.exchange import Exchange
 from epochfence.member.steps import Step
+from epochfence.member.watchdog import Watchdog
 from epochfence.protocol import rank_messages as ranks
+from epochfence.protocol import sockets
 from epochfence.protocol.history import EventKind, HistoryWriter
+from epochfence.protocol.records import Address
+from epochfence.protocol.service_messages import KeepAlive
 from epochfence.state import files
 from epochfence.state.memory import Array
 from epochfence.testing.chaos import fault_schema as schema
@@ -65,6 +69,8 @@ class MemberHooks:
         self._patch_files()
         self._patch_history()
         self._patch_chunk_receiver()
+        if agent.conditions.uses_proxy:
+            self._patch_watchdog()
         limit_chunk_rate(agent)
 
     def compute_gradients(self, step: Step) -> dict[str, Array]:
@@ -123,6 +129,17 @@ class MemberHooks:
 
         replace_attribute("os.pwritev", write_with_faults)
         replace_attribute("epochfence.state.files.sync_data", sync_with_faults)
+
+    def _patch_watchdog(self) -> None:
+        """The watchdog process has no agent, so it gets the proxy's address as its receiver."""
+        record_heartbeat = Watchdog.record_heartbeat
+
+        def route_heartbeat(
+            watchdog: Watchdog, message: KeepAlive, receiver: Address | None
+        ) -> None:
+            record_heartbeat(watchdog, message, receiver and sockets.get_route(receiver))
+
+        replace_attribute("epochfence.member.watchdog.Watchdog.record_heartbeat", route_heartbeat)
 
     def _patch_history(self) -> None:
         """A rank records each command before it runs and each reply before it is sent."""
