@@ -3,11 +3,12 @@
 import asyncio
 import socket
 import threading
-import time
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from concurrent.futures import Future
+from functools import partial
 
 import numpy as np
+from jobs.support import TIMEOUT_SECONDS, wait_for_result
 
 from epochfence.collective import Collective, Tuning
 from epochfence.collective.reduction import Array
@@ -17,14 +18,7 @@ from epochfence.protocol.sockets import create_listener
 
 JOB_ID = "job"
 TOKEN = "token"
-TIMEOUT_SECONDS = 60
-
-
-def wait_until(condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not condition():
-        assert time.monotonic() < deadline, "the condition was not met before the timeout"
-        time.sleep(0.005)
+wait_until = partial(wait_for_result, poll_seconds=0.005)
 
 
 class Round:

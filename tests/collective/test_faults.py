@@ -8,8 +8,9 @@ from contextlib import closing, contextmanager
 
 import numpy as np
 import pytest
-from collective.cluster import JOB_ID, TIMEOUT_SECONDS, Cluster, Round, wait_until
+from collective.cluster import JOB_ID, Cluster, Round, wait_until
 from collective.relay import Relay, shut_down_sockets
+from jobs.support import TIMEOUT_SECONDS
 
 from epochfence.collective import CollectiveError, Topology, Tuning
 

@@ -7,7 +7,8 @@ from typing import Any
 
 import numpy as np
 import pytest
-from collective.cluster import JOB_ID, TIMEOUT_SECONDS, TOKEN, Cluster, Round, wait_until
+from collective.cluster import JOB_ID, TOKEN, Cluster, Round, wait_until
+from jobs.support import TIMEOUT_SECONDS
 from xxhash import xxh3_64_intdigest
 
 from epochfence.collective import CollectiveError, Topology, Tuning

@@ -5,7 +5,8 @@ from contextlib import closing
 
 import numpy as np
 import pytest
-from collective.cluster import TIMEOUT_SECONDS, Cluster, Round
+from collective.cluster import Cluster, Round
+from jobs.support import TIMEOUT_SECONDS
 
 from epochfence.collective import CollectiveError, Topology, Tuning
 

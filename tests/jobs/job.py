@@ -5,39 +5,23 @@ import json
 import statistics
 import sys
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from pathlib import Path
-from types import SimpleNamespace
-from typing import Any, TypeVar
+from typing import Any
 
 import pytest
+from jobs.support import TIMEOUT_SECONDS as TIMEOUT_SECONDS
+from jobs.support import read_events, read_json_lines, wait_for_result
 from jobs.trainer import Trainer, compute_gradient, compute_next_weights, get_flag_path
 
 from epochfence.protocol.records import Address
 from epochfence.protocol.status import Status, TransferStatus
 from epochfence.testing.checker import check_history
-from epochfence.testing.cluster import POLL_SECONDS, Cluster, Node
+from epochfence.testing.cluster import Cluster, Node
 
 TESTS_DIRECTORY = Path(__file__).parents[1]
-TIMEOUT_SECONDS = 60.0
 LOG_TAIL_CHARACTERS = 3000
 CLUSTER_KEYWORDS = frozenset(inspect.signature(Cluster).parameters)
-
-ResultT = TypeVar("ResultT")
-
-
-def wait_for_result(function: Callable[[], ResultT], description: str) -> ResultT:
-    """Return the first true result of `function`."""
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not (result := function()):
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"waited {TIMEOUT_SECONDS:g} s for {description}")
-        time.sleep(POLL_SECONDS)
-    return result
-
-
-def read_json_lines(path: Path) -> list[dict[str, Any]]:
-    return list(map(json.loads, path.read_bytes().split(b"\n")[:-1])) if path.exists() else []
 
 
 def create_command(directory: Path, trainer: type[Trainer], **attributes: object) -> list[str]:
@@ -106,12 +90,8 @@ class Job(Cluster):
         return self.wait_until(lambda _: True, description="a status")
 
     def get_events(self, kind: str, start_time: float = 0, **fields: object) -> list[Any]:
-        expected = {"kind": kind, **fields}.items()
-        return [
-            SimpleNamespace(**event)
-            for event in read_json_lines(self.directory / "events.jsonl")
-            if event["time"] >= start_time and expected <= event.items()
-        ]
+        events = read_events(self.directory, kind, **fields)
+        return [event for event in events if event.time >= start_time]
 
     def wait_for_event(self, kind: str, start_time: float = 0, **fields: object) -> Any:
         return wait_for_result(

@@ -3,7 +3,7 @@
 import time
 
 import numpy as np
-from jobs.job import wait_for_result
+from jobs.support import wait_for_result
 from jobs.trainer import Trainer
 
 

@@ -6,7 +6,8 @@ import time
 from multiprocessing.connection import Client, Listener
 
 import pytest
-from jobs.job import TESTS_DIRECTORY, wait_for_result
+from jobs.job import TESTS_DIRECTORY
+from jobs.support import wait_for_result
 from jobs.trainer import Trainer
 
 
@@ -115,13 +116,13 @@ class ExchangingTrainer(Trainer):
 @pytest.mark.parametrize("slow_rank", [0, 1])
 def test_ranks_move_together_through_aborts_and_warmups(start_job, slow_rank):
     job = start_job(ExchangingTrainer, group_size=2, slow_rank=slow_rank, padding_bytes=1 << 20)
-    for victim, location in enumerate(["apply", "compute"]):
-        nodes = job.get_members(victim)
+    for failed_group, location in enumerate(["apply", "compute"]):
+        nodes = job.get_members(failed_group)
         job.block_trainer(location, nodes[1])
         job.pause(*nodes)  # A rank whose peer dies first would exit on its own.
-        job.remove_group(victim)
+        job.remove_group(failed_group)
         job.clear_flag(location, nodes[1])
-        job.start_slow_heal(victim, 0.5)
+        job.start_slow_heal(failed_group, 0.5)
         job.wait_for_groups(job.all_groups)
     for flag in ("flip_bit_once", "non_finite_once"):
         epoch = job.require_status().epoch

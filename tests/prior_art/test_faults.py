@@ -4,7 +4,7 @@ import socket
 import time
 
 import pytest
-from jobs.job import wait_for_result
+from jobs.support import wait_for_result
 from jobs.trainer import Trainer
 
 from epochfence.protocol.records import Address
@@ -23,7 +23,7 @@ def test_heal_does_not_race_a_timer(start_job):
     assert after.counters["transfers_opened"] == before.counters["transfers_opened"] + 1
 
 
-def test_joiner_does_not_chase_the_job_forever(start_job):
+def test_joiner_catches_up_with_a_running_job(start_job):
     job = start_job(padding_bytes=PADDING_BYTES, compute_seconds=0)
     job.remove_group(2)
     job.start_slow_heal(2, 3.0)
@@ -33,13 +33,13 @@ def test_joiner_does_not_chase_the_job_forever(start_job):
 
 def test_survivors_do_not_wait_out_a_collective_timeout(start_job):
     job = start_job(service_options={"progress_timeout": 600, "link_timeout": 600})
-    (straggler,), (victim,) = job.get_members(0), job.get_members(2)
+    (straggler,), (target,) = job.get_members(0), job.get_members(2)
     job.block_trainer("compute", straggler)
     job.wait_for_stall("blocked")  # The other groups are inside the all-reduce.
-    job.pause(victim)
+    job.pause(target)
     job.clear_flag("compute", straggler)
     assert "silent" in job.wait_for_groups([0, 1]).group_details[2].detail
-    job.resume(victim)
+    job.resume(target)
     job.wait_for_groups(job.all_groups)
 
 
@@ -70,7 +70,7 @@ def test_job_resumes_after_a_coordinator_restart(start_job):
     assert (after.term, after.epoch) == (before.term + 1, before.epoch)
 
 
-def test_member_that_dies_below_the_minimum_is_no_ghost(start_job):
+def test_member_that_dies_below_the_minimum_leaves_no_stale_membership(start_job):
     job = start_job(min_replicas=3)
     epoch = job.require_status().epoch
     job.kill(*job.get_members(1, 2))
@@ -134,13 +134,13 @@ class LastStepBlockingTrainer(Trainer):
 @pytest.mark.parametrize("group_count", [2, 3], ids=["below_minimum", "above_minimum"])
 def test_job_does_not_hang_at_its_end(create_job, location, group_count):
     job = create_job(LastStepBlockingTrainer, group_count=group_count)
-    (victim,) = job.get_members(0)
-    job.set_flag(location, victim)
+    (target,) = job.get_members(0)
+    job.set_flag(location, target)
     job.start_all()
     job.wait_for_event("blocked")
-    job.kill(victim)
-    job.clear_flag(location, victim)
-    job.start(victim)
+    job.kill(target)
+    job.clear_flag(location, target)
+    job.start(target)
     job.wait_for_success()
     assert {event.state_index for event in job.get_events("finished")} == {5}
     assert {event.group for event in job.get_events("finished")} >= set(job.all_groups) - {0}

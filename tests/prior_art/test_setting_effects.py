@@ -10,6 +10,7 @@ from urllib.request import ProxyHandler, build_opener
 
 import pytest
 from jobs.job import TESTS_DIRECTORY
+from jobs.support import iter_free_ports
 from jobs.trainer import Trainer
 
 from epochfence import RefusedError, Replica, StepRefusedError
@@ -142,13 +143,8 @@ def test_applied_steps(start_job, mode, is_kept):
     assert ("2" in saved.batch_indexes) is is_kept
 
 
-def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
-
-
 def test_listen_http_log_format_and_directories_of_the_service(start_job):
-    http = Address("127.0.0.1", find_free_port())
+    http = Address("127.0.0.1", next(iter_free_ports()))
     job = start_job(group_count=1, service_options={"http": http, "log_format": "json"})
     with build_opener(ProxyHandler({})).open(f"http://{http}/metrics", timeout=60) as response:
         assert b"epochfence_" in response.read()
@@ -184,7 +180,7 @@ def test_quorum_lists_addresses_at_which_a_service_takes_over(start_job):
 
 
 def test_group_rank_group_size_data_dir_history_dir_advertise_host_and_port_range(create_job):
-    job, port = create_job(group_count=2, group_size=2), find_free_port()
+    job, port = create_job(group_count=2, group_size=2), next(iter_free_ports())
     node = job.get_members(1)[1]
     node.environment["EPOCHFENCE_PORT_RANGE"] = f"{port}-{port}"
     job.start_all()

@@ -10,7 +10,8 @@ import numpy as np
 import pytest
 from hypothesis import Phase, given, settings
 from hypothesis import strategies as st
-from jobs.job import TIMEOUT_SECONDS, Job
+from jobs.job import Job
+from jobs.support import TIMEOUT_SECONDS
 from jobs.trainer import Trainer
 from protocol.message_strategies import create_strategy
 from protocol.raw_frames import encode_header, encode_payload

@@ -173,7 +173,7 @@ def test_carried_step_keeps_the_batches_of_removed_groups(epochs):
             assert get_batch_indexes(epoch.schedule, step) == expected
 
 
-def test_batches_of_a_removed_group_are_dealt_first():
+def test_batches_of_a_removed_group_are_assigned_first():
     first = plan_schedule(Schedule(), 1, [0, 1, 2], lookahead=2, admitted=[0, 1, 2])
     second = plan_schedule(first, 2, [0, 1], lookahead=2)
     rows = [get_batch_indexes(second, step) for step in range(2, 6)]

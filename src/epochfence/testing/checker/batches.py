@@ -9,7 +9,7 @@ MAX_LISTED_BATCHES = 8
 
 
 def _deal_batches(epoch: Epoch, step: int) -> Batches:
-    """Explicit rows come first. Later steps deal `returned`, then count up from `next_index`."""
+    """Explicit rows come first. Later steps assign `returned`, then count up from `next_index`."""
     row_index = step - epoch.first_step
     if row_index < len(epoch.rows):
         return epoch.rows[row_index] if row_index >= 0 else {}
@@ -39,11 +39,13 @@ def _check_pool(evidence: Evidence, epoch: Epoch, used: dict[int, int], highest:
         )
 
 
-def _check_contributions(evidence: Evidence, commit: Commit, epoch: Epoch, dealt: Batches) -> None:
+def _check_contributions(
+    evidence: Evidence, commit: Commit, epoch: Epoch, assigned: Batches
+) -> None:
     step = commit.value.step
     key = (epoch.number, step)
     # The contributors of a carried step may have left since.
-    if (outsiders := sorted(dealt.keys() - set(epoch.groups))) and epoch.carried != commit.value:
+    if (outsiders := sorted(assigned.keys() - set(epoch.groups))) and epoch.carried != commit.value:
         text = f"step {step} counts batches of groups {outsiders} outside epoch {epoch.number}"
         evidence.add_violation("P8", text)
     for group in epoch.groups:
@@ -58,8 +60,10 @@ def _check_contributions(evidence: Evidence, commit: Commit, epoch: Epoch, dealt
             for application in member.applications.get(key, ())
             if application.is_reduced
         }
-        for index in indexes - {dealt.get(group)}:
-            text = f"group {group} put batch {index} into step {step}, expected {dealt.get(group)}"
+        for index in indexes - {assigned.get(group)}:
+            text = (
+                f"group {group} put batch {index} into step {step}, expected {assigned.get(group)}"
+            )
             evidence.add_violation("P8", text)
 
 

@@ -15,11 +15,11 @@ REJOIN_STEP_COUNT = 2
 
 def summarize_steps(evidence: Evidence, batches: list[Batches]) -> list[StepSummary]:
     summaries, time = [], 0.0
-    for step, dealt in enumerate(batches):
+    for step, assigned in enumerate(batches):
         # Clocks of different machines may disagree about the order.
         time = max(time, evidence.announced_at.get(step, evidence.logged_at.get(step, time)))
         epoch = min(commit.epoch for commit in evidence.commits[step])
-        summaries.append(StepSummary(step, time, epoch, len(dealt)))
+        summaries.append(StepSummary(step, time, epoch, len(assigned)))
     return summaries
 
 

@@ -1,0 +1,50 @@
+"""Polling, event files and ports for all tests."""
+
+import json
+import random
+import socket
+import time
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any, TypeVar
+
+TIMEOUT_SECONDS = 60.0
+POLL_SECONDS = 0.02
+
+ResultT = TypeVar("ResultT")
+
+
+def wait_for_result(
+    function: Callable[[], ResultT],
+    description: str = "the condition",
+    poll_seconds: float = POLL_SECONDS,
+) -> ResultT:
+    """Return the first true result of `function`."""
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not (result := function()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {TIMEOUT_SECONDS:g} s for {description}")
+        time.sleep(poll_seconds)
+    return result
+
+
+def read_json_lines(path: Path) -> list[dict[str, Any]]:
+    """Return the complete lines of a file that may still grow, or not exist yet."""
+    return list(map(json.loads, path.read_bytes().split(b"\n")[:-1])) if path.exists() else []
+
+
+def read_events(directory: Path, kind: str, **fields: object) -> list[Any]:
+    expected = {"kind": kind, **fields}.items()
+    events = read_json_lines(directory / "events.jsonl")
+    return [SimpleNamespace(**event) for event in events if expected <= event.items()]
+
+
+def iter_free_ports() -> Iterator[int]:
+    """Yield ports below the ephemeral range, so that no outgoing connection takes them."""
+    for port in random.SystemRandom().sample(range(10_000, 30_000), 100):
+        with suppress(OSError):
+            with socket.socket() as probe:
+                probe.bind(("0.0.0.0", port))  # Also fails if another local address has the port.
+            yield port
