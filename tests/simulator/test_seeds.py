@@ -18,6 +18,7 @@ REGRESSION_SEEDS = {
     1948: "a silent member keeps an unobtainable initial state",
     3212: "a checkpoint id of an earlier term completes a new checkpoint",
     8992: "a hold never ends after one of its reserved learners fails",
+    30159: "a service without an epoch refuses the job that another service has started",
 }
 
 

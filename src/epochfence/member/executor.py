@@ -187,6 +187,9 @@ class RankExecutor:
                 self._write_checkpoint(command.snapshot, command.stripe, written)
             case messages.Retain():
                 self.store.retain(command.checkpoint_steps, command.log_floor)
+            case messages.PrepareSource():
+                self._healer.stop()
+                self._read_state(self.shard.ensure_saved)
             case messages.DescribeState():
                 digest = self.shard.compute_tensor_digests
                 self._read_state(lambda: self._send_reply(messages.TensorDigests(digest())))

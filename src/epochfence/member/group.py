@@ -256,7 +256,7 @@ class GroupMachine:
                 self._checkpoint = (message.checkpoint_id, context.create_gather())
                 write = ranks.WriteStripe(self._checkpoint[1].request_id, message.snapshot, stripe)
                 context.broadcast_command(write)
-            case messages.Retain() | messages.DescribeState():
+            case messages.Retain() | messages.DescribeState() | messages.PrepareSource():
                 context.broadcast_command(message)
             case messages.Release():
                 self._release_group(message)

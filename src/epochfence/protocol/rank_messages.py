@@ -23,6 +23,7 @@ from epochfence.protocol.service_messages import (
     KeepAlive,
     Leave,
     Ping,
+    PrepareSource,
     Refusal,
     Release,
     Retain,
@@ -220,7 +221,7 @@ class RankPosition(Message, frozen=True):
 RankCommand = (
     EnterEpoch | Compute | Reduce | FetchUpdate | CancelReduce | Apply | Reaffirm | Promote
     | Rollback | Heal | Follow | AbortTransfers | WriteStripe | Retain | DescribeState | Finish
-    | LogStack | Release | Refusal | Ping
+    | LogStack | PrepareSource | Release | Refusal | Ping
 )  # fmt: skip
 RankReply = (
     Join | RankHeartbeat | KeepAlive | SetFinalStep | Computed | Reduced | ReduceError | Applied

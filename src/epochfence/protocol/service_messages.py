@@ -279,6 +279,10 @@ class DescribeState(Message, frozen=True):
     """A request for a digest of each tensor."""
 
 
+class PrepareSource(Message, frozen=True):
+    """The group's initial state is step 0. An abandoned heal may have taken its saved copy."""
+
+
 class QueryStage(Message, frozen=True):
     """A request for a StageReport."""
 
@@ -335,5 +339,5 @@ ToService = (
 FromService = (
     Welcome | Redirect | Refusal | Ping | Propose | Directive | Exclude | OpenTransfer | Follow
     | AbortTransfers | WriteCheckpoint | Retain | DescribeState | Release | Status
-    | CommandResult | SnapshotGrant | QueryStage
+    | CommandResult | SnapshotGrant | QueryStage | PrepareSource
 )  # fmt: skip

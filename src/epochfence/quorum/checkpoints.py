@@ -124,7 +124,7 @@ def select_snapshot(state: JobState, learner: Group) -> Snapshot:
 
 def update_retention(state: JobState, members: list[Group], synced: Snapshot) -> None:
     """Permit deletions. Every member has synced a commit record that names `synced`."""
-    if state.now - state.started_at < RETENTION_DELAY_SECONDS:
+    if state.now - state.recovered_at < RETENTION_DELAY_SECONDS:
         return  # Learners of an earlier term may not have reported their snapshots yet.
     heals = [group.heal.snapshot for group in state.groups if group.heal.snapshot]
     leased = [lease[0] for lease in state.leases.values() if lease]

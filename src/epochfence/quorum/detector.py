@@ -59,21 +59,19 @@ def _remove_silent_groups(state: JobState, members: list[Group], is_any_waiting:
 def _remove_hung_groups(state: JobState, members: list[Group], waiting: set[int]) -> None:
     assert state.epoch is not None
     timeout = state.settings.progress_timeout
+    acknowledged, step = set(state.acknowledgements), state.saved_step + 1
     # Spares compute nothing and always wait, so they say nothing about the job's speed.
-    voters = (
-        set(get_batch_indexes(state.epoch.schedule, state.saved_step + 1)) if waiting else set()
-    )
+    voters = set(get_batch_indexes(state.epoch.schedule, step) if waiting or acknowledged else ())
     if len(voters) < 2:
         voters = {group.id for group in members}
-    if 2 * len(voters.intersection(state.acknowledgements)) >= len(voters):
-        # The all-reduce has ended for most, so a group that is still in it is the one that lags.
-        waiting = waiting.intersection(state.acknowledgements)
+    # Once the all-reduce has ended for most, a group that is still in it is the one that lags.
+    is_reduced = 2 * len(voters & acknowledged) >= len(voters)
+    waiting = acknowledged if is_reduced else waiting | acknowledged
     waiting_count = len(waiting & voters)
     can_continue = waiting_count >= state.settings.min_replicas
     for group in members:
         if (
             group.id in waiting
-            or group.id in state.acknowledgements
             or state.is_extended(group)
             or not (can_continue or 2 * waiting_count > len(voters) - (group.id in voters))
         ):
@@ -82,7 +80,6 @@ def _remove_hung_groups(state: JobState, members: list[Group], waiting: set[int]
             group.blocking_since = state.now
         elif state.now - group.blocking_since > timeout and group.id not in state.suspects:
             group.is_hung = True
-            step = state.saved_step + 1
             remove_member(state, group, f"made no progress on step {step} for {timeout:g} s")
 
 

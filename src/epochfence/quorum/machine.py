@@ -336,7 +336,7 @@ class QuorumMachine:
     @staticmethod
     def _handle_recover(state: JobState, force: bool) -> CommandResult:
         stall = status.find_stall(state)
-        has_lost_update = state.is_recovered and state.commit and state.carried
+        has_lost_update = membership.is_carried_step_overdue(state)
         if stall is None or not (
             stall[0] in ("recovering", "unconfirmed_epoch") or has_lost_update
         ):
@@ -347,7 +347,7 @@ class QuorumMachine:
         if not state.reports:
             return CommandResult(False, "no group has reported, so there is no history to adopt")
         state.is_forced = state.has_new_reports = True
-        if stall[0] == "missing_data":
+        if has_lost_update:
             state.carried = None
             require_epoch_change(state, f"the operator dropped step {state.saved_step + 1}")
         state.request_advance()

@@ -12,7 +12,7 @@ from epochfence.protocol.records import (
     StepValue,
 )
 from epochfence.protocol.schedule import plan_schedule
-from epochfence.protocol.service_messages import Propose
+from epochfence.protocol.service_messages import PrepareSource, Propose
 from epochfence.quorum import transfers
 from epochfence.quorum.carrying import resolve_applied_step
 from epochfence.quorum.checkpoints import get_head_holders
@@ -86,14 +86,27 @@ def choose_initial_state(state: JobState) -> None:
         for group in state.groups:
             remove_member(state, group, "holds an abandoned initial state", is_failure=False)
             group.heal = Heal()
+        state.send_message(get_head_holders(state), PrepareSource())
+
+
+def is_carried_step_overdue(state: JobState) -> bool:
+    """Return whether a member of the epoch has long been fetching the carried step's update."""
+    carried = state.epoch.carried if state.epoch and state.commit else None
+    return (
+        carried is not None
+        and carried.value.step > state.saved_step
+        and state.now - max(state.epoch_started_at, state.recovered_at) > OPTIONAL_STEP_SECONDS
+        and any(
+            state.is_waiting(group) and group.id not in state.acknowledgements
+            for group in state.get_members()
+        )
+    )
 
 
 def review_carried_step(state: JobState) -> None:
     """Change the epoch if its members cannot obtain the update of the carried step."""
-    epoch, carried = state.epoch, state.carried
-    if state.causes or not (epoch and epoch.carried and carried and carried.value.step > 0):
-        return
-    if not state.has_reached(max(state.epoch_started_at, state.started_at) + OPTIONAL_STEP_SECONDS):
+    carried = state.carried
+    if state.causes or carried is None or not is_carried_step_overdue(state):
         return
     if get_ready_learners(state):
         require_epoch_change(state, f"more disks may hold step {carried.value.step}")

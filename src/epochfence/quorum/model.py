@@ -187,7 +187,7 @@ class JobState:
         self.settings = settings
         self.term = term
         self.now = now
-        self.started_at = now
+        self.started_at = self.recovered_at = now
         self.wake_at = self.advanced_at = now
         self.effects: list[Effect] = []
         self.counters = dict.fromkeys(Counter, 0)

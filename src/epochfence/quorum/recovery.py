@@ -160,7 +160,7 @@ def try_recover(state: JobState) -> bool:
         state.recovery_reason = missing_proof
         return False
 
-    state.is_recovered = True
+    state.is_recovered, state.recovered_at = True, state.now
     state.highest_epoch_number = max(
         (record.number for record in (epoch, *proposals.values()) if record), default=0
     )

@@ -42,7 +42,8 @@ def check_hello(state: JobState, hello: Hello) -> str | None:
         return f"rank={hello.rank} is outside 0..group_size-1 with group_size={hello.group_size}"
     if state.job and hello.group_size != len(state.job.layouts):
         return f"group_size={hello.group_size}, but the job has {len(state.job.layouts)}"
-    return _check_job_id(state, hello.group, hello.job_id)
+    # Until its first epoch, this service's job id yields to that of a higher term.
+    return _check_job_id(state, hello.group, hello.job_id) if state.epoch else None
 
 
 def is_duplicate(state: JobState, group: Group, hello: Hello) -> bool:

@@ -71,8 +71,7 @@ def find_stall(state: JobState) -> tuple[StallKind, str] | None:
     if state.persistent_stall:
         return state.persistent_stall
     step = state.saved_step + 1
-    is_carrying = state.commit and state.carried and state.epoch and state.epoch.carried
-    if is_carrying and state.now - state.epoch_started_at > membership.OPTIONAL_STEP_SECONDS:
+    if membership.is_carried_step_overdue(state):
         text = f"step {step} may have been saved, but the epoch's groups lack parts of its update"
         return "missing_data", text
     blocking = [
@@ -81,7 +80,9 @@ def find_stall(state: JobState) -> tuple[StallKind, str] | None:
         if group.blocking_since and state.now - group.blocking_since > REPORT_DELAY_SECONDS
     ]
     if not blocking and _is_step_overdue(state, members):
-        blocking = [group.id for group in members if not state.is_waiting(group)]
+        blocking = [
+            g.id for g in members if not (state.is_waiting(g) or g.id in state.acknowledgements)
+        ]
     return ("blocked", f"step {step} waits for {format_groups(blocking)}") if blocking else None
 
 
