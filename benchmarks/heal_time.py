@@ -88,7 +88,7 @@ def measure_single(directory: Path, options: argparse.Namespace) -> dict[str, ob
         for node in learners:
             node.log_path.write_text("")
         cluster.restart(*learners, wipe=True)
-        limited_links.limit_links(len(groups), options.link_mbit)
+        limited_links.limit_links(len(groups), options.link_mbit, options.queue_ms)
         status = cluster.wait_until(
             lambda _: all("imported" in node.read_log() for node in learners), TIMEOUT_SECONDS
         )
@@ -118,6 +118,7 @@ def measure_single(directory: Path, options: argparse.Namespace) -> dict[str, ob
         "first_admission_seconds": admissions[0] - opened_at,
         "copy_seconds": shard_bytes / link_rate,
         "epochs": len(admissions),
+        "aborted_transfers": sum(transfer.state == "aborted" for transfer in transfers),
         "state_bytes_ratio": sum(each[0] for each in received) / len(learners) / shard_bytes,
         "update_bytes_ratio": sum(each[1] for each in received) / len(learners) / shard_bytes,
     }
@@ -202,6 +203,7 @@ def main() -> None:
     parser.add_argument("--gradient-mib", type=float, default=0.25)
     parser.add_argument("--compute-seconds", type=float, default=0.25)
     parser.add_argument("--link-mbit", type=float, default=100)
+    parser.add_argument("--queue-ms", type=float, default=20, help="the depth of a link's queue")
     parser.add_argument("--reconfiguration-hold", type=float)
     parser.add_argument("--seconds", type=float, default=90, help="for churn")
     parser.add_argument("--kill-interval", type=float, default=4, help="for churn")

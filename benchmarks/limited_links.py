@@ -43,8 +43,8 @@ def create_hosts(count: int) -> None:
             ip -n n{index} address add {get_host_address(index)}/24 dev eth0""")
 
 
-def limit_links(count: int, megabits: float) -> None:
-    limit = f"root tbf rate {megabits}mbit burst 128kb latency 20ms"
+def limit_links(count: int, megabits: float, queue_ms: float = 20) -> None:
+    limit = f"root tbf rate {megabits}mbit burst 128kb latency {queue_ms}ms"
     for index in range(count):
         run_commands(f"""
             tc qdisc replace dev v{index} {limit}

@@ -1,10 +1,12 @@
 import socket
+import sys
 import threading
 from contextlib import ExitStack, closing
 
 import pytest
 from healing.healing_cluster import JOB_ID, TOKEN, wait_until
 
+from epochfence.healing import download, exchange, pacing, uploads
 from epochfence.healing.messages import Request, Response, TransferTag, receive_frame
 from epochfence.healing.uploads import MAX_CLIENT_COUNT, UploadScheduler
 from epochfence.protocol.framing import HEADER, MAX_FRAME_BYTES, encode_frame
@@ -97,3 +99,59 @@ def test_seed_sends_each_chunk_once_and_to_few_clients_at_a_time():
         assert request_chunks(1, [1, 2]) == [2]
         assert request_chunks(2, [3]) == [3]
         assert request_chunks(MAX_CLIENT_COUNT, [4]) == []
+
+
+def test_source_that_times_out_is_awaited_before_its_data_counts_as_missing(
+    create_job, monkeypatch
+):
+    monkeypatch.setattr(exchange, "SILENCE_TIMEOUT_SECONDS", 1)
+    monkeypatch.setattr(download, "SLOW_SOURCE_SECONDS", 600)
+    job = create_job(1)
+    job.write_checkpoint()
+    source, unanswered = job.holders[0], []
+    accept, source.server.accept = source.server.accept, unanswered.append
+    learner = job.add_member(9)
+    learner.healer.start(job.create_command())
+    wait_until(lambda: len(unanswered) >= 2)
+    assert not learner.healer.get_progress().missing
+
+    monkeypatch.setattr(download, "SLOW_SOURCE_SECONDS", 0)
+    wait_until(lambda: learner.healer.get_progress().missing)
+    source.server.accept = accept
+    learner.wait_for_step(job.value)
+    for connection in unanswered:
+        connection.close()
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_INFO")
+def test_upload_keeps_its_slot_until_it_is_delivered(monkeypatch):
+    monkeypatch.setattr(uploads, "SLOT_TIMEOUT_SECONDS", 600)
+    scheduler = uploads.UploadScheduler()
+
+    def is_contended():
+        with scheduler.grant_chunks(2, "object", [], {0}, is_conditional=False) as grant:
+            return grant[2]
+
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()) as sender,
+        listener.accept()[0] as receiver,
+    ):
+        with scheduler.grant_chunks(1, "object", [0], {0}, is_conditional=False, connection=sender):
+            sent_bytes = sender.send(bytes(64 << 20), socket.MSG_DONTWAIT)
+        assert is_contended()
+        receiver.recv(sent_bytes, socket.MSG_WAITALL)
+        wait_until(lambda: not is_contended())
+
+
+def test_queueing_delay_limits_the_streams():
+    link = pacing.LinkEstimate()
+    for latency_seconds, expected_count in [
+        (0.5, pacing.MAX_STREAM_COUNT),
+        (1.0, pacing.MIN_STREAM_COUNT),
+        (0.5, pacing.MAX_STREAM_COUNT),
+    ]:
+        for _ in range(30):
+            link.record_latency(latency_seconds)
+            link.record_request(1 << 20, 2.0, is_shared=False)
+        assert link.stream_count == expected_count

@@ -28,6 +28,8 @@ MIN_BACKOFF_SECONDS, MAX_BACKOFF_SECONDS = 0.01, 0.25
 REFRESH_SECONDS = 0.1
 RECEIVING_FACTOR = 4
 """A request whose bytes still arrive is overdue this many times later."""
+SLOW_SOURCE_SECONDS = 20.0
+"""For this long after its last answer, a source that times out may still have the data."""
 MAX_CORRUPTION_COUNT = 3
 CORRUPTION_MEMORY_SECONDS = 10.0
 
@@ -45,6 +47,8 @@ class _Source:
     is_probed: bool = False
     is_learner: bool = False
     is_contended: bool = False
+    has_timed_out: bool = False
+    answer_time: float = field(default_factory=time.monotonic)
     request_time: float = 0.0
     """No request is sent before this time."""
     probe_time: float = 0.0
@@ -65,7 +69,9 @@ class Download:
         cancelled: threading.Event,
         report_missing: Callable[[set[int] | None], None],
         link: LinkEstimate,
-        limiter: RateLimiter | None = None,
+        limiter: RateLimiter | None,
+        *,
+        waits_for_slow_sources: bool,
     ) -> None:
         self.manifests: list[Manifest] = []
         self._fetcher = fetcher
@@ -74,6 +80,7 @@ class Download:
         self._report_missing = report_missing
         self._link = link
         self._limiter = limiter
+        self._waits_for_slow_sources = waits_for_slow_sources
         self._transfer: Transfer | None = None
         self._sources: dict[Address, _Source] = {}
         self._exchanges: list[Exchange] = []
@@ -155,7 +162,12 @@ class Download:
             is_starved |= self._request_chunks(now, offering, overdue)
         self._probe_sources(now, overdue, is_starved, len(offering))
         # A source that is only slow to answer its probe does not make data missing.
-        if all(source.is_probed for source in self._sources.values()):
+        if self._waits_for_slow_sources and any(
+            source.has_timed_out and now - source.answer_time < SLOW_SOURCE_SECONDS
+            for source in self._sources.values()
+        ):
+            self._report_missing(set())
+        elif all(source.is_probed for source in self._sources.values()):
             self._report_missing(uncovered if self.manifests else None)
         self._fetcher.useful_addresses -= stalled
         if now - self._corruption_reset_time > CORRUPTION_MEMORY_SECONDS:
@@ -276,6 +288,8 @@ class Download:
         source.corruption_counts.update(exchange.corrupt)
         response, previous = exchange.response, source.available
         source.is_probed = response is None or not response.is_superseded
+        source.has_timed_out = exchange.has_timed_out
+        source.answer_time = source.answer_time if response is None else now
         source.available = set()
         if response is not None and not self.manifests:
             self._decode_manifests(response.manifests)
@@ -313,6 +327,7 @@ class Download:
         if not exchange.verified:
             return
         if not exchange.has_failed and (response := exchange.response):
+            self._link.record_latency(exchange.latency_seconds)
             is_shared = response.is_learner or response.is_contended
             self._link.record_request(
                 exchange.received_bytes, exchange.duration_seconds, is_shared=is_shared

@@ -2,12 +2,10 @@
 
 import logging
 import socket
-import struct
-import sys
 import threading
 import time
 from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 
 from epochfence.errors import ProtocolError, RefusedError
 from epochfence.healing.messages import (
@@ -17,6 +15,7 @@ from epochfence.healing.messages import (
     set_kernel_timeouts,
     shut_down,
 )
+from epochfence.healing.tcp_progress import read_tcp_progress
 from epochfence.protocol.framing import MAX_FRAME_BYTES, encode_frame
 from epochfence.protocol.handshake import Channel
 from epochfence.protocol.records import Address
@@ -30,8 +29,6 @@ SILENCE_TIMEOUT_SECONDS = 3
 MAX_IDLE_CONNECTION_COUNT = 128
 RECEIVING_TIMEOUT_MS = 300
 """Above TCP's smallest retransmission timeout."""
-_LAST_DATA_RECEIVED = struct.Struct("=52xI")
-"""`tcpi_last_data_recv` of `struct tcp_info`, in milliseconds."""
 
 
 class ConnectionPool:
@@ -89,8 +86,10 @@ class Exchange:
         self.is_duplicate = is_duplicate
         self.start_time = time.monotonic()
         self.duration_seconds = 0.0
+        self.latency_seconds = 0.0
+        """From the request to the response's header."""
         self.response: Response | None = None
-        self.has_failed = False
+        self.has_failed = self.has_timed_out = False
         self.is_interrupted = False
         self.received_bytes = 0
         self.verified: dict[int, memoryview] = {}
@@ -108,13 +107,9 @@ class Exchange:
 
     def is_receiving(self) -> bool:
         """Return whether the kernel has recently received bytes of the response."""
-        with self._connection_lock, suppress(OSError):
-            if sys.platform == "linux" and self._connection and self.response:
-                info = self._connection.getsockopt(
-                    socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECEIVED.size
-                )
-                return bool(_LAST_DATA_RECEIVED.unpack(info)[0] < RECEIVING_TIMEOUT_MS)
-        return False
+        with self._connection_lock:
+            progress = read_tcp_progress(self._connection) if self.response else None
+        return progress is not None and progress.last_receive_age_ms < RECEIVING_TIMEOUT_MS
 
     def stop_writing(self) -> None:
         """Return once this exchange no longer writes to the staging buffer."""
@@ -136,6 +131,7 @@ class Exchange:
                 self._use_connection(pool, pool.connect(self.address))
             self.has_failed = False
         except (OSError, RefusedError) as error:
+            self.has_timed_out = isinstance(error, TimeoutError | BlockingIOError)
             logger.debug("chunk request to %s failed: %r", self.address, error)
         finally:
             self._staging = None
@@ -150,8 +146,10 @@ class Exchange:
                     is_reusable = True
                     raise InterruptedError("the request was cancelled")
                 self._connection = connection
+            send_time = time.monotonic()
             connection.sendall(encode_frame(self.request))
             self.response = receive_frame(connection, Response, MAX_FRAME_BYTES)
+            self.latency_seconds = time.monotonic() - send_time
             if self.response.chunks:
                 self._receive_chunks(connection, self.response.chunks)
             is_reusable = True

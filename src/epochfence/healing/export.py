@@ -314,7 +314,8 @@ def export_from_disks(
     if has_log and len(options) == 1:
         raise ConfigurationError(
             f"the last saved step is {head.step}, but the last checkpoint is of step "
-            f"{job.checkpoint.step}; pass the job's apply_update to replay the later steps, "
-            "or allow an older step"
+            f"{job.checkpoint.step}; pass the job's apply_update (--apply-update) to replay the "
+            "later steps, accept that checkpoint (--allow-older), or resume the job and export "
+            "while it runs"
         )
     raise StorageError(f"cannot rebuild step {snapshot.step} from the given directories; {reason}")

@@ -11,7 +11,8 @@ from epochfence.healing.history import History
 from epochfence.healing.spool import Spool
 from epochfence.state import Update
 
-FETCH_THREAD_COUNT = 3
+FETCH_THREAD_COUNT = 8
+"""An update takes two round trips. The spool's budget allows fewer fetches of large ones."""
 
 
 class UpdateFeed:

@@ -136,7 +136,15 @@ class Fetcher:
 
         link = self._update_link if is_update else self._state_link
         limiter = RateLimiter(self._rate_limit) if self._rate_limit and not is_update else None
-        download = Download(self, checksum, scope.cancelled, report_missing, link, limiter)
+        download = Download(
+            self,
+            checksum,
+            scope.cancelled,
+            report_missing,
+            link,
+            limiter,
+            waits_for_slow_sources=not scope.is_missing_fatal,
+        )
         try:
             with closing(download):
                 yield download

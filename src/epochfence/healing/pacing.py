@@ -5,7 +5,9 @@ import statistics
 import time
 from collections import deque
 
-MIN_STREAM_COUNT, MAX_STREAM_COUNT = 3, 12
+MIN_STREAM_COUNT, SHARED_STREAM_COUNT, MAX_STREAM_COUNT = 2, 3, 12
+MAX_QUEUE_SECONDS = 0.15
+"""Heartbeats and the all-reduce wait in the same queues as the chunks."""
 MIN_BATCH_BYTES, MAX_BATCH_BYTES = 64 << 10, 8 << 20
 FAST_REQUEST_SECONDS, SLOW_REQUEST_SECONDS = 0.04, 0.2
 FAST_PART_COUNT = 4
@@ -44,6 +46,16 @@ class LinkEstimate:
         self.overdue_seconds = 2 * MIN_OVERDUE_SECONDS
         self._is_fast = False
         self._durations: deque[float] = deque(maxlen=9)
+        self._latencies: deque[float] = deque(maxlen=9)
+        self._min_latency_seconds = math.inf
+
+    def record_latency(self, seconds: float) -> None:
+        self._latencies.append(seconds)
+        self._min_latency_seconds = min(self._min_latency_seconds, seconds)
+
+    def _get_queue_seconds(self) -> float:
+        latencies = self._latencies.copy()
+        return statistics.median(latencies) - self._min_latency_seconds if latencies else 0.0
 
     def record_request(self, byte_count: int, seconds: float, *, is_shared: bool) -> None:
         """`is_shared`: the source also serves other learners, or is one."""
@@ -54,9 +66,13 @@ class LinkEstimate:
             self.batch_bytes = max(MIN_BATCH_BYTES, self.batch_bytes // 2)
         # Among learners, few streams finish a chunk sooner, so that it can be forwarded. A lone
         # learner needs many, since each gets a small share of a link that an all-reduce fills.
-        if is_shared and median_seconds > SLOW_REQUEST_SECONDS:
+        if (queue_seconds := self._get_queue_seconds()) > MAX_QUEUE_SECONDS:
             self.stream_count = max(MIN_STREAM_COUNT, self.stream_count - 1)
-        elif not is_shared or median_seconds < SLOW_REQUEST_SECONDS / 2:
+        elif is_shared and median_seconds > SLOW_REQUEST_SECONDS:
+            self.stream_count = max(SHARED_STREAM_COUNT, self.stream_count - 1)
+        elif (not is_shared or median_seconds < SLOW_REQUEST_SECONDS / 2) and (
+            queue_seconds < MAX_QUEUE_SECONDS / 2
+        ):
             self.stream_count = min(MAX_STREAM_COUNT, self.stream_count + 1)
         self._is_fast = median_seconds < FAST_REQUEST_SECONDS
         if max(seconds, median_seconds) < FAST_REQUEST_SECONDS:

@@ -4,7 +4,6 @@ import errno
 import logging
 import os
 import socket
-import sys
 import threading
 import time
 from collections.abc import Iterable
@@ -36,20 +35,7 @@ MAX_ANCESTOR_BYTES = 1 << 20
 IDLE_TIMEOUT_SECONDS = 30
 SEND_TIMEOUT_SECONDS = 10
 UNSENT_LIMIT_BYTES = 256 << 10
-"""Keeps a send blocked, and so its upload slot taken, until most bytes are on the wire."""
-
-
-def _configure_sender(connection: socket.socket) -> None:
-    with suppress(OSError):
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_LIMIT_BYTES)
-    if sys.platform != "linux":
-        return
-    # BBR paces a connection at the share of the link that it last had, so short responses leave
-    # the link idle. Reno is permitted to every user. See journal/heal-time.md.
-    for algorithm in (b"cubic", b"reno"):
-        with suppress(OSError):
-            if connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16)[:3] == b"bbr":
-                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, algorithm)
+"""Bounds what the kernel still sends for a request that the learner has cancelled."""
 
 
 class ChunkServer:
@@ -102,7 +88,9 @@ class ChunkServer:
     def _serve_connection(self, connection: socket.socket) -> None:
         try:
             set_kernel_timeouts(connection, IDLE_TIMEOUT_SECONDS, SEND_TIMEOUT_SECONDS)
-            _configure_sender(connection)
+            with suppress(OSError):
+                option = socket.TCP_NOTSENT_LOWAT
+                connection.setsockopt(socket.IPPROTO_TCP, option, UNSENT_LIMIT_BYTES)
             while True:
                 request = receive_frame(connection, Request, MAX_REQUEST_BYTES)
                 with self._lock:
@@ -159,6 +147,7 @@ class ChunkServer:
             request.chunks,
             available,
             is_conditional=request.is_conditional,
+            connection=connection,
         ) as (granted, least_served, is_contended):
             response = Response(
                 manifests=self._collect_manifests(manifest, request.manifest_count),

@@ -1,27 +1,56 @@
 """Decides what a source sends when many learners ask it at once."""
 
+import socket
 import threading
 import time
 from collections import Counter
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
+from dataclasses import dataclass
+
+from epochfence.healing.tcp_progress import read_tcp_progress
 
 MAX_CLIENT_COUNT = 3
 """Few uploads at full speed spread a rare chunk sooner than many slow ones."""
 SLOT_TIMEOUT_SECONDS = 1.0
-"""An older upload no longer counts, so a frozen learner blocks no other."""
+"""An upload without progress no longer counts, so a frozen learner blocks no other."""
 MAX_OBJECT_COUNT = 16
+
+
+@dataclass(eq=False)
+class _Upload:
+    """Lasts until the learner has acknowledged it, so that uploads cannot fill a link's queue."""
+
+    client_id: int
+    connection: socket.socket | None
+    progress_time: float
+    acknowledged_bytes: int = -1
+    is_written: bool = False
+    is_delivered: bool = False
+
+    def refresh_progress(self, now: float) -> None:
+        progress = read_tcp_progress(self.connection)
+        if progress and progress.acknowledged_bytes != self.acknowledged_bytes:
+            self.acknowledged_bytes, self.progress_time = progress.acknowledged_bytes, now
+        is_queued = progress and (progress.unacknowledged_segment_count or progress.unsent_bytes)
+        self.is_delivered = self.is_written and not is_queued
 
 
 class UploadScheduler:
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._uploads: list[tuple[int, float]] = []
+        self._uploads: list[_Upload] = []
         self._served_counts: dict[str, Counter[int]] = {}
 
     def _count_other_clients(self, client_id: int) -> int:
-        oldest_time = time.monotonic() - SLOT_TIMEOUT_SECONDS
-        return len({client for client, start in self._uploads if start > oldest_time} - {client_id})
+        now = time.monotonic()
+        for upload in self._uploads:
+            if upload.is_written or upload.client_id != client_id:
+                upload.refresh_progress(now)
+        self._uploads = [upload for upload in self._uploads if not upload.is_delivered]
+        oldest_time = now - SLOT_TIMEOUT_SECONDS
+        clients = {each.client_id for each in self._uploads if each.progress_time > oldest_time}
+        return len(clients - {client_id})
 
     def _find_least_served(self, checksum: str, available: set[int]) -> set[int]:
         counts = self._served_counts.get(checksum)
@@ -41,9 +70,10 @@ class UploadScheduler:
         available: set[int],
         *,
         is_conditional: bool,
+        connection: socket.socket | None = None,
     ) -> Iterator[tuple[list[int], set[int], bool]]:
         """Yield the chunks to send, the least served chunks and whether others are served."""
-        upload = (client_id, time.monotonic())
+        upload = _Upload(client_id, connection, time.monotonic())
         with self._lock:
             other_count = self._count_other_clients(client_id)
             least_served = self._find_least_served(checksum, available)
@@ -63,6 +93,4 @@ class UploadScheduler:
         try:
             yield granted, least_served, other_count > 0
         finally:
-            if granted:
-                with self._lock:
-                    self._uploads.remove(upload)
+            upload.is_written = True
