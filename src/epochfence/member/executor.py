@@ -261,10 +261,13 @@ class RankExecutor:
         assert gradients is not None and self.epoch is not None
         # Without a reference to the last update, the next one reuses its buffer.
         self._update = None
+        if self._update_write is not None and self._update_write.done():
+            self._update_write = None  # Its callback references the update.
         self._server.catalog.release_updates()
         update = self._update = gradients.create_update()
         self._request_id = command.request_id
 
+        # The collective keeps this callback until the next start, so it must not capture `update`.
         def finish_reduce(future: Future[None]) -> None:
             error = None if future.cancelled() else future.exception()
             if future.cancelled() or self._request_id != command.request_id:
@@ -273,10 +276,10 @@ class RankExecutor:
                 self._send_reply(ranks.ReduceError(command.request_id, error.peers, error.reason))
             elif error is not None:
                 self.fail(error)
-            elif compute := self._callbacks.compute_summand:
+            elif (compute := self._callbacks.compute_summand) and (reduced := self._update):
                 self._run_in_pool(
                     lambda: self._send_reply(
-                        ranks.Reduced(command.request_id, float(compute(update.gradients)))
+                        ranks.Reduced(command.request_id, float(compute(reduced.gradients)))
                     )
                 )
             else:
@@ -434,8 +437,8 @@ class RankExecutor:
             self.has_unsaved_step = self.is_speculation_valid = False
         aborted_checksum, self._applied = self._applied.checksum if self._applied else "", None
         reply = ranks.RankPosition(*shard.position, command.request_id, 0.0, aborted_checksum)
-        if command.waits_for_disk and self._update_write is not None:
-            self._update_write.add_done_callback(lambda _: self._send_reply(reply))
+        if command.waits_for_disk and (write := self._update_write) is not None:
+            write.add_done_callback(lambda _: self._send_reply(reply))
         else:
             self._send_reply(reply)
 

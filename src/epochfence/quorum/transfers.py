@@ -19,6 +19,8 @@ from epochfence.quorum.model import Counter, Group, Heal, JobState
 SOURCE_UPDATE_SECONDS = 0.25
 RETRY_SECONDS = 0.1
 LEASE_SECONDS = 60.0
+SILENCE_TIMEOUTS = 4
+"""A copy fills the learner's link and delays its heartbeats, and nobody waits for it."""
 
 
 def is_below_minimum(state: JobState) -> bool:
@@ -166,7 +168,7 @@ def advance_transfers(state: JobState) -> None:
                 _open_transfer(state, group, snapshot)
             elif heal.snapshot and state.now - heal.progressed_at > LEASE_SECONDS:
                 heal.snapshot = None
-        elif state.get_silence(group) > state.settings.heartbeat_timeout:
+        elif state.get_silence(group) > SILENCE_TIMEOUTS * state.settings.heartbeat_timeout:
             abort_transfers(state, [group], "the learner is silent")
         elif state.now - heal.progressed_at > LEASE_SECONDS and group.position:
             abort_transfers(state, [group], f"no progress for {LEASE_SECONDS:g} s")
