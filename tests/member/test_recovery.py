@@ -1,0 +1,213 @@
+"""A service that lacks proof of the newest history waits, until an operator forces it."""
+
+import sqlite3
+from contextlib import closing
+
+import pytest
+from jobs.job import Job
+
+from epochfence.protocol.client import send_command
+from epochfence.protocol.service_messages import CommandResult, Recover
+from epochfence.protocol.status import Status
+from epochfence.quorum.log import LOG_FILE_NAME
+from epochfence.testing.cluster import Node
+
+
+def send_recover(job: Job, *, force: bool) -> CommandResult:
+    return send_command(job.addresses, job.token, Recover(force))
+
+
+def wait_for_reason(job: Job, text: str, kind: str = "recovering") -> Status:
+    return job.wait_until(
+        lambda status: status.stall_kind == kind and text in status.stall_reason, description=text
+    )
+
+
+def count_connected_groups(status: Status) -> int:
+    return sum(bool(group.host) for group in status.group_details)
+
+
+def restart_blank(job: Job, *nodes: Node) -> None:
+    """Wipe the service and `nodes` together, so that no new process hears from an old one."""
+    job.kill(job.services[0], *nodes)
+    job.restart(job.services[0], *nodes, wipe=True)
+
+
+def check_job_continues(job: Job, before: Status, groups) -> Status:
+    after = job.wait_for_groups(groups)
+    assert after.job_id == before.job_id and after.saved_step >= before.saved_step
+    job.wait_for_more_steps()
+    return after
+
+
+def test_force_is_refused_without_a_report(create_job):
+    job = create_job()
+    job.start(job.services[0])
+    job.wait_for_stall("recovering")
+    result = send_recover(job, force=True)
+    assert not result.is_successful and "no group has reported" in result.text
+    job.start(*job.get_members(0, 1))
+    assert wait_for_reason(job, "waiting for group 2").job_id is None
+
+
+def test_force_changes_nothing_in_a_running_job_or_below_the_minimum(start_job):
+    job = start_job(min_replicas=3)
+    epoch = job.require_status().epoch
+    assert send_recover(job, force=True) == CommandResult(True, "no recovery is pending")
+    job.kill(*job.get_members(2))
+    job.wait_for_stall("below_minimum")
+    result = send_recover(job, force=True)
+    assert not result.is_successful and "stalled for another reason" in result.text
+    assert job.wait_for_stall("below_minimum").epoch == epoch
+
+
+def test_forced_new_job_admits_its_missing_group_later(create_job):
+    job = create_job()
+    job.start(job.services[0], *job.get_members(0, 1))
+    assert wait_for_reason(job, "waiting for group 2").saved_step is None
+    assert not send_recover(job, force=False).is_successful
+    assert send_recover(job, force=True).is_successful
+    before = job.wait_for_groups([0, 1])
+    job.start(*job.get_members(2))
+    check_job_continues(job, before, job.all_groups)
+
+
+@pytest.mark.parametrize(("old", "new", "groups"), [(3, 2, [0, 1]), (2, 3, [0, 1, 2])])
+def test_changed_min_replicas_needs_force_once(start_job, old, new, groups):
+    job = start_job(min_replicas=old)
+    service, before = job.services[0], job.require_status()
+    job.kill(service, *job.get_members(*set(job.all_groups) - set(groups)))
+    service.command[service.command.index(f"--min-replicas={old}")] = f"--min-replicas={new}"
+    job.start(service)
+    wait_for_reason(job, f"min_replicas={old}, but the service has")
+    job.wait_until(lambda status: count_connected_groups(status) == len(groups))
+    assert send_recover(job, force=True).is_successful
+    job.wait_until(lambda status: status.epoch > before.epoch)
+    forced = check_job_continues(job, before, groups)
+    assert forced.min_replicas == new and "forced recovery" in forced.recent_epochs[-1].cause
+    job.restart(service, wipe=True)
+    check_job_continues(job, forced, groups)
+
+
+def test_changed_group_count_needs_force(start_job):
+    job = start_job(min_replicas=2)
+    service, before = job.services[0], job.require_status()
+    job.kill(service, *job.get_members(2))
+    service.command[service.command.index("--groups=3")] = "--groups=2"
+    job.start(service)
+    wait_for_reason(job, "has groups=3")
+    job.wait_until(lambda status: count_connected_groups(status) == 2)
+    assert send_recover(job, force=True).is_successful
+    assert check_job_continues(job, before, [0, 1]).group_count == 2
+
+
+def test_force_starts_an_epoch_that_a_blank_group_cannot_confirm(start_job):
+    job = start_job(service_count=2)
+    before = job.require_status()
+    job.kill(*job.get_members(1, 2))
+    job.restart(*job.get_members(1), wipe=True)
+    wait_for_reason(job, "waiting for group 2", "unconfirmed_epoch")
+    assert send_recover(job, force=True).is_successful
+    check_job_continues(job, before, [0, 1])
+
+
+def force_outdated_history(job: Job) -> Status:
+    """Force a recovery from group 0, which missed steps. Return the status of the lost history."""
+    job.wait_for_more_steps()
+    job.remove_group(0)
+    lost = job.wait_for_more_steps(40)
+    job.kill(*job.get_members(1))
+    job.set_flag("compute", *job.get_members(0))
+    job.restart(job.services[0], wipe=True)
+    job.start(*job.get_members(0))
+    wait_for_reason(job, "waiting for group 1")
+    assert send_recover(job, force=True).is_successful
+    job.wait_for_stall("below_minimum")  # The flag blocks the warm-up step.
+    return lost
+
+
+def test_late_group_with_a_newer_history_is_refused_after_force(start_job):
+    job = start_job(group_count=2, min_replicas=1)
+    lost = force_outdated_history(job)
+    assert "the job was recovered without it" in job.run_until_error(*job.get_members(1))
+    assert job.require_status().epoch < lost.epoch
+
+
+def test_restarted_service_keeps_the_forced_history(tmp_path):
+    # The forced recovery replaces saved steps, so the checks of `Job.__exit__` do not apply.
+    with closing(Job(tmp_path, group_count=2, min_replicas=1)) as job:
+        job.start_all()
+        job.wait_for_groups(job.all_groups)
+        (forced,), (late,) = job.get_members(0), job.get_members(1)
+        lost = force_outdated_history(job)
+        job.kill(forced)
+        job.clear_flag("compute", forced)
+        job.set_trainer(forced, compute_seconds=0.5)
+        job.start(forced)
+        job.wait_for_groups([0])
+        job.block_trainer("compute", forced)
+        job.kill(job.services[0])
+        job.start(late, job.services[0])
+        assert "the job was recovered without it" in job.run_until_error(late)
+        job.clear_flag("compute", forced)
+        assert job.wait_for_more_steps(1).saved_step < lost.saved_step
+
+
+def test_blank_majority_waits_for_a_paused_holder(start_job):
+    job = start_job()
+    job.wait_for_more_steps()
+    before = job.require_status()
+    job.pause(*job.get_members(0))
+    restart_blank(job, *job.get_members(1, 2))
+    status = wait_for_reason(job, "waiting for group 0")
+    assert (status.job_id, status.saved_step) == (None, None)
+    job.resume(*job.get_members(0))
+    job.wait_until(lambda status: status.epoch > before.epoch)
+    check_job_continues(job, before, job.all_groups)
+
+
+def test_blank_leaders_do_not_restart_a_job_whose_other_ranks_kept_their_disks(start_job):
+    job = start_job(group_count=2, group_size=2)
+    job.wait_for_more_steps()
+    job_id = job.require_status().job_id
+    job.kill(*job.get_all_members())
+    restart_blank(job, *(node for node in job.get_all_members() if node.rank == 0))
+    job.start_all()
+    status = wait_for_reason(job, f"belong to job {job_id}")
+    job.wait_until(lambda status: count_connected_groups(status) == 2)
+    status = job.wait_until(lambda later: later.uptime_seconds > status.uptime_seconds + 1)
+    assert (status.stall_kind, status.job_id, status.epoch) == ("recovering", None, 0)
+
+
+@pytest.mark.parametrize("damage", ["header", "record"])
+def test_corrupt_service_log_is_replaced_in_the_same_epoch(start_job, damage):
+    job = start_job()
+    service, before = job.services[0], job.require_status()
+    job.kill(service)
+    path = service.data_directory / LOG_FILE_NAME
+    # Closing the database also moves its write-ahead log into the main file.
+    with closing(sqlite3.connect(path)) as database, database:
+        database.execute("UPDATE records SET crc = crc + ?", [damage == "record"])
+    if damage == "header":
+        path.write_bytes(b"\xff" * 16 + path.read_bytes()[16:])
+    job.start(service)
+    after = check_job_continues(job, before, job.all_groups)
+    assert after.epoch == before.epoch
+    assert list(service.data_directory.glob(f"{LOG_FILE_NAME}.corrupt-*"))
+
+
+def test_complete_carried_step_is_not_reported_as_missing(start_job):
+    """`recover --force` drops the carried step during a `missing_data` stall."""
+    job = start_job()
+    service, silent = job.services[0], job.get_members(2)
+    step = job.block_trainer("apply", *silent)
+    for group in (0, 1):
+        job.wait_for_event("compute", group=group, index=step + 1)
+    job.kill(service)
+    job.clear_flag("apply", *silent)
+    job.wait_for_event("compute", group=2, index=step + 1)
+    job.pause(*silent)
+    job.start(service)
+    stall_kinds = set()
+    job.wait_until(lambda status: stall_kinds.add(status.stall_kind) or status.groups == (0, 1))
+    assert "missing_data" not in stall_kinds
