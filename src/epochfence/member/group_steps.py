@@ -148,6 +148,8 @@ class StepDriver:
     def report_stage(self) -> None:
         order = (self.epoch.number, self.step, self.attempt)
         self._context.send_message(StageReport(*order, self._is_applied))
+        # The service may abort on this answer, so nothing is applied before its next directive.
+        self._is_held = True
 
     def repeat_outcome(self) -> None:
         if self._outcome is not None:
@@ -175,6 +177,8 @@ class StepDriver:
 
     def advance(self) -> None:
         context, step = self._context, self.step
+        if self.is_reducing and self._reduced and self._reduced.is_complete and not self._is_held:
+            self._start_apply(self._reduced.get_replies())
         if self._stage is not Stage.COMPUTING:
             return
         if carried := self._get_carried_value():
@@ -228,8 +232,7 @@ class StepDriver:
                     if gradient.computed.add_reply(rank, reply.request_id, reply):
                         self._context.has_computed = True
             case ranks.Reduced() if self._reduced and self.is_reducing:
-                if self._reduced.add_reply(rank, reply.request_id, reply):
-                    self._start_apply(self._reduced.get_replies())
+                self._reduced.add_reply(rank, reply.request_id, reply)
             case ranks.ReduceError() if self._reduced and self.is_reducing:
                 if reply.request_id == self._reduced.request_id:
                     self._context.broadcast_command(ranks.CancelReduce())

@@ -25,6 +25,7 @@ from epochfence.quorum.removal import (
 
 RETRY_SECONDS = 0.05
 MAX_RETRY_SECONDS = 5.0
+TIMEOUT_DECAY = 0.9
 MAX_REDUCE_FAILURES = 3
 MAX_REJECTED_GRADIENTS = 3
 MAX_LISTED_TENSORS = 8
@@ -109,6 +110,7 @@ def _commit_step(state: JobState, value: StepValue) -> None:
     state.acknowledgements = {}
     state.carried = state.persistent_stall = state.retry_at = None
     state.failure_streak = 0
+    state.timeout_factor = max(1.0, TIMEOUT_DECAY * state.timeout_factor)
     state.failed_links.clear()
 
     members = state.get_members()

@@ -11,6 +11,7 @@ from epochfence.quorum.removal import remove_member
 GRACE_SECONDS = 2.0
 SETTLE_LIMIT_TIMEOUTS = 3
 LINK_RETRY_SECONDS = 5.0
+MAX_TIMEOUT_FACTOR = 8.0
 
 
 def grant_grace(state: JobState) -> None:
@@ -22,6 +23,13 @@ def grant_grace(state: JobState) -> None:
     state.unreachable_since.clear()
 
 
+def _extend_timeouts(state: JobState) -> None:
+    """Double the timeouts if the previous epoch change has not led to a saved step."""
+    is_unproductive = state.commit and state.commit.epoch < state.epoch_number
+    if is_unproductive and not state.causes:
+        state.timeout_factor = min(2 * state.timeout_factor, MAX_TIMEOUT_FACTOR)
+
+
 def _describe_silence(state: JobState, group: Group) -> str:
     if group.is_formed and group.heartbeat.silent_rank is not None:
         return f"has a silent rank {group.heartbeat.silent_rank}"
@@ -31,7 +39,7 @@ def _describe_silence(state: JobState, group: Group) -> str:
 
 
 def _remove_silent_groups(state: JobState, members: list[Group], is_any_waiting: bool) -> None:
-    timeout = state.settings.heartbeat_timeout
+    timeout = state.settings.heartbeat_timeout * state.timeout_factor
     suspects = [group for group in members if state.get_silence(group) > timeout / 2]
     if (suspect_ids := {group.id for group in suspects}) != state.suspects:
         state.suspects, state.suspects_changed_at = suspect_ids, state.now
@@ -52,6 +60,7 @@ def _remove_silent_groups(state: JobState, members: list[Group], is_any_waiting:
     # One suspect has been alone for timeout / 2 when it becomes silent, so it waits no longer.
     settled_at = state.suspects_changed_at + timeout / 2
     if state.has_reached(min(settled_at, state.removable_since + SETTLE_LIMIT_TIMEOUTS * timeout)):
+        _extend_timeouts(state)
         for group in silent:
             remove_member(state, group, _describe_silence(state, group))
 
@@ -110,7 +119,8 @@ def _remove_unreachable_groups(state: JobState, members: list[Group], waiting: s
         if group.id in waiting and peer in waiting
     }
     oldest = min(state.unreachable_since.values(), default=state.now)
-    if state.now - oldest > state.settings.link_timeout:
+    if state.now - oldest > state.settings.link_timeout * state.timeout_factor:
+        _extend_timeouts(state)
         remove_link_cover(state, dict.fromkeys(state.unreachable_since, "no data arrives"))
         state.unreachable_since.clear()
 

@@ -234,6 +234,8 @@ class JobState:
         self.proposal: Proposal | None = None
         self.epoch_started_at = -math.inf
         # Failure detection.
+        self.timeout_factor = 1.0
+        """Grows while removals restore no progress, as in a congested network."""
         self.suspects: set[int] = set()
         self.suspects_changed_at = -math.inf
         self.removable_since: float | None = None
