@@ -5,7 +5,7 @@ import shutil
 import signal
 
 import pytest
-from jobs.job import wait_for_result
+from jobs.support import wait_for_result
 from launcher.commands import PROGRAM, create_program_command, is_alive, wait_for_steps
 from safetensors.numpy import load_file
 

@@ -10,7 +10,6 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from jobs.support import TIMEOUT_SECONDS as TIMEOUT_SECONDS
 from jobs.support import read_events, read_json_lines, wait_for_result
 from jobs.trainer import Trainer, compute_gradient, compute_next_weights, get_flag_path
 

@@ -9,11 +9,10 @@ import sys
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
-from types import SimpleNamespace
 from typing import Any
 
 import pytest
-from jobs.job import TIMEOUT_SECONDS, read_json_lines, wait_for_result
+from jobs.support import TIMEOUT_SECONDS, read_events, wait_for_result
 
 from epochfence.protocol.client import fetch_status
 from epochfence.protocol.records import parse_addresses
@@ -98,9 +97,7 @@ class Workspace:
         return service, service.wait_for_address()
 
     def get_events(self, kind: str, **fields: object) -> list[Any]:
-        expected = {"kind": kind, **fields}.items()
-        events = read_json_lines(self.directory / "events.jsonl")
-        return [SimpleNamespace(**event) for event in events if expected <= event.items()]
+        return read_events(self.directory, kind, **fields)
 
     def wait_for_event(self, kind: str, **fields: object) -> Any:
         return wait_for_result(lambda: self.get_events(kind, **fields), f"{kind} {fields}")[-1]

@@ -4,7 +4,7 @@ import signal
 import sys
 
 import pytest
-from jobs.job import wait_for_result
+from jobs.support import wait_for_result
 from launcher.commands import create_program_command, is_alive, wait_for_steps
 
 

@@ -6,7 +6,7 @@ import signal
 import sys
 
 import pytest
-from jobs.job import wait_for_result
+from jobs.support import wait_for_result
 from launcher.commands import (
     REPOSITORY,
     Workspace,
@@ -41,12 +41,12 @@ def test_failure_restarts_only_its_scope(workspace, scope, expected):
     launcher = workspace.start_command("run", *arguments, *create_program_command(has_daemon=True))
     quorum = launcher.wait_for_address()
     wait_for_steps(quorum, 0, 1)
-    victim = workspace.wait_for_event("started", group=1, rank=1)
-    os.kill(victim.pid, signal.SIGKILL)
+    killed = workspace.wait_for_event("started", group=1, rank=1)
+    os.kill(killed.pid, signal.SIGKILL)
     restarted = workspace.wait_for_event("started", group=1, rank=1, restart_count=1)
     wait_for_steps(quorum, 0, 1)
     assert get_restarted(workspace) == expected
-    assert not is_alive(victim.daemon)
+    assert not is_alive(killed.daemon)
     assert (restarted.variables["RANK"], restarted.variables["WORLD_SIZE"]) == ("1", "2")
     assert ("MASTER_PORT" in restarted.variables) == (scope == "group")
 

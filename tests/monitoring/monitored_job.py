@@ -2,42 +2,29 @@
 
 import json
 import os
-import random
-import socket
 import subprocess
 import sys
-import time
 import urllib.error
 import urllib.request
 from contextlib import suppress
 from itertools import islice
 from pathlib import Path
 
+from jobs.support import TIMEOUT_SECONDS, iter_free_ports, wait_for_result
 from prometheus_client.parser import text_string_to_metric_families
 
 EPOCHFENCE = [sys.executable, "-c", "from epochfence.cli import main; main()"]
-TIMEOUT_SECONDS = 60
 MARKUP_NAME = "<img src=x onerror=alert(1)>[/bold][red]\x1b[2J"
-
-
-def iter_free_ports():
-    """Yield ports below the ephemeral range, which no member takes while the service restarts."""
-    for port in random.SystemRandom().sample(range(10_000, 30_000), 100):
-        with suppress(OSError):
-            with socket.socket() as probe:
-                probe.bind(("0.0.0.0", port))  # Also fails if another local address has the port.
-            yield port
 
 
 def wait_until(get_result):
     """Return the first true result. A connection error counts as false."""
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while time.monotonic() < deadline:
+
+    def try_result():
         with suppress(OSError):
-            if result := get_result():
-                return result
-        time.sleep(0.05)
-    raise AssertionError(f"the condition was false for {TIMEOUT_SECONDS} s")
+            return get_result()
+
+    return wait_for_result(try_result, poll_seconds=0.05)
 
 
 def send_request(url, headers=None, method="GET"):

@@ -4,7 +4,8 @@ import re
 import shutil
 
 import pytest
-from monitoring.monitored_job import MARKUP_NAME, TIMEOUT_SECONDS
+from jobs.support import TIMEOUT_SECONDS
+from monitoring.monitored_job import MARKUP_NAME
 
 from epochfence.monitoring.summary import STALL_ADVICE
 

@@ -85,9 +85,9 @@ def test_member_logging_is_undone_in_any_order(monkeypatch, capsys):
 def test_service_and_member_log_a_stall_as_json(job):
     job.start_service(2, "--log-format", "json")
     job.start_member(0, EPOCHFENCE_LOG_FORMAT="json")
-    victim = job.start_member(1)
+    member = job.start_member(1)
     job.wait_for_training(2)
-    victim.kill()
+    member.kill()
 
     def find_record(file_name, text):
         records = map(json.loads, job.read_lines(file_name))
