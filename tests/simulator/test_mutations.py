@@ -1,15 +1,14 @@
 """Breaks each safety rule of the production code in turn and requires that the simulator fails."""
 
-import inspect
 import itertools
-import textwrap
 from dataclasses import dataclass
 
 import pytest
+from simulator.mutation import replace_source
 
 from epochfence.member import group_context, group_heal, group_steps
 from epochfence.protocol import carry, schedule
-from epochfence.quorum import checkpoints, commit, detector, machine, membership, recovery
+from epochfence.quorum import checkpoints, commit, detector, machine, membership, recovery, sessions
 from epochfence.testing.simulator import simulate_seed
 
 MAX_SEED_COUNT = 3000
@@ -61,7 +60,7 @@ MUTATIONS = {
         "order = message.acknowledgement.order",
         "return group.is_member",
         ("P1",),
-        319,
+        22,
     ),
     "accept a lower term": Mutation(
         machine.QuorumMachine._handle_hello, "if hello.term > state.term", "if False", ("P5",)
@@ -83,7 +82,7 @@ MUTATIONS = {
         "voters.isdisjoint(previous.groups)",
         "False",
         ("P1", "P3", "P6"),
-        1214,
+        1775,
     ),
     "recover without proof": Mutation(
         recovery.try_recover,
@@ -118,23 +117,40 @@ MUTATIONS = {
     "never remove a silent group": Mutation(
         detector.detect_failures, "_remove_silent_groups(", "print and (", ("P5",)
     ),
+    # Each of the following reverts the fix of a defect that the simulator found.
+    "refuse a late group that knows the commit of the carried step": Mutation(
+        sessions.log_missed_decision, "if known is not None and", "if False and", ("P6",), 7
+    ),
+    "keep a silent group that has acknowledged": Mutation(
+        detector._remove_silent_groups,
+        "or is_any_waiting or",
+        "or (is_any_waiting and any(group.id not in acknowledged for group in silent)) or",
+        ("P5",),
+        460,
+    ),
+    "continue the all-reduce after another rank has failed": Mutation(
+        group_steps.StepDriver.handle_reply,
+        "self._context.broadcast_command(ranks.CancelReduce())",
+        "pass",
+        ("P1",),
+        247,
+    ),
+    "keep the initial state of a silent member": Mutation(
+        membership.choose_initial_state,
+        "and get_head_holders(state)",
+        "and (state.get_members() or get_head_holders(state))",
+        ("P5",),
+        917,
+    ),
+    "never repeat a storage failure": Mutation(
+        group_steps.StepDriver.handle_reply, "self._outcome = reply", "pass", ("P5",), 1590
+    ),
 }
-
-
-def apply_mutation(monkeypatch, mutation):
-    source = textwrap.dedent(inspect.getsource(mutation.function)).removeprefix("@staticmethod\n")
-    assert mutation.original in source
-    namespace = {}
-    mutated = source.replace(mutation.original, mutation.replacement)
-    exec(mutated, dict(mutation.function.__globals__), namespace)
-    monkeypatch.setattr(
-        mutation.function, "__code__", namespace[mutation.function.__name__].__code__
-    )
 
 
 @pytest.mark.parametrize("mutation", MUTATIONS.values(), ids=MUTATIONS)
 def test_simulator_catches_mutation(monkeypatch, mutation):
-    apply_mutation(monkeypatch, mutation)
+    replace_source(monkeypatch, mutation.function, mutation.original, mutation.replacement)
     seeds = itertools.chain([mutation.known_seed], range(MAX_SEED_COUNT))
     results = map(simulate_seed, seeds)
     caught = next((r for r in results if (r.failure or "").startswith(mutation.promises)), None)

@@ -1,0 +1,145 @@
+"""Drives the state machines into defects that very few seeds reach."""
+
+from unittest.mock import Mock
+
+import pytest
+from simulator.mutation import replace_source
+
+from epochfence.member.group import GroupMachine, LeaderIdentity
+from epochfence.member.group_context import GroupContext
+from epochfence.member.group_steps import StepDriver
+from epochfence.protocol import rank_messages as ranks
+from epochfence.protocol.records import (
+    Address,
+    CarriedStep,
+    Claim,
+    CommitRecord,
+    EpochRecord,
+    JobRecord,
+    MembershipMemory,
+    ProgressMemory,
+    Schedule,
+    Snapshot,
+    StepValue,
+    Term,
+)
+from epochfence.protocol.service_messages import (
+    CheckpointWritten,
+    Directive,
+    Hello,
+    Report,
+    TransferFailed,
+    WriteCheckpoint,
+)
+from epochfence.quorum import checkpoints, sessions
+from epochfence.quorum.machine import QuorumMachine
+from epochfence.quorum.settings import QuorumSettings
+
+GROUPS = (0, 1, 2)
+ADDRESSES = (Address("127.0.0.1", 1),)
+JOB = JobRecord("job", len(GROUPS), 2, ("layout",))
+EPOCH = EpochRecord(JOB, 1, Term(1, 1), GROUPS, GROUPS, Schedule(contributors=GROUPS), "")
+CHECKPOINT = Snapshot(296, ("checkpoint",))
+COMMIT = CommitRecord(StepValue(300, ("state",), ("update",)), EPOCH.number, 0, CHECKPOINT)
+
+
+def report_group(machine: QuorumMachine, group: int, attempt: int) -> None:
+    memories = MembershipMemory(EPOCH.term, EPOCH, has_participated=True), ProgressMemory(COMMIT)
+    job_fields = (EPOCH.number, JOB.job_id, ADDRESSES, JOB.layouts)
+    machine.handle_message(group, Hello(group, 0, 1, group, *ADDRESSES), 0.0)
+    machine.handle_message(group, Report(*memories, *job_fields, 1, {}, True, 1000, attempt), 0.0)
+    machine.advance(0.0)
+
+
+def recover_machine() -> QuorumMachine:
+    """Return a service that has recovered from groups 0 and 1."""
+    machine = QuorumMachine(QuorumSettings(JOB.group_count, JOB.min_replicas), [], 2, 0.0)
+    for group in (0, 1):
+        report_group(machine, group, attempt=0)
+    return machine
+
+
+def is_reported_attempt_adopted() -> bool:
+    """A higher attempt would tell the next recovery that the reported one saved nothing."""
+    machine = recover_machine()
+    report_group(machine, 2, attempt=1)
+    return machine.state.attempt == 1
+
+
+def is_log_retained_for_a_learner() -> bool:
+    """The learner's snapshot is 200 steps old, which is 25 checkpoint intervals."""
+    state = recover_machine().state
+    state.now += checkpoints.RETENTION_DELAY_SECONDS
+    state.groups[2].heal.snapshot = Snapshot(100, ("snapshot",))
+    checkpoints.update_retention(state, state.get_members(), CHECKPOINT)
+    checkpoint_steps, log_floor = state.retention
+    return 100 in checkpoint_steps and log_floor <= 100
+
+
+def is_commit_of_another_epoch_ignored() -> bool:
+    """That epoch reached the same bytes, but with other contributors."""
+    context = GroupContext(0, 1, MembershipMemory(), ProgressMemory(), 0)
+    context.joined_ranks, context.final_step = (0,), 1000
+    directive = Directive(EPOCH.number, 0, COMMIT)
+    driver = StepDriver(context, EPOCH, dict.fromkeys(GROUPS, ADDRESSES), directive)
+    driver.advance()
+    driver.handle_reply(0, ranks.Computed(1))
+    driver.advance()
+    driver.handle_reply(0, ranks.Reduced(2))
+    driver.handle_reply(0, ranks.Applied(3, "next state", "next update"))
+    value = context.progress.acknowledgement.value
+    driver.promote_step(CommitRecord(value, EPOCH.number + 1, 0, CHECKPOINT))
+    return driver.commit == COMMIT
+
+
+def is_write_of_an_earlier_term_ignored() -> bool:
+    """Two terms give the same checkpoint id to different snapshots."""
+    identity = LeaderIdentity(0, 1, 0, *ADDRESSES)
+    machine = GroupMachine(identity, MembershipMemory(), ProgressMemory(), 0.0)
+    machine.ranks = Mock(is_formed=False)
+    for session, snapshot in enumerate((CHECKPOINT, COMMIT.value.snapshot)):
+        machine.context.session, machine.context.is_synchronized = session, True
+        machine.handle_service_message(session, WriteCheckpoint(1, snapshot, GROUPS), 0.0)
+    first_write, _ = (effect.command for effect in machine.take_effects())
+    machine.handle_rank_message(0, CheckpointWritten(first_write.checkpoint_id), 0.0)
+    return not machine.take_effects()
+
+
+def is_claim_on_an_incomplete_step_zero_dropped() -> bool:
+    machine = recover_machine()
+    state, claim = machine.state, Claim(EPOCH.number, 0, GROUPS, is_first_step=True)
+    state.commit, state.carried = None, CarriedStep(StepValue(0, ("state",), ("",)), (claim,))
+    machine.handle_message(0, TransferFailed("transfer", "no source has the chunks"), 0.0)
+    return not state.carried.claims
+
+
+REVERTED_FIXES = {
+    is_claim_on_an_incomplete_step_zero_dropped: (
+        QuorumMachine._handle_transfer_failure,
+        "recovery.review_initial_state(state)",
+        "pass",
+    ),
+    is_write_of_an_earlier_term_ignored: (
+        GroupMachine._dispatch_service_message,
+        "context.create_gather()",
+        "Gather(message.checkpoint_id, context.group_size)",
+    ),
+    is_reported_attempt_adopted: (
+        sessions.synchronize_group,
+        "start_attempt(state, report.attempt,",
+        "start_attempt(state, report.attempt + 1,",
+    ),
+    is_log_retained_for_a_learner: (checkpoints.update_retention, "MIN_LEARNER_STEPS", "0"),
+    is_commit_of_another_epoch_ignored: (
+        StepDriver.promote_step,
+        "commit.epoch != self.epoch.number",
+        "False",
+    ),
+}
+
+
+@pytest.mark.parametrize("is_correct", REVERTED_FIXES)
+def test_defect_returns_only_if_its_fix_is_reverted(monkeypatch, is_correct):
+    assert is_correct()
+    replace_source(monkeypatch, *REVERTED_FIXES[is_correct])
+    assert not is_correct()
