@@ -41,7 +41,7 @@ MUTATIONS = {
         ("P1", "P5"),
     ),
     "trust the gradients of an aborted attempt": Mutation(
-        commit.try_commit, "_are_retained_gradients_verified(state)", "True", ("P1",), 3115
+        commit.try_commit, "_are_retained_gradients_verified(state)", "True", ("P1",), 2378
     ),
     "skip the rollback": Mutation(
         group_steps.StepDriver.handle_directive,
