@@ -67,6 +67,7 @@ class RankExecutor:
         # Of the training thread.
         self.has_unsaved_step = False
         self.is_speculation_valid = False
+        self._initial_checksum = ""
         self._gradients: GradientBuffer | None = None
         self._update_write: Future[float | None] | None = None
         # Of the event loop.
@@ -431,12 +432,17 @@ class RankExecutor:
         shard = self.shard
         if shard.position[0] == NO_STEP:
             shard.save(shard.compute_manifest(), 0, "")
+            self._initial_checksum = shard.position[1]
         elif self.has_unsaved_step or shard.compute_manifest().checksum != shard.position[1]:
             shard.restore()
         if self.has_unsaved_step:
             self.has_unsaved_step = self.is_speculation_valid = False
         aborted_checksum, self._applied = self._applied.checksum if self._applied else "", None
-        reply = ranks.RankPosition(*shard.position, command.request_id, 0.0, aborted_checksum)
+        step, checksum = shard.position
+        is_copied = checksum != self._initial_checksum
+        reply = ranks.RankPosition(
+            step, checksum, command.request_id, 0.0, aborted_checksum, is_copied
+        )
         if command.waits_for_disk and (write := self._update_write) is not None:
             write.add_done_callback(lambda _: self._send_reply(reply))
         else:

@@ -107,11 +107,15 @@ class HealDriver:
     def _report_position(self, checksums: Checksums) -> None:
         steps = {position.step for position in self._positions.values()}
         is_at_target = self._target is not None and checksums == self._target.checksums
+        is_initial = checksums == tuple(
+            "" if reply.is_copied else reply.checksum for reply in self._rollback.get_replies()
+        )
         position = Position(
             min(steps),
             checksums if len(steps) == 1 or is_at_target else (),
             self._warmup is None,
             max(position.replay_seconds for position in self._positions.values()),
+            is_mixed=not (is_initial or is_at_target),
         )
         if position != self._reported and self._context.is_synchronized:
             self._reported = position

@@ -216,6 +216,8 @@ class RankPosition(Message, frozen=True):
     """The time to fetch, apply and checksum one update."""
     aborted_checksum: str = ""
     """The checksum of the applied step that a Rollback has undone."""
+    is_copied: bool = False
+    """In the answer to a Rollback: the state is no longer this process's initial state."""
 
 
 RankCommand = (

@@ -153,6 +153,8 @@ class Position(Message, frozen=True):
     is_warm: bool
     """No warm-up step is running."""
     replay_seconds: float = 0.0
+    is_mixed: bool = False
+    """The ranks may hold parts of different initial states, so this cannot become step 0."""
 
 
 class TransferFailed(Message, frozen=True):
@@ -280,7 +282,7 @@ class DescribeState(Message, frozen=True):
 
 
 class PrepareSource(Message, frozen=True):
-    """The group's initial state is step 0. An abandoned heal may have taken its saved copy."""
+    """The group's state will be copied, but a heal may have left its saved copy behind."""
 
 
 class QueryStage(Message, frozen=True):

@@ -1,6 +1,12 @@
 """Planned leaves: drains, and groups that have finished."""
 
-from epochfence.protocol.service_messages import CommandResult, Drain, Position, Release
+from epochfence.protocol.service_messages import (
+    CommandResult,
+    Drain,
+    Position,
+    PrepareSource,
+    Release,
+)
 from epochfence.quorum import checkpoints, transfers
 from epochfence.quorum.model import Group, JobState
 from epochfence.quorum.removal import remove_member
@@ -20,6 +26,7 @@ def start_leaving(state: JobState, group: Group, cause: str) -> None:
         group.position = Position(state.head.step, state.head.checksums, True)
     if state.is_at_head(group):
         transfers.complete_transfer(state, group)
+        state.send_message([group], PrepareSource())
     transfers.end_heal(state, group, f"the learner {cause}")
     state.request_advance()
 

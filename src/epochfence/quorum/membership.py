@@ -78,7 +78,8 @@ def choose_initial_state(state: JobState) -> None:
         state.first_position_at + ARRIVAL_LIMIT_SECONDS
     ):
         return
-    tally = Tally(g.position.checksums for g in formed if g.position and g.position.checksums)
+    positions = [group.position for group in formed if group.position]
+    tally = Tally(p.checksums for p in positions if p.checksums and not p.is_mixed)
     if tally:
         checksums = tally.most_common(1)[0][0]
         state.carried = CarriedStep(StepValue(0, checksums, ("",) * len(checksums)))

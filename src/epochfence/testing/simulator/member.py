@@ -29,7 +29,7 @@ class MemberProcess(Process):
         self.disk = job.disks[group][rank]
         self.is_machine_off = self.is_hung = self.has_exited_cleanly = False
         self.has_non_finite_gradient = False
-        self.state = self.saved_state = initial_state
+        self.state = self.saved_state = self._initial_state = initial_state
         self.saved_step = 0
         self.recent_updates: deque[str] = deque(maxlen=2)
         self.gradient: tuple[int, str] | None = None
@@ -223,7 +223,8 @@ class MemberProcess(Process):
         if self._has_unsaved_step:
             self._has_unsaved_step = self._is_speculation_valid = False
         aborted, self._applied, self.state = self._applied or "", None, self.saved_state
-        self.send_reply(ranks.RankPosition(self.saved_step, self.state, request_id, 0.0, aborted))
+        position, is_copied = (self.saved_step, self.state), self.state != self._initial_state
+        self.send_reply(ranks.RankPosition(*position, request_id, 0.0, aborted, is_copied))
 
     def _finish(self, step: int) -> None:
         saved = self.job.invariants.saved[step].checksums[self.rank]
