@@ -10,6 +10,8 @@ from typing import Any
 import pytest
 from hypothesis import HealthCheck, settings
 
+# Each test worker would otherwise spin one OpenMP thread per core.
+os.environ["OMP_NUM_THREADS"] = "1"
 pytest.register_assert_rewrite("jobs")
 
 from jobs.job import Job  # noqa: E402

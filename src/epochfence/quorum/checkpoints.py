@@ -7,6 +7,7 @@ from epochfence.quorum.removal import suspend_storage
 
 LOG_SHARD_RATIO = 8
 """A checkpoint is due once the log is this many times the size of the shard."""
+MIN_LOG_BYTES = 64 << 20
 MIN_CHECKPOINT_STEPS = 8
 RETENTION_DELAY_SECONDS = 5.0
 MAX_RETAINED_INTERVALS = 8
@@ -30,7 +31,8 @@ def _get_steps_per_shard(state: JobState) -> float:
 
 
 def _get_checkpoint_interval(state: JobState) -> int:
-    by_size = max(MIN_CHECKPOINT_STEPS, int(LOG_SHARD_RATIO * _get_steps_per_shard(state)))
+    log_bytes = max(LOG_SHARD_RATIO * state.shard_bytes, MIN_LOG_BYTES)
+    by_size = max(MIN_CHECKPOINT_STEPS, log_bytes // max(1, state.update_bytes))
     return min(by_size, state.settings.checkpoint_interval)
 
 

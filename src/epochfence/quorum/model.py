@@ -71,6 +71,8 @@ class Heal:
     progressed_at: float = 0.0
     progress_marker: tuple[int, ...] = ()
     rate_samples: deque[tuple[float, int]] = field(default_factory=lambda: deque(maxlen=32))
+    smallest_lag: tuple[float, float] = (math.inf, 0.0)
+    """In steps, and when it was reached."""
     missed_hold_count: int = 0
     reserve_at: float = -math.inf
 
