@@ -31,6 +31,11 @@ def create_relayed_cluster(topology: Topology) -> Iterator[tuple[Cluster, Relay]
         yield cluster, relay
 
 
+def delay_bytes(data: bytes) -> bytes:
+    time.sleep(len(data) / 400_000)
+    return data
+
+
 def get_reports(cluster: Cluster) -> set[tuple[int, int]]:
     members = cluster.members.items()
     return {(group, peer) for group, member in members for peer in member.get_unreachable()}
@@ -53,13 +58,26 @@ def test_black_hole_is_reported(topology: Topology, directions: list[str]) -> No
         cluster.start_round(arrays, 1, attempt=1).check_results()
 
 
+def test_silent_peer_is_reported_only_once_no_other_data_arrives() -> None:
+    with (
+        closing(Cluster(range(3), Tuning(Topology.DIRECT, 1))) as cluster,
+        closing(Relay(cluster.addresses[1])) as silent_relay,
+        closing(Relay(cluster.addresses[2])) as slow_relay,
+    ):
+        cluster.addresses.update({1: silent_relay.address, 2: slow_relay.address})
+        cluster.set_epoch(1)
+        cluster.start_round(Round(range(3), (100,)), 1).check_results()
+        slow_relay.filters["downstream"] = delay_bytes
+        silent_relay.filters.update(upstream=lambda _: b"", downstream=lambda _: b"")
+        cluster.start_round(Round(range(3), (900_000,)), 2)  # 3 s of data from group 2.
+        time.sleep(LONGER_THAN_SILENCE_SECONDS)
+        assert not get_reports(cluster)
+        wait_until(lambda: get_reports(cluster) == {(0, 1), (1, 0)})
+
+
 @pytest.mark.parametrize("topology", [Topology.DIRECT, Topology.RING])
 @pytest.mark.parametrize("is_aborted", [False, True])
 def test_slow_link_is_not_reported(topology: Topology, is_aborted: bool) -> None:
-    def delay_bytes(data: bytes) -> bytes:
-        time.sleep(len(data) / 400_000)
-        return data
-
     with create_relayed_cluster(topology) as (cluster, relay):
         relay.filters.update(upstream=delay_bytes, downstream=delay_bytes)
         arrays = cluster.start_round(Round(range(3), (600_000,)), 1)

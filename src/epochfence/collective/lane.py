@@ -51,6 +51,7 @@ class Lane:
         self._scratch = Scratch()
         self._sendable: dict[Link, None] = {}
         self._next_tick: float | None = None
+        self._ticks_without_payload = 0
         self._is_running = True
         self.thread = threading.Thread(target=self._run, name="epochfence-reduce", daemon=True)
         self.thread.start()
@@ -182,6 +183,8 @@ class Lane:
             if connection.destination is None:
                 self._schedule_tick()
                 connection.is_keepalive_due = True
+            else:
+                self._ticks_without_payload = 0
             if not is_complete:
                 return
             is_accepted = connection.destination is not None
@@ -352,7 +355,10 @@ class Lane:
                 self._send_control(connection, Kind.PING)
             if silent_ticks >= UNREACHABLE_TICKS:
                 unreachable.append(link.peer)
-        self.unreachable = tuple(unreachable) if self._operation is not None else ()
+        # On a saturated link, one flow or handshake can starve for seconds while others progress.
+        self._ticks_without_payload += 1
+        is_stalled = self._ticks_without_payload >= UNREACHABLE_TICKS
+        self.unreachable = tuple(unreachable) if self._operation is not None and is_stalled else ()
         for connection in list(self._mesh.connections):
             # The peer's pings are queued behind its data, so it gets keepalives unrequested.
             if connection.is_parked or connection.is_keepalive_due:
