@@ -70,6 +70,7 @@ def is_log_retained_for_a_learner() -> bool:
     """The learner's snapshot is 200 steps old, which is 25 checkpoint intervals."""
     state = recover_machine().state
     state.now += checkpoints.RETENTION_DELAY_SECONDS
+    state.update_bytes = checkpoints.MIN_LOG_BYTES
     state.groups[2].heal.snapshot = Snapshot(100, ("snapshot",))
     checkpoints.update_retention(state, state.get_members(), CHECKPOINT)
     checkpoint_steps, log_floor = state.retention
@@ -86,6 +87,7 @@ def is_commit_of_another_epoch_ignored() -> bool:
     driver.handle_reply(0, ranks.Computed(1))
     driver.advance()
     driver.handle_reply(0, ranks.Reduced(2))
+    driver.advance()
     driver.handle_reply(0, ranks.Applied(3, "next state", "next update"))
     value = context.progress.acknowledgement.value
     driver.promote_step(CommitRecord(value, EPOCH.number + 1, 0, CHECKPOINT))
