@@ -44,6 +44,7 @@ First run: 2 of 200 seeds failed; then 54 of 3,000; 16 of 6,000; 11 of 12,000.
 | 3212 | **A checkpoint was recorded with one copy.** Checkpoint ids restart in each term, and a write of the old term completed the new one. | The leader maps them to its own request ids. |
 | 8992 | A held boundary never ended when one reserved learner failed and another was ready. | The hold ends once, whatever becomes of its learners. |
 | 30159 | Of two services at the start of a job, the loser refused the groups for having another job id, and never learned that it was fenced. | A job id counts only from its first epoch on. |
+| 59893 | A service logged the first epoch and died unheard; another started the job under a new id; the first came back and refused everybody. | A new job takes the id of a reported first proposal. |
 
 Duplicated messages were first planned as a simulator fault. A late duplicate of a held directive
 would hold a group for ever, and each message type had its own such case, so frames got sequence

@@ -116,8 +116,8 @@ def test_invalid_frames_after_the_handshake_are_disconnected(job, endpoint):
 
 @for_each_endpoint
 def test_wrong_token_and_unknown_channel_are_refused(job, endpoint):
-    for token in ("", "another-token"):
-        with pytest.raises(RefusedError, match="rejected the token"):
+    for token, text in (("", "requires a token"), ("another-token", "rejected the token")):
+        with pytest.raises(RefusedError, match=text):
             connect_blocking(get_address(job, endpoint), ENDPOINTS[endpoint][1], token)
     assert send_until_closed(connect_authenticated(job, endpoint, channel=99)) == b""
 
@@ -208,7 +208,7 @@ def test_impossible_drain_is_refused(job, group, text):
     ("name", "group", "rank", "environment", "text"),
     [
         ("token", VACANT_GROUP, 0, {"EPOCHFENCE_TOKEN": "other"}, "rejected the token"),
-        ("no-token", VACANT_GROUP, 1, {"EPOCHFENCE_TOKEN": ""}, "rejected the token"),
+        ("no-token", VACANT_GROUP, 1, {"EPOCHFENCE_TOKEN": ""}, "requires a token"),
         ("group", 3, 0, {}, "group=3 is outside 0..2"),
         (
             "size",

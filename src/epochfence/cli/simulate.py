@@ -6,6 +6,8 @@ from typing import Annotated
 
 import typer
 
+from epochfence.cli.errors import ExitCode
+
 
 def run_simulation(
     seeds: Annotated[int, typer.Option(min=1, help="The number of seeds to run.")] = 200,
@@ -35,4 +37,4 @@ def run_simulation(
         totals["epochs"] += result.epoch_count
     print(json.dumps(totals))
     if totals["failures"]:
-        raise typer.Exit(1)
+        raise typer.Exit(ExitCode.FAILURE)

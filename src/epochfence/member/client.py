@@ -91,7 +91,7 @@ class MemberClient:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(
-                    accept_clients(self._listener, self._settings.token, self._accept)
+                    accept_clients(self._listener, self._settings.token, self._accept_client)
                 )
                 if self._leader:
                     self._leader.start(self._create_join())
@@ -135,7 +135,7 @@ class MemberClient:
         identity = (settings.group, settings.rank, settings.group_size, self.process_id)
         return ranks.Join(*identity, self.address, self._executor.describe_rank())
 
-    async def _accept(self, client: socket.socket, channel: int) -> None:
+    async def _accept_client(self, client: socket.socket, channel: int) -> None:
         if channel == Channel.GROUP and self._leader:
             await self._leader.attach_rank(client)
         else:

@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 
 from epochfence.errors import ConfigurationError, RefusedError
 from epochfence.member.settings import MemberSettings
-from epochfence.protocol.connection import Connection
+from epochfence.protocol.connection import request_answer
 from epochfence.protocol.handshake import Channel
 from epochfence.protocol.records import Address
 from epochfence.protocol.service_messages import FromService, Hello, Refusal
@@ -101,17 +101,8 @@ class Dialer:
         connected = await self.connect_service(address)
         if connected is None:
             return None
-        answers: asyncio.Queue[FromService | None] = asyncio.Queue()
-        connection: Connection[FromService] = Connection(
-            FromService, answers.put_nowait, lambda: answers.put_nowait(None)
-        )
         try:
-            await connection.attach_socket(connected)
-            connection.send_message(hello)
-            async with asyncio.timeout(timeout):
-                return await answers.get()
+            return await request_answer(connected, hello, timeout)
         except TimeoutError:
             self.failure = f"it has not connected to the service at {address}"
             return None
-        finally:
-            connection.close()

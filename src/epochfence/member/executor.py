@@ -11,7 +11,7 @@ import sys
 import threading
 import time
 import traceback
-from collections.abc import Callable, Mapping, MutableMapping
+from collections.abc import Callable, Mapping, MutableMapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
@@ -74,6 +74,7 @@ class RankExecutor:
         self._head: StepValue | None = None
         self._update: Update | None = None
         self._request_id: int | None = None
+        self._summand: Future[None] | None = None
         self._fetched: tuple[int, Update] | None = None
         self._fetch_cancelled = threading.Event()
         # Of the state thread.
@@ -278,7 +279,7 @@ class RankExecutor:
             elif error is not None:
                 self.fail(error)
             elif (compute := self._callbacks.compute_summand) and (reduced := self._update):
-                self._run_in_pool(
+                self._summand = self._run_in_pool(
                     lambda: self._send_reply(
                         ranks.Reduced(command.request_id, float(compute(reduced.gradients)))
                     )
@@ -443,15 +444,20 @@ class RankExecutor:
         reply = ranks.RankPosition(
             step, checksum, command.request_id, 0.0, aborted_checksum, is_copied
         )
-        if command.waits_for_disk and (write := self._update_write) is not None:
-            write.add_done_callback(lambda _: self._send_reply(reply))
-        else:
-            self._send_reply(reply)
+        tasks = [self._update_write, self._summand] if command.waits_for_background else []
+        _call_when_done(tasks, partial(self._send_reply, reply))
 
     @staticmethod
     def _raise_released(reason: str) -> None:
         logger.info("released: %s", reason, extra={"cause": reason})
         raise MemberReleased(reason)
+
+
+def _call_when_done(futures: Sequence[Future[Any] | None], callback: Callable[[], None]) -> None:
+    if pending := next((future for future in futures if future and not future.done()), None):
+        pending.add_done_callback(lambda _: _call_when_done(futures, callback))
+    else:
+        callback()
 
 
 def _log_stacks(reason: str) -> None:

@@ -89,9 +89,9 @@ class GroupMachine:
 
     def _set_time(self, now: float) -> None:
         elapsed, self._now = now - self._now, now
-        if elapsed > PAUSE_SECONDS:  # The leader's own pause is nobody's silence.
+        if elapsed > PAUSE_SECONDS:  # The leader's own pause counts toward no timeout.
             self._service_heard_at = now
-            self.ranks.forget_silence(now)
+            self.ranks.reset_silence_timers(now)
 
     # The session.
 
@@ -296,7 +296,7 @@ class GroupMachine:
         if isinstance(role, StepDriver):
             saved_step = directive.commit.value.step if directive.commit else NO_STEP
             order = (directive.epoch, saved_step + 1, directive.attempt)
-            if order < (role.epoch.number, role.step, role.attempt):
+            if order < role.attempt_order:
                 return
             role.promote_step(directive.commit)
             if role.step != saved_step + 1:

@@ -27,7 +27,9 @@ class HealDriver:
         self._warmup: Gather[ranks.Computed] | None = None
         self._rollback: Gather[ranks.RankPosition] = context.create_gather()
         context.broadcast_command(ranks.CancelReduce())
-        context.broadcast_command(ranks.Rollback(self._rollback.request_id, waits_for_disk=True))
+        context.broadcast_command(
+            ranks.Rollback(self._rollback.request_id, waits_for_background=True)
+        )
 
     @property
     def transfer(self) -> TransferRecord | None:

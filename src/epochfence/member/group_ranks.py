@@ -101,7 +101,7 @@ class RankTable:
     def remove_rank(self, rank: int) -> bool:
         return self._ranks.pop(rank, None) is not None
 
-    def forget_silence(self, now: float) -> None:
+    def reset_silence_timers(self, now: float) -> None:
         for rank in self._ranks.values():
             rank.heard_at = now
 

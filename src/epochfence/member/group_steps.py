@@ -75,6 +75,11 @@ class StepDriver:
         return (self.commit.value.step if self.commit else NO_STEP) + 1
 
     @property
+    def attempt_order(self) -> tuple[int, int, int]:
+        """The epoch, step and number of the current attempt."""
+        return (self.epoch.number, self.step, self.attempt)
+
+    @property
     def is_reducing(self) -> bool:
         return self._stage is Stage.REDUCING
 
@@ -146,8 +151,7 @@ class StepDriver:
             self._enter_epoch(epoch, directive.addresses or {})
 
     def report_stage(self) -> None:
-        order = (self.epoch.number, self.step, self.attempt)
-        self._context.send_message(StageReport(*order, self._is_applied))
+        self._context.send_message(StageReport(*self.attempt_order, self._is_applied))
         # The service may abort on this answer, so nothing is applied before its next directive.
         self._is_held = True
 
@@ -197,7 +201,7 @@ class StepDriver:
                 return
             is_finite = all(reply.is_finite for reply in gradient.computed.get_replies())
             if batch_index is not None and not is_finite and not self._is_held:
-                self._report_outcome(GradientRejected(self.epoch.number, step, self.attempt))
+                self._report_outcome(GradientRejected(*self.attempt_order))
                 return
         if not self._is_held:
             self._stage, self._reduced = Stage.REDUCING, context.create_gather()
@@ -236,8 +240,8 @@ class StepDriver:
             case ranks.ReduceError() if self._reduced and self.is_reducing:
                 if reply.request_id == self._reduced.request_id:
                     self._context.broadcast_command(ranks.CancelReduce())
-                    order = (self.epoch.number, self.step, self.attempt)
-                    self._report_outcome(ReduceFailed(*order, reply.peers, reply.reason))
+                    failure = ReduceFailed(*self.attempt_order, reply.peers, reply.reason)
+                    self._report_outcome(failure)
             case StorageFailed() if self._stage is Stage.APPLYING:
                 # The write may have been this attempt's, which then gets no other outcome.
                 self._outcome = reply

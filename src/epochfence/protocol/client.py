@@ -22,10 +22,10 @@ class ServiceClient:
     def __init__(self, addresses: Sequence[Address], token: str) -> None:
         self._parser: FrameParser[FromService] = FrameParser(FromService)
         self._received: deque[FromService] = deque()
-        self._socket = self._connect(addresses, token)
+        self._socket = self._connect_service(addresses, token)
 
     @staticmethod
-    def _connect(addresses: Sequence[Address], token: str) -> socket.socket:
+    def _connect_service(addresses: Sequence[Address], token: str) -> socket.socket:
         failures = []
         for address in addresses:
             try:

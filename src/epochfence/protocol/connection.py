@@ -10,6 +10,7 @@ from typing import Any, Generic, cast
 from epochfence.errors import ProtocolError, RefusedError
 from epochfence.protocol.framing import FrameParser, MessageT, encode_frame, number_frame
 from epochfence.protocol.records import Address
+from epochfence.protocol.service_messages import FromService, ToService
 from epochfence.protocol.sockets import authenticate_client, get_route, register_socket
 
 logger = logging.getLogger(__name__)
@@ -81,6 +82,26 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
             transport.close()
 
 
+async def request_answer(
+    connected: socket.socket, message: ToService, timeout: float | None = None
+) -> FromService | None:
+    """Send `message` to the service, return its first answer and close `connected`.
+
+    Returns None if the service closes the connection first. Raises TimeoutError.
+    """
+    answers: asyncio.Queue[FromService | None] = asyncio.Queue()
+    connection: Connection[FromService] = Connection(
+        FromService, answers.put_nowait, lambda: answers.put_nowait(None)
+    )
+    try:
+        await connection.attach_socket(connected)
+        connection.send_message(message)
+        async with asyncio.timeout(timeout):
+            return await answers.get()
+    finally:
+        connection.close()
+
+
 async def accept_clients(
     listener: socket.socket,
     token: str,
@@ -106,7 +127,7 @@ async def accept_clients(
         while True:
             try:
                 tasks.create_task(admit_client((await loop.sock_accept(listener))[0]))
-                # sock_accept alone takes one connection per iteration, too few for a storm.
+                # sock_accept alone takes one connection per iteration, too few after a restart.
                 for _ in range(MAX_ACCEPT_BATCH):
                     tasks.create_task(admit_client(listener.accept()[0]))
             except BlockingIOError:

@@ -30,7 +30,9 @@ class Channel(IntEnum):
     RENDEZVOUS = 5
 
 
-def _sign(token: str, role: bytes, challenge: bytes, channel: int, nonce: bytes) -> bytes:
+def _compute_signature(
+    token: str, role: bytes, challenge: bytes, channel: int, nonce: bytes
+) -> bytes:
     return hmac.digest(token.encode(), role + challenge + bytes([channel]) + nonce, "sha256")
 
 
@@ -51,7 +53,7 @@ def create_response(token: str, challenge: bytes, channel: Channel) -> bytes:
     magic, version, _ = CHALLENGE.unpack(challenge)
     _check_preamble(magic, version)
     nonce = os.urandom(16)
-    signature = _sign(token, b"client", challenge, channel, nonce)
+    signature = _compute_signature(token, b"client", challenge, channel, nonce)
     return RESPONSE.pack(MAGIC, PROTOCOL_VERSION, channel, nonce, signature)
 
 
@@ -59,9 +61,11 @@ def create_verdict(token: str, challenge: bytes, response: bytes) -> tuple[bytes
     """Return the verdict and the requested channel, which is None if the token is wrong."""
     magic, version, channel, nonce, signature = RESPONSE.unpack(response)
     _check_preamble(magic, version)
-    if not hmac.compare_digest(signature, _sign(token, b"client", challenge, channel, nonce)):
+    expected = _compute_signature(token, b"client", challenge, channel, nonce)
+    if not hmac.compare_digest(signature, expected):
         return VERDICT.pack(_WRONG_TOKEN, b""), None
-    return VERDICT.pack(_ACCEPTED, _sign(token, b"server", challenge, channel, nonce)), channel
+    server_signature = _compute_signature(token, b"server", challenge, channel, nonce)
+    return VERDICT.pack(_ACCEPTED, server_signature), channel
 
 
 def check_verdict(token: str, challenge: bytes, response: bytes, verdict: bytes) -> None:
@@ -73,7 +77,7 @@ def check_verdict(token: str, challenge: bytes, response: bytes, verdict: bytes)
             f"the remote side {problem}; check --token-file, EPOCHFENCE_TOKEN_FILE or "
             "EPOCHFENCE_TOKEN"
         )
-    expected = _sign(token, b"server", challenge, channel, nonce)
+    expected = _compute_signature(token, b"server", challenge, channel, nonce)
     if code != _ACCEPTED or not hmac.compare_digest(signature, expected):
         raise ProtocolError("the remote side did not prove that it has the token")
 

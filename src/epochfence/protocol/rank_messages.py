@@ -108,8 +108,8 @@ class Rollback(Message, frozen=True):
     """Restores the last saved state if a later step is applied. Answered with RankPosition."""
 
     request_id: int
-    waits_for_disk: bool = False
-    """Answer only once the last write of an update has ended."""
+    waits_for_background: bool = False
+    """Answer only once the last update write and `compute_summand` call have ended."""
 
 
 class Heal(Message, frozen=True):

@@ -144,7 +144,7 @@ class EpochRecord(Message, frozen=True):
     cause: str
     base_commit: CommitRecord | None = None
     carried: CarriedStep | None = None
-    """Step 0, or a step that an earlier term may have saved."""
+    """Step 0, a step that an earlier term may have saved, or one that `--applied-steps` keeps."""
 
     @property
     def order(self) -> tuple[int, Term, int]:

@@ -1,7 +1,7 @@
 """Global batch indexes as a pure function of the epoch records.
 
 The first steps of a schedule are explicit rows, inherited from the previous epoch so that
-computed and prefetched batches stay valid. Later steps deal out the pool, which is `returned`
+computed and prefetched batches stay valid. Later steps assign the pool, which is `returned`
 followed by all integers from `next_index`, to `contributors` in order.
 """
 
@@ -86,8 +86,8 @@ def plan_schedule(
     next_index = previous.next_index + max(0, offset - len(previous.returned))
 
     continuing = set(groups).difference(admitted)
-    experienced = continuing.intersection(previous.contributors)
-    by_preference = sorted(groups, key=lambda g: (g not in experienced, g not in continuing, g))
+    contributing = continuing.intersection(previous.contributors)
+    by_preference = sorted(groups, key=lambda g: (g not in contributing, g not in continuing, g))
     contributors = sorted(by_preference[:contributor_limit])
     retaining = continuing.intersection(contributors)
 
@@ -107,7 +107,7 @@ def plan_schedule(
                 returned.append(batch_index)
         rows.append(row)
 
-    # Rejected batches are dealt last, so that the refilled first step gets other data.
+    # Rejected batches are assigned last, so that the refilled first step gets other data.
     returned.sort()
     fresh_indexes = count(next_index)
     remaining = iter(returned)

@@ -225,7 +225,7 @@ class Directive(Message, frozen=True):
     attempt: int
     commit: CommitRecord | None
     is_held: bool = False
-    """No all-reduce may start until another directive arrives."""
+    """No all-reduce may start, and no update may be applied, until another directive arrives."""
     discards_gradients: bool = False
     addresses: Directory | None = None
     """Entries that the group does not have yet."""
@@ -282,11 +282,11 @@ class DescribeState(Message, frozen=True):
 
 
 class PrepareSource(Message, frozen=True):
-    """The group's state will be copied, but a heal may have left its saved copy behind."""
+    """The group's state will be copied, so a saved copy that predates a heal must be updated."""
 
 
 class QueryStage(Message, frozen=True):
-    """A request for a StageReport."""
+    """A request for a StageReport. The group then applies nothing until the next Directive."""
 
 
 class Release(Message, frozen=True):

@@ -19,7 +19,7 @@ class GroupStatus(Record, frozen=True):
     state: GroupState
     host: str
     detail: str
-    """The cause of the group's last removal."""
+    """The cause of the group's last removal from the epoch or from the holders."""
     failure_count: int
     compute_seconds: float
     """The duration of the last gradient computation on `slowest_rank`."""

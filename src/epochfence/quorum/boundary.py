@@ -8,6 +8,7 @@ from epochfence.quorum.removal import get_backoff, require_epoch_change
 
 MIN_HOLD_SECONDS = 0.05
 MAX_CATCH_UP_SECONDS = 0.25
+STEADY_LAG_STEPS = 2
 STEADY_LAG_SECONDS = 10.0
 MAX_STEADY_CATCH_UP_SECONDS = 10.0
 MAX_HOLD_DOUBLINGS = 3
@@ -25,11 +26,10 @@ def _estimate_catch_up(state: JobState, group: Group) -> float | None:
     lag = state.saved_step - position.step
     seconds = lag * position.replay_seconds
     heal = group.heal
-    if lag < heal.smallest_lag[0]:
+    if not 0 <= lag - heal.smallest_lag[0] <= STEADY_LAG_STEPS:
         heal.smallest_lag = (lag, state.now)
-    # Behind a link with high latency, a learner keeps pace but never comes closer.
-    smallest_lag, reached_at = heal.smallest_lag
-    is_steady = lag <= smallest_lag + 2 and state.now - reached_at > STEADY_LAG_SECONDS
+    # Behind a link with high latency, a learner replays at the job's rate with a constant lag.
+    is_steady = state.now - heal.smallest_lag[1] > STEADY_LAG_SECONDS
     limit = MAX_STEADY_CATCH_UP_SECONDS if is_steady else MAX_CATCH_UP_SECONDS
     return seconds if lag <= 1 or 0 < seconds <= limit else None
 

@@ -13,9 +13,8 @@ def resolve_applied_step(state: JobState, members: list[Group]) -> bool:
     is_loss = state.commit is not None and state.hold is None and not state.failure_streak
     if state.settings.applied_steps == AppliedSteps.ABORT or not is_loss or state.carried:
         return True
-    order = (state.epoch_number, state.saved_step + 1, state.attempt)
-    if state.stage_query is None or state.stage_query.order != order:
-        state.stage_query = StageQuery(order, state.now)
+    if state.stage_query is None or state.stage_query.order != state.attempt_order:
+        state.stage_query = StageQuery(state.attempt_order, state.now)
         state.send_message(members, QueryStage())
     query = state.stage_query
     is_answered = all(group.id in query.is_applied for group in members)

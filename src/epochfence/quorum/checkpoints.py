@@ -6,7 +6,7 @@ from epochfence.quorum.model import CheckpointWrite, Counter, Group, JobState
 from epochfence.quorum.removal import suspend_storage
 
 LOG_SHARD_RATIO = 8
-"""A checkpoint is due once the log is this many times the size of the shard."""
+"""A checkpoint is due once the log is this many times the shard and at least MIN_LOG_BYTES."""
 MIN_LOG_BYTES = 64 << 20
 MIN_CHECKPOINT_STEPS = 8
 RETENTION_DELAY_SECONDS = 5.0

@@ -1,7 +1,7 @@
 """The commit barrier, and the retry of attempts that cannot commit."""
 
+import collections
 import statistics
-from collections import Counter as Tally
 
 from epochfence.protocol.records import CommitRecord, StepValue
 from epochfence.protocol.schedule import count_contributors, get_batch_index, get_batch_indexes
@@ -66,10 +66,10 @@ def try_commit(state: JobState) -> None:
     ):
         return
     values = [acknowledgement.value for acknowledgement in state.acknowledgements.values()]
-    is_fixed = state.carried is not None and bool(state.carried.claims)
-    value = state.carried.value if state.carried and is_fixed else values[0]
-    if (count := values.count(value)) < len(values) and not is_fixed:
-        value, count = Tally(values).most_common(1)[0]
+    is_claimed = state.is_carried_step_claimed
+    value = state.carried.value if state.carried and is_claimed else values[0]
+    if (count := values.count(value)) < len(values) and not is_claimed:
+        value, count = collections.Counter(values).most_common(1)[0]
     if count < len(state.epoch.groups):
         _handle_mismatch(state, value, count)
     elif state.carried or _are_retained_gradients_verified(state):
@@ -84,7 +84,9 @@ def _are_retained_gradients_verified(state: JobState) -> bool:
 
     A rollback repairs corrupt weights, but not the gradient that was computed from them.
     """
-    results = Tally(r for g in state.acknowledgements for r in state.groups[g].aborted_results)
+    results = collections.Counter(
+        r for g in state.acknowledgements for r in state.groups[g].aborted_results
+    )
     attempt_count = len({(result.epoch, result.attempt) for result in results})
     required_count = min(2, len(state.acknowledgements))
     return attempt_count == len(results) and all(n >= required_count for n in results.values())
@@ -156,9 +158,9 @@ def _handle_mismatch(state: JobState, expected: StepValue, expected_count: int) 
     differing = [group for group, value in values.items() if value != expected]
     text = f"step {expected.step} has a checksum mismatch on {format_groups(differing)}"
     state.add_notice(text)
-    is_fixed = state.carried is not None and bool(state.carried.claims)
+    is_claimed = state.is_carried_step_claimed
     can_remove = (
-        is_fixed or 2 * expected_count > len(values)
+        is_claimed or 2 * expected_count > len(values)
     ) and expected_count >= state.settings.min_replicas
 
     if state.failure_streak and not can_remove:
@@ -173,7 +175,7 @@ def _handle_mismatch(state: JobState, expected: StepValue, expected_count: int) 
     state.hold = Hold(state.change_at)
     state.failure_streak += 1
     start_attempt(state, state.attempt + 1, discards_gradients=True)
-    if state.carried and not is_fixed and expected.step > 0:
+    if state.carried and not is_claimed and expected.step > 0:
         state.carried = None
         require_epoch_change(state, text)
     if can_remove:
@@ -229,7 +231,7 @@ def handle_rejected_gradient(state: JobState, group: Group) -> None:
     cause = f"had a non-finite gradient in step {step}"
     state.add_notice(cause, group)
     if state.rejected_groups.issuperset(get_batch_indexes(state.epoch.schedule, step)):
-        # The data or the shared state is at fault, so no group is blamed.
+        # The data or the shared state is at fault, so no group's rejection count rises.
         for rejected in state.rejected_groups:
             state.groups[rejected].rejected_gradient_count = 0
         if state.failure_streak:

@@ -1,6 +1,6 @@
 """Failure detection: silent groups, hung groups and broken links."""
 
-from collections import Counter as Tally
+from collections import Counter
 from collections.abc import Mapping
 
 from epochfence.protocol.schedule import get_batch_indexes
@@ -14,8 +14,8 @@ LINK_RETRY_SECONDS = 5.0
 MAX_TIMEOUT_FACTOR = 8.0
 
 
-def grant_grace(state: JobState) -> None:
-    """Forget all silence, after a start or a pause of the service itself."""
+def start_grace_period(state: JobState) -> None:
+    """Reset all failure timers, after a start or a pause of the service itself."""
     for group in state.groups:
         group.heard_at = max(group.heard_at, state.now + GRACE_SECONDS)
         group.blocking_since = None
@@ -96,7 +96,7 @@ def remove_link_cover(state: JobState, links: Mapping[tuple[int, int], str]) -> 
     """Greedily remove the fewest groups that leave none of the failed `links` in the epoch."""
     reasons = {tuple(sorted(link)): reason for link, reason in links.items()}
     while reasons:
-        degrees = Tally(group for link in reasons for group in link)
+        degrees = Counter(group for link in reasons for group in link)
         chosen = max(degrees, key=lambda g: (degrees[g], state.groups[g].failed_at, g))
         covered = [link for link in reasons if chosen in link]
         peers = {group for link in covered for group in link} - {chosen}

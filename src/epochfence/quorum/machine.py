@@ -104,7 +104,7 @@ class QuorumMachine:
         elapsed, state.now = now - state.now, now
         if elapsed > PAUSE_SECONDS:
             state.counters[Counter.SERVICE_PAUSES] += 1
-            detector.grant_grace(state)
+            detector.start_grace_period(state)
         return state
 
     def advance(self, now: float) -> None:
@@ -114,7 +114,7 @@ class QuorumMachine:
         if not state.is_recovered and state.has_new_reports:
             state.has_new_reports = False
             if recovery.try_recover(state):
-                detector.grant_grace(state)
+                detector.start_grace_period(state)
                 for group in state.groups:
                     if group.is_formed:
                         sessions.synchronize_group(state, group)
@@ -184,7 +184,7 @@ class QuorumMachine:
         else:
             return group.is_formed and state.is_recovered
         is_member = group.is_member and group.is_formed
-        return is_member and order == (state.epoch_number, state.saved_step + 1, state.attempt)
+        return is_member and order == state.attempt_order
 
     def _handle_group_message(self, state: JobState, group: Group, message: ToService) -> None:
         match message:

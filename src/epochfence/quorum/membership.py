@@ -1,6 +1,6 @@
 """Epoch changes: choose the groups, have the proposal synced, then start the epoch."""
 
-from collections import Counter as Tally
+import collections
 
 from msgspec.structs import replace
 
@@ -49,8 +49,12 @@ def is_admissible(state: JobState, group: Group) -> bool:
     )
 
 
+def _is_ready(state: JobState, group: Group) -> bool:
+    return state.is_at_head(group) and is_admissible(state, group)
+
+
 def get_ready_learners(state: JobState) -> list[Group]:
-    ready = [g for g in state.groups if state.is_at_head(g) and is_admissible(state, g)]
+    ready = [group for group in state.groups if _is_ready(state, group)]
     eligible = [group for group in ready if state.now >= group.eligible_at]
     return ready if len(eligible) < len(ready) and transfers.is_below_minimum(state) else eligible
 
@@ -69,7 +73,7 @@ def select_holders(state: JobState, groups: list[Group]) -> tuple[int, ...]:
 
 def choose_initial_state(state: JobState) -> None:
     """Before step 0 is saved, make the most common initial state the head."""
-    if state.commit or (state.carried and state.carried.claims):
+    if state.commit or state.is_carried_step_claimed:
         return
     if state.carried and get_head_holders(state):
         return
@@ -79,9 +83,11 @@ def choose_initial_state(state: JobState) -> None:
     ):
         return
     positions = [group.position for group in formed if group.position]
-    tally = Tally(p.checksums for p in positions if p.checksums and not p.is_mixed)
-    if tally:
-        checksums = tally.most_common(1)[0][0]
+    state_counts = collections.Counter(
+        p.checksums for p in positions if p.checksums and not p.is_mixed
+    )
+    if state_counts:
+        checksums = state_counts.most_common(1)[0][0]
         state.carried = CarriedStep(StepValue(0, checksums, ("",) * len(checksums)))
         transfers.abort_all_transfers(state, "the initial state changed")
         for group in state.groups:
@@ -127,10 +133,10 @@ def _get_earliest_change(state: JobState, members: list[Group]) -> float:
         lost = set(state.epoch.groups).difference(group.id for group in members)
         if lost and lost.issubset(state.acknowledgements):
             # The step can still be saved, which spares the survivors a rollback.
-            earliest = max(earliest, state.losses.get_deadline(*[LAST_COMMIT_SECONDS] * 2))
+            deadline = state.losses.get_deadline(LAST_COMMIT_SECONDS, LAST_COMMIT_SECONDS)
+            earliest = max(earliest, deadline)
     if len(members) < state.settings.min_replicas and any(
-        group.is_learner and not (state.is_at_head(group) and is_admissible(state, group))
-        for group in state.groups
+        group.is_learner and not _is_ready(state, group) for group in state.groups
     ):
         quiet_seconds = ARRIVAL_QUIET_SECONDS if state.epoch else FIRST_EPOCH_QUIET_SECONDS
         earliest = max(earliest, state.arrivals.get_deadline(quiet_seconds, ARRIVAL_LIMIT_SECONDS))
@@ -214,10 +220,9 @@ def find_missing_confirmation(state: JobState, proposal: Proposal) -> str | None
     return None
 
 
-def _is_current(state: JobState, record: EpochRecord) -> bool:
+def _is_proposal_valid(state: JobState, record: EpochRecord) -> bool:
     return record.carried == state.carried and all(
-        group.is_formed
-        and (group.is_member or (is_admissible(state, group) and state.is_at_head(group)))
+        group.is_formed and (group.is_member or _is_ready(state, group))
         for group in map(state.groups.__getitem__, record.groups)
     )
 
@@ -279,7 +284,7 @@ def _start_epoch(state: JobState, record: EpochRecord) -> None:
 
 
 def advance_membership(state: JobState) -> None:
-    if state.proposal and not _is_current(state, state.proposal.record):
+    if state.proposal and not _is_proposal_valid(state, state.proposal.record):
         state.proposal = None
     if state.proposal is None:
         _propose_epoch(state)

@@ -72,7 +72,7 @@ class Heal:
     progress_marker: tuple[int, ...] = ()
     rate_samples: deque[tuple[float, int]] = field(default_factory=lambda: deque(maxlen=32))
     smallest_lag: tuple[float, float] = (math.inf, 0.0)
-    """In steps, and when it was reached."""
+    """The fewest steps by which the learner has lagged, and when it first reached that lag."""
     missed_hold_count: int = 0
     reserve_at: float = -math.inf
 
@@ -272,6 +272,16 @@ class JobState:
             return self.commit.value
         return self.carried.value if self.carried else None
 
+    @property
+    def attempt_order(self) -> tuple[int, int, int]:
+        """The epoch, step and number of the current attempt."""
+        return (self.epoch_number, self.saved_step + 1, self.attempt)
+
+    @property
+    def is_carried_step_claimed(self) -> bool:
+        """An earlier term may have saved the carried step, so no other result may replace it."""
+        return self.carried is not None and bool(self.carried.claims)
+
     def get_members(self) -> list[Group]:
         return [group for group in self.groups if group.is_member]
 
@@ -309,7 +319,7 @@ class JobState:
         return self.now >= deadline
 
     def request_advance(self) -> None:
-        # An advance visits every group, so a storm of requests must share one.
+        # An advance visits every group, so a burst of requests must share one.
         earliest = self.advanced_at + ADVANCE_SECONDS_PER_GROUP * len(self.groups)
         self.wake_at = min(self.wake_at, max(self.now, earliest))
 

@@ -75,10 +75,13 @@ def _find_missing_proof(
     )
 
 
-def _create_job(state: JobState) -> JobRecord:
+def _create_job(state: JobState, proposals: list[EpochRecord]) -> JobRecord:
     layouts = Counter(report.layouts for report in state.reports.values()).most_common(1)[0][0]
-    bound_job_ids = (report.job_id for report in state.reports.values() if not state.is_forced)
-    job_id = next(filter(None, bound_job_ids), f"{state.term.service_id:016x}")
+    # A first epoch may have started unnoticed, so its service's log and some disks have its job id.
+    first = max(
+        (p for p in proposals if p.base_commit is None), key=lambda p: p.order, default=None
+    )
+    job_id = first.job.job_id if first else f"{state.term.service_id:016x}"
     return JobRecord(job_id, state.settings.group_count, state.settings.min_replicas, layouts)
 
 
@@ -165,7 +168,7 @@ def try_recover(state: JobState) -> bool:
         (record.number for record in (epoch, *proposals.values()) if record), default=0
     )
     if epoch is None:
-        state.job = _create_job(state)
+        state.job = _create_job(state, newer)
         state.causes.append("job started")
         return True
     _adopt_history(state, epoch)

@@ -76,7 +76,9 @@ class QuorumServer:
         self._failure: asyncio.Future[None] = self._loop.create_future()
         self._loop.set_exception_handler(self._handle_loop_error)
         acceptor = asyncio.create_task(
-            accept_clients(self._listener, self._token, self._attach, self._machine.count_refusal)
+            accept_clients(
+                self._listener, self._token, self._attach_client, self._machine.count_refusal
+            )
         )
         try:
             self._execute_effects()
@@ -91,7 +93,7 @@ class QuorumServer:
             self._listener.close()
             self._log.close()
 
-    def _stop(self, error: BaseException) -> None:
+    def _stop_serving(self, error: BaseException) -> None:
         if not self._failure.done():
             self._failure.set_exception(error)
 
@@ -101,11 +103,11 @@ class QuorumServer:
         # After an exception the machine's state is unknown, and a restart is a safe recovery.
         error = context.get("exception")
         if isinstance(error, Exception) and not isinstance(error, OSError):
-            self._stop(error)
+            self._stop_serving(error)
         else:
             logger.debug("event loop: %s", context.get("message"))
 
-    async def _attach(self, client: socket.socket, channel: int) -> None:
+    async def _attach_client(self, client: socket.socket, channel: int) -> None:
         if handler := self.channel_handlers.get(channel):
             await handler(client)
             return
@@ -157,7 +159,7 @@ class QuorumServer:
             try:
                 self._log.append_records(records)
             except EpochfenceError as error:
-                self._stop(error)
+                self._stop_serving(error)
                 return
             if self._history:
                 for record in records:
@@ -172,13 +174,13 @@ class QuorumServer:
                 case Close() if effect.connection in self._connections:
                     self._connections[effect.connection].close()
                 case Probe():
-                    task = asyncio.create_task(self._probe(effect))
+                    task = asyncio.create_task(self._probe_process(effect))
                     self._probes.add(task)
                     task.add_done_callback(self._probes.discard)
                 case Notice():
                     self._log_notice(effect)
                 case Exit():
-                    self._stop(ServiceFencedError(effect.reason))
+                    self._stop_serving(ServiceFencedError(effect.reason))
                     return
 
     def _log_notice(self, notice: Notice) -> None:
@@ -187,7 +189,7 @@ class QuorumServer:
         prefix = "" if notice.group is None else f"group {notice.group}: "
         logger.info("%s%s", prefix, notice.text, extra={**fields, "group": notice.group})
 
-    async def _probe(self, probe: Probe) -> None:
+    async def _probe_process(self, probe: Probe) -> None:
         if await is_process_dead(probe.address):
             self._machine.handle_death(probe.group, probe.process_id, time.monotonic())
             self._execute_effects()

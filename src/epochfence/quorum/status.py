@@ -31,6 +31,9 @@ def _describe_shortage(state: JobState, healthy: set[int]) -> tuple[StallKind, s
         for group in learners:
             if (progress := group.heartbeat.heal_progress) and progress.missing:
                 text = f"saved step {state.saved_step} cannot be rebuilt: {progress.missing}"
+                if state.commit is None:
+                    text = f"the initial state cannot be copied: {progress.missing}"
+                    suffix += "; restart all ranks of any group"
                 return "missing_data", text + suffix
     if learners:
         suffix += f"; {format_groups(group.id for group in learners)} healing or starting"

@@ -20,7 +20,7 @@ SOURCE_UPDATE_SECONDS = 0.25
 RETRY_SECONDS = 0.1
 LEASE_SECONDS = 60.0
 SILENCE_TIMEOUTS = 4
-"""A copy fills the learner's link and delays its heartbeats, and nobody waits for it."""
+"""Heartbeat timeouts before an abort. A copy delays the learner's heartbeats and blocks no step."""
 
 
 def is_below_minimum(state: JobState) -> bool:

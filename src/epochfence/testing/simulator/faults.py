@@ -171,12 +171,13 @@ class FaultInjector:
             self._kill_service(service)
             companion = self._random.choice((self._kill_group, self._kill_many_groups, None))
             if companion:
-                self._world.schedule_action(3 * self._world.draw_delay(), self._guard(companion))
+                delay = 3 * self._world.draw_delay()
+                self._world.schedule_action(delay, self._bind_while_active(companion))
             return True
 
         self._job.on_broadcast = crash_service
 
-    def _guard(self, fault: Callable[[], None]) -> Action:
+    def _bind_while_active(self, fault: Callable[[], None]) -> Action:
         return lambda: fault() if self.is_active else None
 
     def _start_second_service(self) -> None:

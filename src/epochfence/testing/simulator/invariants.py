@@ -34,15 +34,18 @@ class Invariants:
         self.last_epoch: EpochRecord | None = None
         self.used_batches: set[int] = set()
         self._acknowledgements: set[tuple[int, Acknowledgement]] = set()
-        self._inputs: dict[str, dict[int, tuple[int, str]]] = {}
-        """The batch and state of each contributor, by update."""
+        self._inputs: dict[str, list[dict[int, int]]] = {}
+        """The batch of each contributor, by update. Other groups can reach equal bytes."""
+        self._saved_batches: dict[int, dict[int, int]] = {}
 
     @property
     def saved_step(self) -> int:
         return len(self.saved) - 1
 
     def record_update(self, update: str, inputs: dict[int, tuple[int, str]]) -> None:
-        self._inputs[update] = inputs
+        batches = {group: batch_index for group, (batch_index, _) in inputs.items()}
+        if batches not in self._inputs.setdefault(update, []):
+            self._inputs[update].append(batches)
 
     def check_acknowledgement(self, group: int, acknowledgement: Acknowledgement) -> None:
         disk = self._disks[group][0]
@@ -59,7 +62,7 @@ class Invariants:
     def check_promotion(self, name: str, value: StepValue, batch_indexes: dict[int, int]) -> None:
         require(self.saved.get(value.step) == value, "P1", f"{name} was told of unsaved {value}")
         if value.step > 0:
-            used = {g: batch for g, (batch, _) in self._inputs[value.update_checksums[0]].items()}
+            used = self._saved_batches[value.step]
             require(batch_indexes == used, "P8", f"{name} was told {batch_indexes}, used {used}")
 
     def check_record(self, record: LogRecord, log: list[LogRecord]) -> None:
@@ -87,27 +90,30 @@ class Invariants:
             return
         require(step == self.saved_step + 1, "P1", f"step {step} follows {self.saved_step}")
         epoch = self.epochs[commit.epoch]
-        inputs = self._check_value(value) if step else {}
-        for group in epoch.groups:
-            batch_index = inputs[group][0] if group in inputs else None
-            expected = Acknowledgement(value, commit.epoch, commit.attempt, batch_index)
-            is_acknowledged = (group, expected) in self._acknowledgements
-            require(is_acknowledged, "P1", f"group {group} did not acknowledge step {step}")
+
+        def is_acknowledged(group: int, batches: dict[int, int]) -> bool:
+            expected = Acknowledgement(value, commit.epoch, commit.attempt, batches.get(group))
+            return (group, expected) in self._acknowledgements
+
+        candidates = self._inputs[value.update_checksums[0]] if step else [{}]
+        matching = [b for b in candidates if all(is_acknowledged(g, b) for g in epoch.groups)]
+        require(matching, "P1", f"a group of epoch {epoch.number} did not acknowledge step {step}")
+        if step:
+            self._saved_batches[step] = matching[0]
+            self._check_value(value, matching[0])
         self.saved[step] = value
         self._check_durability(commit, epoch)
 
-    def _check_value(self, value: StepValue) -> dict[int, tuple[int, str]]:
+    def _check_value(self, value: StepValue, batches: dict[int, int]) -> None:
         base, step = self.saved[value.step - 1], value.step
-        inputs = self._inputs[value.update_checksums[0]]
         for rank, state in enumerate(base.checksums):
-            gradients = (data_model.compute_gradient(state, batch) for batch, _ in inputs.values())
+            gradients = (data_model.compute_gradient(state, batch) for batch in batches.values())
             update = data_model.compute_update(step, state, base.update_checksums[rank], gradients)
             is_expected = value.checksums[rank] == data_model.apply_update(state, update)
             require(is_expected, "P1", f"step {step} has a wrong state on rank {rank}")
-        for batch_index, _ in inputs.values():
+        for batch_index in batches.values():
             require(batch_index not in self.used_batches, "P8", f"batch {batch_index} is repeated")
             self.used_batches.add(batch_index)
-        return inputs
 
     def _check_durability(self, commit: CommitRecord, epoch: EpochRecord) -> None:
         first_step, step = commit.checkpoint.step + 1, commit.value.step

@@ -71,7 +71,9 @@ class ServiceProcess(Process):
                 case Close() if effect.connection in self._connections:
                     self._connections[effect.connection].close()
                 case Probe():
-                    self.schedule_action(self.world.draw_delay(), partial(self._probe, effect))
+                    self.schedule_action(
+                        self.world.draw_delay(), partial(self._probe_process, effect)
+                    )
                 case Exit():
                     self.kill()
                     return
@@ -80,7 +82,7 @@ class ServiceProcess(Process):
             delay = max(0.0, self._timer_at - self.world.now) + 1e-6
             self.schedule_action(delay, partial(self._advance, self._timer_at))
 
-    def _probe(self, probe: Probe) -> None:
+    def _probe_process(self, probe: Probe) -> None:
         member = self._job.members_by_address[probe.address]
         if not (member.is_alive or member.is_machine_off) and self.world.can_exchange(self, member):
             self.machine.handle_death(probe.group, probe.process_id, self.world.now)
