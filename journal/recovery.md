@@ -49,3 +49,13 @@ First run: 2 of 200 seeds failed; then 54 of 3,000; 16 of 6,000; 11 of 12,000.
 Duplicated messages were first planned as a simulator fault. A late duplicate of a held directive
 would hold a group for ever, and each message type had its own such case, so frames got sequence
 numbers instead and the state machines never see a duplicate.
+
+## Two changes to the simulator's own checks
+
+- Seed 60328 failed P1 although nothing was wrong: a stale attempt with other groups reached the
+  same update bytes and overwrote the recorded contributors. The check now keeps every candidate and
+  requires one that the whole epoch acknowledged.
+- Five of about 30,000 seeds stalled before step 0 once a group that holds parts of two initial
+  states could no longer become step 0. No whole initial state is left there, and guessing would be
+  a silent wrong answer, so it is a documented limit. The simulator now applies the remedy that the
+  stall reason names, after the full 60 s and for that reason alone, and requires that it works.

@@ -72,7 +72,7 @@ class Heal:
     progress_marker: tuple[int, ...] = ()
     rate_samples: deque[tuple[float, int]] = field(default_factory=lambda: deque(maxlen=32))
     smallest_lag: tuple[float, float] = (math.inf, 0.0)
-    """The fewest steps by which the learner has lagged, and when it first reached that lag."""
+    """The low end of the band in which the lag in steps has stayed, and since when."""
     missed_hold_count: int = 0
     reserve_at: float = -math.inf
 
