@@ -1,6 +1,7 @@
 """A service that lacks proof of the newest history waits, until an operator forces it."""
 
 import sqlite3
+import time
 from contextlib import closing
 
 import pytest
@@ -10,6 +11,7 @@ from epochfence.protocol.client import send_command
 from epochfence.protocol.service_messages import CommandResult, Recover
 from epochfence.protocol.status import Status
 from epochfence.quorum.log import LOG_FILE_NAME
+from epochfence.state.store import DiskStore
 from epochfence.testing.cluster import Node
 
 
@@ -211,3 +213,60 @@ def test_complete_carried_step_is_not_reported_as_missing(start_job):
     stall_kinds = set()
     job.wait_until(lambda status: stall_kinds.add(status.stall_kind) or status.groups == (0, 1))
     assert "missing_data" not in stall_kinds
+
+
+def test_learner_disk_keeps_blank_groups_from_restarting_the_job(start_job):
+    job = start_job(group_count=2, padding_bytes=4 << 20)
+    job_id = job.require_status().job_id
+    job.start_slow_heal(1, copy_seconds=30)
+    job.wait_for_copy(0.02)
+    job.kill(*job.get_members(1))
+    restart_blank(job, *job.get_members(0))
+    job.start_all()
+    status = wait_for_reason(job, f"the disks of group 1 belong to job {job_id}")
+    assert (status.job_id, status.epoch) == (None, 0)
+
+
+def kill_job_after_commit(job: Job) -> int:
+    """Lose the only durable commit record of the last saved step, and return that step."""
+    step = job.block_trainer("compute", *job.get_members(0)) - 1
+    job.wait_for_step(step)
+    job.kill(*job.nodes)
+    job.wipe(*job.services)
+    job.clear_flag("compute", *job.get_members(0))
+    return step
+
+
+def test_status_never_shows_a_lower_saved_step_after_the_service_loses_its_disk(start_job):
+    job = start_job(group_count=2)
+    step, shown_steps = kill_job_after_commit(job), set()
+    job.start_all()
+    job.wait_until(
+        lambda status: shown_steps.add(status.saved_step) or (status.saved_step or 0) > step
+    )
+    assert min(shown_steps - {None}) >= step
+
+
+def test_force_drops_a_carried_step_whose_update_is_on_no_disk(tmp_path):
+    # The forced recovery replaces a saved step, so the checks of `Job.__exit__` do not apply.
+    with closing(Job(tmp_path, group_count=2)) as job:
+        job.start_all()
+        job.wait_for_step(2)
+        step = kill_job_after_commit(job)
+        for node in job.get_all_members():
+            with closing(DiskStore(node.data_directory, is_read_only=True)) as store:
+                paths = [entry.path for entry in store.list_stripe_files() if entry.step == step]
+            for path in paths:
+                path.unlink()
+        start_time = time.time()
+        job.start_all()
+        stalled = wait_for_reason(job, f"step {step} may have been saved", "missing_data")
+        assert not send_recover(job, force=False).is_successful
+        assert not job.get_events("saved", start_time, index=step)
+        assert send_recover(job, force=True).is_successful
+        after = job.wait_for_step(step + 3)
+        assert after.job_id == stalled.job_id
+        assert f"the operator dropped step {step}" in after.recent_epochs[-1].cause
+        saved = job.wait_for_event("saved", start_time, index=step)
+        assert saved.state_index == step and saved.epoch > stalled.epoch
+        assert not job.unexpected_exits

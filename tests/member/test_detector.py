@@ -1,0 +1,144 @@
+"""Drives the service's state machine through network faults, on a simulated clock."""
+
+from collections.abc import Callable
+
+import pytest
+from simulator.mutation import replace_source
+
+from epochfence.protocol import service_messages as messages
+from epochfence.protocol.records import (
+    Acknowledgement,
+    Address,
+    CommitRecord,
+    EpochRecord,
+    JobRecord,
+    MembershipMemory,
+    ProgressMemory,
+    Schedule,
+    Snapshot,
+    StepValue,
+    Term,
+)
+from epochfence.protocol.schedule import get_batch_index
+from epochfence.quorum import detector
+from epochfence.quorum.machine import QuorumMachine
+from epochfence.quorum.settings import QuorumSettings
+
+GROUPS = (0, 1, 2, 3)
+ADDRESS = Address("127.0.0.1", 1)
+JOB = JobRecord("job", len(GROUPS), 2, ("layout",))
+EPOCH = EpochRecord(JOB, 1, Term(1, 1), GROUPS, GROUPS, Schedule(contributors=GROUPS), "")
+COMMIT = CommitRecord(StepValue(10, ("state",), ("update",)), 1, 0, Snapshot(0, ("initial",)))
+NEXT_VALUE = StepValue(11, ("next state",), ("next update",))
+FINAL_STEP = 1000
+TICK_SECONDS = 0.05
+RESUME_SECONDS = 60
+
+
+class ScriptedJob:
+    """Groups that wait in the all-reduce of step 11. Connection and process ids are group ids."""
+
+    def __init__(self) -> None:
+        settings = QuorumSettings(JOB.group_count, JOB.min_replicas)
+        self.machine, self.now = QuorumMachine(settings, [EPOCH, COMMIT], 2, 0.0), 0.0
+        self.state = self.machine.state
+        self.connected = set(GROUPS)
+        self.unreachable: dict[int, tuple[int, ...]] = {}
+        membership = MembershipMemory(EPOCH.term, EPOCH, has_participated=True)
+        job_fields = (EPOCH.number, JOB.job_id, (ADDRESS,), JOB.layouts, 1, {}, True, FINAL_STEP, 0)
+        for group in GROUPS:
+            self.send_message(group, messages.Hello(group, 0, 1, group, ADDRESS))
+            report = messages.Report(membership, ProgressMemory(COMMIT), *job_fields)
+            self.send_message(group, report)
+
+    def send_message(self, connection: int, message: messages.ToService) -> None:
+        self.machine.handle_message(connection, message, self.now)
+
+    def disconnect_group(self, group: int) -> None:
+        self.connected.remove(group)
+        self.machine.handle_disconnect(group, self.now)
+
+    def acknowledge_step(self) -> None:
+        epoch = self.state.epoch
+        for group in epoch.groups:
+            batch_index = get_batch_index(epoch.schedule, NEXT_VALUE.step, group)
+            value = Acknowledgement(NEXT_VALUE, epoch.number, self.state.attempt, batch_index)
+            self.send_message(group, messages.Acknowledge(value))
+
+    def _answer_service(self, group: int) -> None:
+        state, unreachable = self.state, self.unreachable.get(group, ())
+        heartbeat = messages.Heartbeat(FINAL_STEP, NEXT_VALUE.step, unreachable=unreachable)
+        self.send_message(group, heartbeat)
+        if state.proposal:
+            self.send_message(group, messages.ProposalSynced(state.proposal.record.number))
+        if state.groups[group].is_learner and state.groups[group].position is None:
+            self.send_message(
+                group, messages.Position(state.saved_step, state.head.checksums, True)
+            )
+
+    def run_until(self, is_done: Callable[[], bool], inject_fault: Callable[[], None]) -> bool:
+        deadline = self.now + RESUME_SECONDS
+        while self.now < deadline and not is_done():
+            self.now += TICK_SECONDS
+            inject_fault()
+            for group in sorted(self.connected):
+                self._answer_service(group)
+            self.machine.advance(self.now)
+        return is_done()
+
+
+def is_busy_group_without_a_session_removed() -> bool:
+    """Group 0 holds the GIL, so only its watchdog is heard, and group 1 dies."""
+    job = ScriptedJob()
+    job.run_until(lambda: job.state.is_recovered, lambda: None)
+    job.disconnect_group(0)
+    job.disconnect_group(1)
+    job.machine.handle_death(1, 1, job.now)
+    return job.run_until(
+        lambda: job.state.epoch.groups == (2, 3),
+        lambda: job.send_message(len(GROUPS), messages.KeepAlive(0, 0, 0)),
+    )
+
+
+def are_unreachable_groups_left_out_of_the_next_epoch() -> bool:
+    """The removed groups hold the saved step, so they are ready while the losses are gathered."""
+    job = ScriptedJob()
+    job.unreachable = {2: (0, 1), 3: (0, 1)}
+    job.run_until(lambda: job.state.epoch.number > EPOCH.number, lambda: None)
+    return job.state.epoch.groups == (0, 1)
+
+
+def is_step_saved_despite_congestion() -> bool:
+    """In every epoch, one connection starves for 2.5 times `link_timeout`."""
+    job = ScriptedJob()
+    state = job.state
+
+    def starve_connection() -> None:
+        first, second = state.epoch.groups[:2]
+        job.unreachable = {first: (second,)}
+        if job.now - max(0, state.epoch_started_at) > 2.5 * state.settings.link_timeout:
+            job.acknowledge_step()
+
+    return job.run_until(lambda: state.saved_step == NEXT_VALUE.step, starve_connection)
+
+
+REVERTED_FIXES = {
+    is_busy_group_without_a_session_removed: (
+        QuorumMachine._handle_first_message,
+        "and not is_awaited",
+        "",
+    ),
+    are_unreachable_groups_left_out_of_the_next_epoch: (
+        detector.remove_link_cover,
+        "LINK_RETRY_SECONDS",
+        "0",
+    ),
+    is_step_saved_despite_congestion: (detector._extend_timeouts, "MAX_TIMEOUT_FACTOR", "1"),
+}
+
+
+@pytest.mark.parametrize("is_correct", REVERTED_FIXES)
+def test_defect_returns_only_if_its_fix_is_reverted(monkeypatch, is_correct):
+    assert is_correct()
+    replace_source(monkeypatch, *REVERTED_FIXES[is_correct])
+    assert not is_correct()

@@ -1,0 +1,82 @@
+"""A group that sends heartbeats but makes no progress is removed, wherever it hangs."""
+
+import os
+
+import pytest
+from jobs.trainer import Trainer, get_flag_path
+
+from epochfence.state import files
+
+SERVICE_OPTIONS = {"progress_timeout": 1}
+
+
+class HangingTrainer(Trainer):
+    hangs_in_apply = False
+    """Whether the group that makes groups 0 and 1 block in the next step hangs in this one."""
+
+    def create_replica(self):
+        sync_data = files.sync_data
+
+        def block_and_sync(descriptor):
+            file_name = os.path.basename(os.readlink(f"/proc/self/fd/{descriptor}"))
+            for name in ("progress", "stripe"):
+                if name in file_name:
+                    self.block_on_flag(name, 0)
+            sync_data(descriptor)
+
+        files.sync_data = block_and_sync
+        return super().create_replica(compute_summand=self.compute_summand)
+
+    def compute_summand(self, gradients):
+        self.block_on_flag("summand", 0)
+        return 0.0
+
+    def compute_gradients(self, step):
+        if not step.is_warmup and self.consume_flag("block_next_step"):
+            # No group can start the next step before this one has submitted its gradient.
+            if self.hangs_in_apply:
+                get_flag_path(self.directory, "apply", self.group, 0).touch()
+            for group in (0, 1):
+                get_flag_path(self.directory, f"step-{step.index + 1}", group, 0).touch()
+        self.block_on_flag(f"step-{step.index}", step.index)
+        return super().compute_gradients(step)
+
+
+def wait_for_removal(job, group: int) -> None:
+    job.wait_until(
+        lambda status: "made no progress" in status.group_details[group].detail,
+        description=f"the removal of group {group}",
+    )
+
+
+@pytest.mark.parametrize("location", ["summand", "progress", "stripe"])
+def test_group_that_hangs_after_the_all_reduce_stays_removed_until_it_recovers(start_job, location):
+    """It hangs in `compute_summand`, or in the sync of its acknowledgement or of its stripe."""
+    job = start_job(HangingTrainer, service_options=SERVICE_OPTIONS)
+    (node,) = job.get_members(2)
+    expected_count = job.require_status().group_details[2].failure_count + 1
+    job.block_trainer(location, node)
+    wait_for_removal(job, 2)
+    job.wait_for_groups([0, 1])
+    failure_count = job.wait_for_more_steps(30).group_details[2].failure_count
+    job.clear_flag(location, node)
+    job.wait_for_groups(job.all_groups)
+    assert failure_count == expected_count
+
+
+def test_hung_majority_is_removed_if_the_other_groups_meet_the_minimum(start_job):
+    job = start_job(HangingTrainer, min_replicas=1, service_options=SERVICE_OPTIONS)
+    job.set_flag("block_next_step", *job.get_members(2))
+    step = job.wait_for_event("blocked", group=0).index
+    job.wait_for_groups([2])
+    job.clear_flag(f"step-{step}", *job.get_members(0, 1))
+    job.wait_for_groups(job.all_groups)
+
+
+def test_acknowledged_groups_count_as_waiting_while_they_run_user_code(start_job):
+    job = start_job(HangingTrainer, hangs_in_apply=True, service_options=SERVICE_OPTIONS)
+    job.set_flag("block_next_step", *job.get_members(2))
+    step = job.wait_for_event("blocked", group=2).index
+    wait_for_removal(job, 2)
+    job.clear_flag(f"step-{step + 1}", *job.get_members(0, 1))
+    job.wait_for_groups([0, 1])
