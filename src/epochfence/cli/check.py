@@ -5,6 +5,8 @@ from typing import Annotated
 
 import typer
 
+from epochfence.cli.errors import ExitCode
+
 
 def run_check(
     history: Annotated[Path, typer.Argument(help="The directory with the history files.")],
@@ -20,4 +22,4 @@ def run_check(
 
     report = check_history(history)
     typer.echo(msgspec.json.encode(report).decode() if as_json else format_report(report))
-    raise typer.Exit(1 if report.violations else 0)
+    raise typer.Exit(ExitCode.FAILURE if report.violations else ExitCode.SUCCESS)

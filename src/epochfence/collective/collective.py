@@ -1,4 +1,4 @@
-"""The all-reduce of one member. Splits each operation into blocks and deals them to lanes."""
+"""The all-reduce of one member. Splits each operation into blocks and assigns them to lanes."""
 
 import socket
 import threading

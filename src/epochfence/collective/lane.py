@@ -338,7 +338,7 @@ class Lane:
             self._next_tick = time.monotonic() + TICK_SECONDS
 
     def _run_tick(self) -> None:
-        """Silence is counted in ticks, so that a pause of this process blames no peer."""
+        """Silence is counted in ticks, so a pause of this process makes no peer unreachable."""
         self._next_tick = None
         unreachable = []
         for link in self._mesh.links.values():

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from epochfence.errors import RefusedError
-from epochfence.protocol.connection import Connection
+from epochfence.protocol.connection import request_answer
 from epochfence.protocol.handshake import Channel
 from epochfence.protocol.records import Address
 from epochfence.protocol.service_messages import FromService, GetStatus, ToService
@@ -62,22 +62,10 @@ class StatusWatcher:
         for address in self.quorum:
             with suppress(OSError):
                 async with asyncio.timeout(timeout):
-                    if answer := await self._request_answer(address, command):
+                    connected = await connect_async(address, Channel.SERVICE, self._token)
+                    if answer := await request_answer(connected, command):
                         return answer
         return None
-
-    async def _request_answer(self, address: Address, command: ToService) -> FromService | None:
-        answers: asyncio.Queue[FromService | None] = asyncio.Queue()
-        connection: Connection[FromService] = Connection(
-            FromService, answers.put_nowait, lambda: answers.put_nowait(None)
-        )
-        try:
-            connected = await connect_async(address, Channel.SERVICE, self._token)
-            await connection.attach_socket(connected)
-            connection.send_message(command)
-            return await answers.get()
-        finally:
-            connection.close()
 
     async def refresh_status(self) -> None:
         requested_at = time.monotonic()

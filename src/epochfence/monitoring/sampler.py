@@ -31,7 +31,7 @@ class Document:
 
 
 class Sample:
-    """One status. A format that nobody requests is never encoded."""
+    """One status. Each format is encoded on its first request."""
 
     def __init__(self, status: Status, series: ProgressSeries) -> None:
         self._status, self._series = status, series

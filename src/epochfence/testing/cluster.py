@@ -294,7 +294,7 @@ class Cluster:
     # Observation.
 
     def record_event(self, kind: EventKind, body: Mapping[str, object]) -> None:
-        """Append an event to the history, from which the checker judges P5 and P6."""
+        """Append an event to the history, from which the checker verifies P5 and P6."""
         line = msgspec.json.encode({"time": time.time(), "kind": kind, "body": body})
         with (self.history_directory / EVENT_FILE_NAME).open("ab", buffering=0) as event_file:
             event_file.write(line + b"\n")

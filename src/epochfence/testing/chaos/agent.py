@@ -22,7 +22,7 @@ FaultT = TypeVar("FaultT", bound=schema.AgentFault)
 
 
 def replace_attribute(path: str, value: object) -> None:
-    """Replace the attribute at the dotted `path` for good. Raises if it does not exist."""
+    """Replace the attribute at the dotted `path` permanently. Raises if it does not exist."""
     patch(path, value).start()
 
 

@@ -15,7 +15,7 @@ from epochfence.testing.chaos.fault_schema import LimitChunkRate
 SLICE_BYTES = 32 << 10
 """Concurrent responses alternate in slices, as TCP connections share a link."""
 BURST_SECONDS = 0.02
-"""Makes up for a thread that wakes late."""
+"""Compensates for a thread that wakes late."""
 
 
 class _Link:

@@ -98,7 +98,7 @@ def _run_testbed(testbed: Testbed, observer: Observer) -> Baseline:
     return run.baseline
 
 
-def _judge_run(
+def _evaluate_run(
     testbed: Testbed, baseline: Baseline, started_at: float, is_temporary: bool
 ) -> Result:
     cluster, report, figures, removed_groups, causes = testbed.cluster, None, {}, [], []
@@ -143,7 +143,7 @@ def run_scenario(
         testbed = Testbed(scenario, root, observer.show_status)
         baseline = _run_testbed(testbed, observer)
         observer.show_event("checking the history")
-        result = _judge_run(testbed, baseline, started_at, directory is None)
+        result = _evaluate_run(testbed, baseline, started_at, directory is None)
         is_kept = result.directory is not None
         return result
     finally:

@@ -8,7 +8,7 @@ Batches = dict[int, int]
 MAX_LISTED_BATCHES = 8
 
 
-def _deal_batches(epoch: Epoch, step: int) -> Batches:
+def _assign_batches(epoch: Epoch, step: int) -> Batches:
     """Explicit rows come first. Later steps assign `returned`, then count up from `next_index`."""
     row_index = step - epoch.first_step
     if row_index < len(epoch.rows):
@@ -72,7 +72,7 @@ def _find_batches(evidence: Evidence, step: int) -> Batches | None:
     assignments = []
     for commit in evidence.get_commits(step):
         if epoch := evidence.epochs.get(commit.epoch):
-            assignments.append(_deal_batches(epoch, step))
+            assignments.append(_assign_batches(epoch, step))
             _check_contributions(evidence, commit, epoch, assignments[-1])
     for reported in evidence.reported_batches.get(step, ()):
         assignments.append({int(group): index for group, index in reported.items()})

@@ -63,7 +63,9 @@ def _find_rejoin_end(evidence: Evidence, times: list[float], start: float, limit
     return min(times[index], limit) if index < len(times) else limit
 
 
-def measure_stalls(evidence: Evidence, steps: list[StepSummary], normal: float) -> list[Stall]:
+def measure_stalls(
+    evidence: Evidence, steps: list[StepSummary], step_seconds: float
+) -> list[Stall]:
     times = [step.time for step in steps]
     stalls = []
     for event in evidence.chaos_events:
@@ -73,7 +75,7 @@ def measure_stalls(evidence: Evidence, steps: list[StepSummary], normal: float) 
         end = _find_rejoin_end(evidence, times, event.time, _find_next_fault(evidence, event.time))
         window = times[first - 1 : max(first + 1, bisect_right(times, end))]
         gap = max(later - earlier for earlier, later in pairwise(window))
-        stalls.append(Stall(event.body["name"], event.time, max(0.0, gap - normal)))
+        stalls.append(Stall(event.body["name"], event.time, max(0.0, gap - step_seconds)))
     return stalls
 
 
