@@ -15,10 +15,11 @@ The wrong guess was that blocks should fit in L2: 8 threads making 1,500 short n
 their time passing the GIL. The 64 KiB slices rely on xxhash keeping the GIL for small inputs,
 which was seen with 4.1; a version that does not is slower but correct.
 
-Large tensors still take 100 ms beside pure Python, against 6 ms alone, and sealing a 256 MiB
-update takes 200 ms against 9 ms. Holding the GIL would shorten that but take the time from the
-trainer, whereas the delay ends when the trainer does. A native loop over all chunks would remove
-it, at the price of a compiler or binary wheels.
+Large tensors took 100 ms beside pure Python, against 6 ms alone: each of 128 chunks waits a 5 ms
+switch interval to get the GIL back. Holding the GIL would take that time from the trainer, and a
+native loop needs a compiler or binary wheels. `map_parallel` instead lowers the interpreter's switch
+interval to 0.1 ms while it runs. In two alternating runs at a load above 100, hashing beside pure
+Python fell from 47 and 54 ms (34 and 17 ms alone) to 24 and 17 ms (29 and 15 ms alone).
 
 A permuted dense array is hashed in memory order, with the order in the layout digest, because C
 order would need a transposing copy on every step. Strided arrays are copied chunk by chunk, with

@@ -37,3 +37,14 @@ wake-ups. A trace showed all 8 streams of a 16 MiB update going to the first sou
 so a source now gets 2 until others have been asked. That spreads the load; its effect on latency
 was within the noise (55 ms before, 38 and 48 ms after). Sending a small update with its manifest
 would save one round trip.
+
+With a 4 MiB state, so that the apply and the checksum do not count, a 16 MiB update from 7 sources
+took 19 to 23 ms (p50, 7 runs, load 25 to 45). It was split into as many requests as there are
+streams, each with its thread wake-ups. Four requests on a fast link give 14 to 20 ms. Sending all
+four to the first source that answers gave 13 to 19 ms, which is noise, and was not kept. The
+scheduler's Python code holds the GIL for about 3 ms per update.
+
+For the 1 GiB copy, alternating 8, 12 and 16 streams at a load of 25 to 45 gave 3.7 to 5.3, 4.1 to
+5.1 and 3.9 to 5.9 GB/s. A trace of a 5.2 GB/s run has 25 ms of connecting and ramping up, 140 ms
+of transfer and 42 ms of install. Dropping the install's first verification would save 10 ms, but a
+flipped bit in the staging buffer would then destroy a usable live state.

@@ -11,12 +11,11 @@ attempts and repeated stripes of one step must all stay readable.
 | Overwrite a file that `retain` freed | 1, no metadata | p50 0.34 ms for 64 KiB, 5.1 ms for 6 MiB. |
 
 The store uses the last two: it overwrites when it can (`heal_transport.py disk`, one run each).
-The factor of 6 at 6 MiB was a surprise; I expected the journal commit to matter only for small
-writes. It may be this virtual disk allocating on first write. Until the first truncation a job
-pays the slower figure; zero-filling slots ahead of time would fix that and has not been tried.
+The factor of 6 at 6 MiB turned out to be the page cache, not the journal; see
+[durability-cost.md](durability-cost.md).
 
 A reused file needs no erasing. Its header names the object by checksum and readers verify every
 chunk, so a mixture of old and new bytes is only missing chunks.
 
 Checkpoints sync every 4 MiB. Beside one, updates took p50 0.88 ms and p99 5.4 ms (64 KiB), and
-5.1 and 34 ms (6 MiB). An unpaced checkpoint was not measured.
+5.1 and 34 ms (6 MiB).
