@@ -68,3 +68,8 @@ free buffers; both were changed together. Halving the recent updates to 1/8 of a
 peak of the default run from 2.47 to 2.32 in its first minutes. The floor is the saved copy, the
 retained gradient, the update and the pinned stripe, so a gradient as large as the state cannot
 meet the target of 2.5.
+
+The default run lasted an hour, on the code from before the callback and pool changes: 347 faults,
+695 epochs, 6,575 steps and no violation. The two long-lived members peaked at 2.38 shards. Group 0's
+median per 10 minutes went from 526 to 528 MiB, with 21 threads and 28 descriptors throughout and at
+most 925 MiB on disk. The service grew from 42 to 44 MiB, for a reason that was not looked into.
