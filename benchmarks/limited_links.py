@@ -5,7 +5,7 @@ import os
 import subprocess
 import sys
 
-BRIDGE_HOST = "10.77.0.254"
+BRIDGE_HOST = "198.18.0.254"
 NAMESPACE_VARIABLE = "BENCHMARK_NAMESPACE"
 MTU_BYTES = 9000
 PAYLOAD_FRACTION = (MTU_BYTES - 52) / (MTU_BYTES + 14)
@@ -29,7 +29,7 @@ def restart_in_private_network() -> None:
 
 
 def get_host_address(index: int) -> str:
-    return f"10.77.0.{index + 1}"
+    return f"198.18.0.{index + 1}"
 
 
 def create_hosts(count: int) -> None:

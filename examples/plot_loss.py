@@ -1,8 +1,9 @@
 """Runs train_transformer.py with and without kills, and plots both beside a plain PyTorch loop.
 
 The plain loop trains in this process on the batches that the job with kills recorded. The script
-fails if their final weights differ by much more than summation error, which a second plain loop
-measures by reversing the samples of each step. It needs matplotlib.
+fails if their final weights differ by more than summation error, which a second plain loop shows by
+reversing the samples of each step. All runs use float64, since float32's summation error would hide
+one wrong batch. It needs matplotlib.
 
     python examples/plot_loss.py --output docs/images/loss.png
 """
@@ -29,7 +30,11 @@ from epochfence.torch.sampling import SampleOrder
 GROUP_COUNT = 3
 BATCH_SIZE = 16
 TIMEOUT_SECONDS = 600
-MAX_ERROR_RATIO = 10
+MAX_DISTANCE = 1e-8
+FLOAT64_RUNNER = (
+    "import runpy, sys, torch; torch.set_default_dtype(torch.float64); del sys.argv[0]; "
+    "runpy.run_path(sys.argv[0], run_name='__main__')"
+)
 LOSS_PATTERN = re.compile(r"^step (\d+): batch (\d+), loss ([\d.]+)", re.MULTILINE)
 
 
@@ -43,8 +48,8 @@ class Run:
 def run_job(directory: Path, step_count: int, kill_steps: Sequence[int]) -> Run:
     script, output = Path(__file__).with_name("train_transformer.py"), directory / "weights.pt"
     options = [f"--steps={step_count}", f"--batch-size={BATCH_SIZE}", f"--output={output}"]
-    command = [sys.executable, str(script), *options, "--log-interval=1"]
-    environment = {"OMP_NUM_THREADS": "1"}
+    command = [sys.executable, "-c", FLOAT64_RUNNER, str(script), *options, "--log-interval=1"]
+    environment = {"OMP_NUM_THREADS": "1", "PYTHONPATH": str(script.parent)}
     with Cluster(
         directory, group_count=GROUP_COUNT, command=command, environment=environment
     ) as job:
@@ -133,6 +138,7 @@ def compare_runs() -> None:
     parser.add_argument("--steps", type=int, default=800)
     parser.add_argument("--output", type=Path, default=Path("loss.png"))
     arguments = parser.parse_args()
+    torch.set_default_dtype(torch.float64)
     torch.manual_seed(0)
     model = LanguageModel()
     with tempfile.TemporaryDirectory() as name, ThreadPoolExecutor() as pool:
@@ -147,8 +153,8 @@ def compare_runs() -> None:
     runs = {"with_kills": faulty, "reordered": reordered, "fault_free": fault_free.result()}
     distances = {key: compute_distance(run, plain) for key, run in runs.items()}
     print(json.dumps({"relative_distance_from_plain_loop": distances}))
-    if not distances["with_kills"] < MAX_ERROR_RATIO * distances["reordered"]:
-        sys.exit(f"the weights differ by more than {MAX_ERROR_RATIO} times the summation error")
+    if not distances["with_kills"] < MAX_DISTANCE:
+        sys.exit(f"the relative distance of the weights exceeds {MAX_DISTANCE}")
 
 
 if __name__ == "__main__":

@@ -18,7 +18,7 @@ The design's rules were a draft until the simulator failed to break them.
   Such a step is kept if its update is complete, and dropped only otherwise.
 - **Rejected:** starting a new job once a majority of blank groups has reported. It is friendlier,
   but restarts a job whose only holder is paused.
-- **Rejected:** carrying a step into the next epoch whenever the survivors have applied it. It would
+- **Off by default** ([applied-steps.md](applied-steps.md)): carrying a step into the next epoch whenever the survivors have applied it. It would
   remove the worst stall after a kill (a rollback must wait for the speculative computation), but
   would save a gradient whose sender's checksum was never compared.
 - **Retained gradients are verified.** Flip a bit, compute, apply, and let an unrelated death abort
@@ -45,6 +45,7 @@ First run: 2 of 200 seeds failed; then 54 of 3,000; 16 of 6,000; 11 of 12,000.
 | 8992 | A held boundary never ended when one reserved learner failed and another was ready. | The hold ends once, whatever becomes of its learners. |
 | 30159 | Of two services at the start of a job, the loser refused the groups for having another job id, and never learned that it was fenced. | A job id counts only from its first epoch on. |
 | 59893 | A service logged the first epoch and died unheard; another started the job under a new id; the first came back and refused everybody. | A new job takes the id of a reported first proposal. |
+| 90238 | **A saved step was replaced.** A group lost its disk and was admitted to the epoch that carried the step; power failed before it acknowledged. It no longer counted as blank, so its missing acknowledgement refuted the step. | A disk records its first epoch and refutes nothing before it. |
 
 Duplicated messages were first planned as a simulator fault. A late duplicate of a held directive
 would hold a group for ever, and each message type had its own such case, so frames got sequence

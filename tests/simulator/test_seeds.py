@@ -20,6 +20,7 @@ REGRESSION_SEEDS = {
     8992: "a hold never ends after one of its reserved learners fails",
     30159: "a service without an epoch refuses the job that another service has started",
     59893: "a service's log has an unannounced first epoch with another job id",
+    90238: "a readmitted group's new disk refutes a step that its lost disk had acknowledged",
 }
 
 

@@ -47,17 +47,22 @@ def _find_member_directories(directories: Iterable[Path]) -> dict[Path, tuple[in
 
 
 def _find_head(
-    epoch: EpochRecord, memories: list[tuple[int, ProgressMemory]]
+    epoch: EpochRecord, memories: list[tuple[int, int, ProgressMemory]]
 ) -> tuple[StepValue, Snapshot] | None:
-    """Return the step and the checkpoint from which a cold start would resume."""
-    commits = [m.commit for group, m in memories if m.commit and group in epoch.groups]
+    """Return the step and the checkpoint from which a cold start would resume.
+
+    `memories` holds each group's id, the first epoch on its disk, and its progress.
+    """
+    commits = [m.commit for group, _, m in memories if m.commit and group in epoch.groups]
     commits += [epoch.base_commit] if epoch.base_commit else []
     commit = max(commits, key=lambda commit: commit.value.step, default=None)
     # A group records a commit with its next acknowledgement, so the last step may lack one.
     saved_step = commit.value.step if commit else NO_STEP
-    carried = find_carried_step(epoch, saved_step, [memory for _, memory in memories])
-    for group, memory in memories:
-        carried = carried and refute_claims(carried, group, memory.acknowledgement, None)
+    carried = find_carried_step(epoch, saved_step, [memory for *_, memory in memories])
+    for group, first_epoch, memory in memories:
+        carried = carried and refute_claims(
+            carried, group, first_epoch, memory.acknowledgement, None
+        )
     if carried is not None and carried.claims:
         return carried.value, commit.checkpoint if commit else carried.value.snapshot
     return (commit.value, commit.checkpoint) if commit else None
@@ -74,7 +79,8 @@ def open_stopped_job(directories: list[Path], stack: ExitStack) -> StoppedJob:
             membership = RecordFile(path / "membership", MembershipMemory, is_read_only=True).load()
             progress = RecordFile(path / "progress", ProgressMemory, is_read_only=True).load()
             epochs += [membership.epoch] if membership and membership.epoch else []
-            memories += [(group, progress)] if progress else []
+            first_epoch = membership.first_epoch if membership else 0
+            memories += [(group, first_epoch, progress)] if progress else []
     names = ", ".join(map(str, directories))
     if len(job_ids := {epoch.job.job_id for epoch in epochs}) > 1:
         raise ConfigurationError(f"{names} hold several jobs: {', '.join(sorted(job_ids))}")

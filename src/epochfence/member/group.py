@@ -315,7 +315,10 @@ class GroupMachine:
         if isinstance(role, HealDriver) and role.get_checksums() != head.value.checksums:
             self._break_group(f"does not hold saved step {head.value.step}")
             return
-        context.persist_memory(replace(self._remember_epoch(epoch), has_participated=True))
+        first_epoch = membership.first_epoch or epoch.number
+        context.persist_memory(
+            replace(self._remember_epoch(epoch), has_participated=True, first_epoch=first_epoch)
+        )
         if isinstance(role, StepDriver):
             role.handle_directive(directive, epoch)
         else:

@@ -35,10 +35,13 @@ def find_carried_step(
 def refute_claims(
     carried: CarriedStep,
     group: int,
+    first_epoch: int,
     acknowledgement: Acknowledgement | None,
     live_attempt: tuple[int, int] | None,
 ) -> CarriedStep | None:
     """Remove the claims that the report of a non-blank `group` contradicts.
+
+    Its disk's memory starts at `first_epoch`.
 
     `live_attempt` is the group's (epoch, attempt) if its processes are still a member. Such a
     report, or a conflicting acknowledgement, is certain. A missing acknowledgement on a disk
@@ -52,7 +55,7 @@ def refute_claims(
     for claim in carried.claims:
         claim_order = (claim.epoch, step, claim.attempt)
         is_live = live_attempt is not None and live_attempt[0] == claim.epoch
-        if group not in claim.groups or last_order[0] > claim.epoch:
+        if group not in claim.groups or claim.epoch < max(first_epoch, last_order[0]):
             claims.append(claim)
         elif last_order >= claim_order:
             assert acknowledgement is not None

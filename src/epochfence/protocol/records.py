@@ -190,6 +190,8 @@ class MembershipMemory(Message, frozen=True):
     """Synced proposals that are newer than `epoch`."""
     has_participated: bool = False
     """False on a blank disk, until the group is a member of a started epoch."""
+    first_epoch: int = 0
+    """That epoch. The disk says nothing about the acknowledgements of earlier ones."""
 
 
 class ProgressMemory(Message, frozen=True):

@@ -163,7 +163,10 @@ def _handle_mismatch(state: JobState, expected: StepValue, expected_count: int) 
         is_claimed or 2 * expected_count > len(values)
     ) and expected_count >= state.settings.min_replicas
 
-    if state.failure_streak and not can_remove:
+    if state.failure_streak and is_claimed and not expected_count:
+        text = f"step {expected.step} may have been saved, but no group reproduces its checksum"
+        state.persistent_stall = ("checksum_mismatch", text)
+    elif state.failure_streak and not can_remove:
         if state.persistent_stall is None or state.persistent_stall[0] != "checksum_mismatch":
             state.persistent_stall = ("checksum_mismatch", text)
         state.tensor_digests = {}
@@ -214,7 +217,8 @@ def retry_failed_attempt(state: JobState) -> None:
         return
     state.failure_streak += 1
     if state.failure_streak >= MAX_REDUCE_FAILURES:
-        state.retry_at = None
+        # The next epoch opens new connections, which may cost it an attempt too.
+        state.retry_at, state.failure_streak = None, 0
         remove_link_cover(state, state.failed_links)
     else:
         start_attempt(state, state.attempt + 1, discards_gradients=False)

@@ -336,7 +336,10 @@ class QuorumMachine:
     @staticmethod
     def _handle_recover(state: JobState, force: bool) -> CommandResult:
         stall = status.find_stall(state)
-        has_lost_update = membership.is_carried_step_overdue(state)
+        is_mismatch = stall is not None and stall[0] == "checksum_mismatch"
+        has_lost_update = membership.is_carried_step_overdue(state) or (
+            is_mismatch and state.commit is not None and state.is_carried_step_claimed
+        )
         if stall is None or not (
             stall[0] in ("recovering", "unconfirmed_epoch") or has_lost_update
         ):
@@ -349,6 +352,7 @@ class QuorumMachine:
         state.is_forced = state.has_new_reports = True
         if has_lost_update:
             state.carried = None
+            commit.start_attempt(state, state.attempt + 1, discards_gradients=True)
             require_epoch_change(state, f"the operator dropped step {state.saved_step + 1}")
         state.request_advance()
         return CommandResult(True, f"continuing without proof ({stall[1]})")

@@ -128,7 +128,13 @@ def apply_evidence(state: JobState, group: int, report: Report) -> None:
     if state.carried is None or not report.membership.has_participated:
         return
     live_attempt = None if report.attempt is None else (report.epoch_number, report.attempt)
-    carried = refute_claims(state.carried, group, report.progress.acknowledgement, live_attempt)
+    carried = refute_claims(
+        state.carried,
+        group,
+        report.membership.first_epoch,
+        report.progress.acknowledgement,
+        live_attempt,
+    )
     in_epoch = state.epoch.carried if state.epoch else None
     if carried is None and in_epoch and in_epoch.value == state.carried.value:
         # The members are already acknowledging it; only an epoch change can drop it.

@@ -14,7 +14,7 @@ PIN_BUDGET_SLACK_BYTES = 64 << 20
 
 
 class PinEvictedError(OSError):
-    """A newer pin needed the memory of this one. The disk is slow, but has not failed."""
+    """A newer pin needed the memory of this one. The disk is too slow to hold stripes."""
 
 
 class Pin(ChunkSet):
