@@ -6,12 +6,14 @@ from contextlib import closing
 
 import pytest
 from jobs.job import Job
+from jobs.support import wait_for_result
 
 from epochfence.protocol.client import send_command
+from epochfence.protocol.records import ProgressMemory
 from epochfence.protocol.service_messages import CommandResult, Recover
 from epochfence.protocol.status import Status
 from epochfence.quorum.log import LOG_FILE_NAME
-from epochfence.state.store import DiskStore
+from epochfence.state import DiskStore, RecordFile
 from epochfence.testing.cluster import Node
 
 
@@ -269,4 +271,31 @@ def test_force_drops_a_carried_step_whose_update_is_on_no_disk(tmp_path):
         assert f"the operator dropped step {step}" in after.recent_epochs[-1].cause
         saved = job.wait_for_event("saved", start_time, index=step)
         assert saved.state_index == step and saved.epoch > stalled.epoch
+        assert not job.unexpected_exits
+
+
+def get_acknowledged_step(node: Node) -> int:
+    progress = RecordFile(node.data_directory / "progress", ProgressMemory, is_read_only=True)
+    return progress.load().acknowledgement.value.step
+
+
+def test_force_drops_a_corrupt_carried_step_that_no_group_can_refute(tmp_path):
+    # The history checker knows no cause for an attempt that the operator aborts.
+    with closing(Job(tmp_path, group_count=2)) as job:
+        job.start_all()
+        job.wait_for_step(1)
+        service, (blank, corrupt) = job.services[0], job.get_all_members()
+        step = job.block_trainer("apply", corrupt)
+        job.wait_for_step(step - 1)
+        job.kill(service)
+        job.set_flag("flip_bit_once", corrupt)
+        job.clear_flag("apply", corrupt)
+        wait_for_result(lambda: get_acknowledged_step(corrupt) == step, "a synced acknowledgement")
+        job.restart(blank, wipe=True)
+        job.start(service)
+        assert job.wait_for_stall("checksum_mismatch").saved_step == step - 1
+        assert not send_recover(job, force=False).is_successful
+        assert send_recover(job, force=True).is_successful
+        job.wait_for_step(step + 3)
+        job.check_saved_steps()
         assert not job.unexpected_exits
