@@ -55,7 +55,8 @@ numbers instead and the state machines never see a duplicate.
 
 - Seed 60328 failed P1 although nothing was wrong: a stale attempt with other groups reached the
   same update bytes and overwrote the recorded contributors. The check now keeps every candidate and
-  requires one that the whole epoch acknowledged.
+  requires one that the whole epoch acknowledged, and that all members are told the same one (seeds
+  22436 and 178829 have two such candidates).
 - Five of about 30,000 seeds stalled before step 0 once a group that holds parts of two initial
   states could no longer become step 0. No whole initial state is left there, and guessing would be
   a silent wrong answer, so it is a documented limit. The simulator now applies the remedy that the

@@ -36,7 +36,7 @@ class Invariants:
         self._acknowledgements: set[tuple[int, Acknowledgement]] = set()
         self._inputs: dict[str, list[dict[int, int]]] = {}
         """The batch of each contributor, by update. Other groups can reach equal bytes."""
-        self._saved_batches: dict[int, dict[int, int]] = {}
+        self._saved_batches: dict[int, list[dict[int, int]]] = {}
 
     @property
     def saved_step(self) -> int:
@@ -63,7 +63,8 @@ class Invariants:
         require(self.saved.get(value.step) == value, "P1", f"{name} was told of unsaved {value}")
         if value.step > 0:
             used = self._saved_batches[value.step]
-            require(batch_indexes == used, "P8", f"{name} was told {batch_indexes}, used {used}")
+            require(batch_indexes in used, "P8", f"{name} was told {batch_indexes}, used {used}")
+            self._saved_batches[value.step] = [batch_indexes]
 
     def check_record(self, record: LogRecord, log: list[LogRecord]) -> None:
         """Check `record` before a service appends it to `log`."""
@@ -99,7 +100,7 @@ class Invariants:
         matching = [b for b in candidates if all(is_acknowledged(g, b) for g in epoch.groups)]
         require(matching, "P1", f"a group of epoch {epoch.number} did not acknowledge step {step}")
         if step:
-            self._saved_batches[step] = matching[0]
+            self._saved_batches[step] = matching
             self._check_value(value, matching[0])
         self.saved[step] = value
         self._check_durability(commit, epoch)
