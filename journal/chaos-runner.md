@@ -57,7 +57,7 @@ Each was changed before or soon after its first commit, and none of the changes 
 
 ## Independent review of those changes
 
-By a helper who wrote neither the scenarios nor the system, at a load average of 50 to 190. "Original"
+By a model that wrote neither the scenarios nor the system, at a load average of 50 to 190. "Original"
 is the committed version where there is one, else a reconstruction from the table above. Each ran once.
 
 | Change | Original, run again | Verdict |

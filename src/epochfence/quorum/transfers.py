@@ -66,9 +66,12 @@ def resume_transfer(state: JobState, group: Group, reported: TransferRecord | No
         abort_transfers(state, [group], "the learner restarted or missed the transfer's start")
     if reported is None:
         return
+    # A recovery may have only carried the step that an earlier term had saved.
+    is_in_history = state.head is not None and reported.snapshot.step <= state.head.step
     # This term cannot know a transfer that an earlier term logged on a disk that is lost.
     is_adoptable = (
-        reported.epoch == state.epoch_number
+        is_in_history
+        and reported.epoch == state.epoch_number
         and not reported.transfer_id.startswith(_get_id_prefix(state))
         and heal.snapshot is None
         and state.commit is not None
@@ -76,7 +79,8 @@ def resume_transfer(state: JobState, group: Group, reported: TransferRecord | No
     if heal.transfer is None and is_adoptable:
         heal.transfer = reported
         state.append_record(reported)
-    heal.snapshot = heal.snapshot or reported.snapshot
+    if is_in_history:
+        heal.snapshot = heal.snapshot or reported.snapshot
     if heal.transfer and state.head:
         heal.progressed_at = state.now
         state.send_message([group], Follow(state.head))
