@@ -1,4 +1,4 @@
-"""Drives the service's state machine through network faults, on a simulated clock."""
+"""Drives the service's state machine through scripted faults, on a simulated clock."""
 
 from collections.abc import Callable
 
@@ -18,9 +18,11 @@ from epochfence.protocol.records import (
     Snapshot,
     StepValue,
     Term,
+    TransferRecord,
 )
 from epochfence.protocol.schedule import get_batch_index
 from epochfence.quorum import detector
+from epochfence.quorum.effects import Send
 from epochfence.quorum.machine import QuorumMachine
 from epochfence.quorum.settings import QuorumSettings
 
@@ -44,12 +46,19 @@ class ScriptedJob:
         self.state = self.machine.state
         self.connected = set(GROUPS)
         self.unreachable: dict[int, tuple[int, ...]] = {}
-        membership = MembershipMemory(EPOCH.term, EPOCH, has_participated=True)
-        job_fields = (EPOCH.number, JOB.job_id, (ADDRESS,), JOB.layouts, 1, {}, True, FINAL_STEP, 0)
         for group in GROUPS:
-            self.send_message(group, messages.Hello(group, 0, 1, group, ADDRESS))
-            report = messages.Report(membership, ProgressMemory(COMMIT), *job_fields)
-            self.send_message(group, report)
+            self.report_group(group)
+
+    def report_group(self, group: int, transfer: TransferRecord | None = None) -> None:
+        """With `transfer`, the group reports as a learner."""
+        memories = (
+            MembershipMemory(EPOCH.term, EPOCH, has_participated=True),
+            ProgressMemory(COMMIT),
+        )
+        job_fields = (EPOCH.number, JOB.job_id, (ADDRESS,), JOB.layouts, 1, {}, True, FINAL_STEP)
+        self.send_message(group, messages.Hello(group, 0, 1, group, ADDRESS))
+        report = messages.Report(*memories, *job_fields, None if transfer else 0, transfer)
+        self.send_message(group, report)
 
     def send_message(self, connection: int, message: messages.ToService) -> None:
         self.machine.handle_message(connection, message, self.now)
@@ -142,3 +151,17 @@ def test_defect_returns_only_if_its_fix_is_reverted(monkeypatch, is_correct):
     assert is_correct()
     replace_source(monkeypatch, *REVERTED_FIXES[is_correct])
     assert not is_correct()
+
+
+def test_learner_on_the_carried_step_gets_no_snapshot_beyond_its_target():
+    """An earlier term saved step 11 and opened a transfer on it, and its disk is lost."""
+    job = ScriptedJob()
+    job.disconnect_group(3)
+    job.report_group(3, TransferRecord("1-0001-1", EPOCH.number, 3, NEXT_VALUE.snapshot, (0,)))
+    job.run_until(lambda: job.state.is_recovered, lambda: None)
+    job.send_message(3, messages.Position(0, ("initial",), True))
+    job.run_until(lambda: job.now > 1, lambda: None)
+    sent = [effect.message for effect in job.machine.take_effects() if isinstance(effect, Send)]
+    openings = [message for message in sent if isinstance(message, messages.OpenTransfer)]
+    assert openings
+    assert all(opening.transfer.snapshot.step <= opening.target.step for opening in openings)
