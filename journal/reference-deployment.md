@@ -105,10 +105,15 @@ explains the miss of 1.15. Saturated links also cause false removals:
 - With 60,000-byte segments, six of which fill the queue, there were 35 epochs in 80 s and no step.
   With that change and timeouts that double after useless removals, two steps were saved, and then
   an all-reduce did not end within 94 s. A repetition with more logging also saved two steps,
-  then none for 94 s. All three runs violate P5, and this is **not fixed**. In the last, the links
+  then none for 94 s. All three runs violate P5. In the last, the links
   were idle for more than 10 s at a time, probably while flows waited in TCP's retransmission
   backoff. Most later removals followed a reset connection, which the longer timeouts do not cover.
   I suspect that an epoch change reopens silent connections and so fails the next attempt.
+- The count of failed attempts was reset only by a commit, so after the first three, every single
+  failure removed a group. With the count reset at each such removal, one more run had six false
+  epoch changes in its first 17 s and none afterwards, and all groups returned. Its steps took 56, 64
+  and 40 s against 12 s of pure transfer, so the livelock is gone in that run, but such a network
+  is still a documented limit.
 
 ## Control plane
 
