@@ -29,7 +29,8 @@ The design's rules were a draft until the simulator failed to break them.
 
 ## What the simulator then found
 
-First run: 2 of 200 seeds failed; then 54 of 3,000; 16 of 6,000; 11 of 12,000.
+First run: 2 of 200 seeds failed; then 54 of 3,000; 16 of 6,000; 11 of 12,000; 5 of 40,000; 13 of
+60,000; 3 of 200,000; and 0 of 200,000, with 6.1 million faults.
 
 | Seed | Defect | Fix |
 |---|---|---|

@@ -75,3 +75,10 @@ The same job, with each fault for 25 s on another machine, then a power loss of 
 | The same, rank 0 | 5 steps of 3.0 s, then out of the holders |
 
 No group was removed, and the history passed with 701 steps.
+
+## Repeated after the last protocol changes
+
+16 groups of 2 on 32 machines: five power losses of all machines, two of them with the service's and
+two groups' disks wiped, a two-way and a one-way partition. The history passed, with 379 steps
+recomputed and 11,812 `on_saved` calls; the longest gap between saved steps was 5.5 s. Every cold
+start first said "cannot be rebuilt" while groups were still starting, so that reason now waits 2 s.

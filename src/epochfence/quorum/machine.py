@@ -74,7 +74,7 @@ class QuorumMachine:
         log = [old.epoch, old.commit, *(group.heal.transfer for group in old.groups)]
         lower = Term(observed.counter, old.term.service_id)
         self._start_term(old.settings, list(filter(None, log)), lower, old.now)
-        self.state.counters, self.state.is_log_behind = old.counters, old.is_log_behind
+        self.state.counters = old.counters
         self.state.effects[:0] = old.effects
         drains = [connection for group in old.groups for connection in group.drain_connections]
         self.state.effects += map(Close, [*self._sessions, *old.leases, *drains])

@@ -197,7 +197,7 @@ class JobState:
         self.directory_version = 0
         # History.
         self.is_recovered = False
-        self.is_forced = self.is_log_behind = False
+        self.is_forced = False
         self.reports: dict[int, Report] = {}
         self.reported_epochs: dict[tuple[int, Term, int], EpochRecord] = {}
         """One copy of each record in the reports, since each is as large as the job."""

@@ -104,7 +104,6 @@ def _adopt_history(state: JobState, epoch: EpochRecord) -> None:
                 state.append_record(replace(transfer, state="aborted", reason=reason))
                 group.heal.transfer = None
         state.append_record(epoch)
-    state.is_log_behind |= (epoch, commit) != (state.epoch, state.commit)
     if commit and commit != state.commit:
         state.append_record(commit)
     state.job, state.epoch, state.commit = epoch.job, epoch, commit

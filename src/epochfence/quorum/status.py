@@ -28,7 +28,9 @@ def _describe_shortage(state: JobState, healthy: set[int]) -> tuple[StallKind, s
     learners = [g for g in state.groups if g.is_learner and g.id not in healthy]
     absent = set(range(len(state.groups))) - healthy - {group.id for group in learners}
     suffix = f"; waiting for {format_groups(absent)}" if absent else ""
-    if not (get_head_holders(state) or any(group.is_formed for group in state.get_members())):
+    has_holder = get_head_holders(state) or any(group.is_formed for group in state.get_members())
+    # In a cold start, the first groups miss the stripes of those that are still starting.
+    if not has_holder and state.now - state.recovered_at > REPORT_DELAY_SECONDS:
         for group in learners:
             if (progress := group.heartbeat.heal_progress) and progress.missing:
                 text = f"saved step {state.saved_step} cannot be rebuilt: {progress.missing}"
@@ -61,7 +63,7 @@ def _is_step_overdue(state: JobState, members: list[Group]) -> bool:
 
 def _get_known_saved_step(state: JobState) -> int | None:
     """Return None while a later step than the service's last commit may be saved."""
-    is_uncertain = state.is_log_behind and state.carried and not state.commit_times
+    is_uncertain = state.carried and not state.commit_times
     return state.saved_step if state.commit and state.is_recovered and not is_uncertain else None
 
 
