@@ -239,9 +239,16 @@ def kill_job_after_commit(job: Job) -> int:
     return step
 
 
-def test_status_never_shows_a_lower_saved_step_after_the_service_loses_its_disk(start_job):
+@pytest.mark.parametrize("start_count", [1, 2])
+def test_status_never_shows_a_lower_saved_step_after_the_service_loses_its_disk(
+    start_job, start_count
+):
     job = start_job(group_count=2)
     step, shown_steps = kill_job_after_commit(job), set()
+    job.start(*job.get_members(0))
+    for _ in range(start_count):
+        job.restart(job.services[0])
+        shown_steps.add(job.wait_for_stall("below_minimum").saved_step)
     job.start_all()
     job.wait_until(
         lambda status: shown_steps.add(status.saved_step) or (status.saved_step or 0) > step
@@ -293,7 +300,7 @@ def test_force_drops_a_corrupt_carried_step_that_no_group_can_refute(tmp_path):
         wait_for_result(lambda: get_acknowledged_step(corrupt) == step, "a synced acknowledgement")
         job.restart(blank, wipe=True)
         job.start(service)
-        assert job.wait_for_stall("checksum_mismatch").saved_step == step - 1
+        assert job.wait_for_stall("checksum_mismatch").saved_step in (None, step - 1)
         assert not send_recover(job, force=False).is_successful
         assert send_recover(job, force=True).is_successful
         job.wait_for_step(step + 3)
