@@ -29,6 +29,33 @@ The machine's load average was 40 to 200 on 32 cores. A code review added 19 scr
 | Before the fixes | 143 | 2,392 | 27,495 | 4 |
 | After 7e83e61 | 103 | 1,768 | 19,249 | 0 |
 | After 62db859 | 93 | 1,147 | 8,068 | 2 |
+| bb28177 | 117 | 1,548 | 21,220 | 2 |
+| e0140f9 | 141 | 1,836 | 28,304 | 2 |
+| 4c5b8a6 | 74 | 1,055 | 16,310 | 0 |
+
+A second checker, who also wrote none of the product, made the last three runs with new seeds, and
+repeated the scripted scenarios on each commit. They gave only the documented limits. Three more
+jobs were flagged, and are not counted above:
+
+- Seed 9006 stalled after SIGTERM had released one rank alone, a documented limit. The harness never
+  restarted that rank. From a copy of its disks the job finished with the right states.
+- In seed 9122 the harness restarted only one rank of a drained group.
+- In seed 9521, the only one flagged at 4c5b8a6, a late member did not exit; see the last defect.
+
+## Verdicts at 4c5b8a6
+
+| Promise | Verdict |
+|---|---|
+| P1, P2, P4, P6, P8 | Held in every random job. |
+| P3 | Held, by indirect evidence. |
+| P5 | Held within the documented limits. |
+| P7 | Held for total kills and for lost, old and corrupt disks. |
+| API | Held, except for that late member. |
+
+Each of the two runs before found new defects, in about one job in 65, so 74 jobs without one do
+not show that none is left. All four needed the loss of the service's disk.
+
+## Strength of the check
 
 The check can fail: with `--applied-steps carry`, a flipped bit and a crash give the documented
 wrong step, and it reports that. Three errors in the harness gave false alarms and were corrected:
@@ -54,8 +81,25 @@ No saved step was lost or forked, and no batch was repeated or skipped.
 | P5 | If all contributors hang, none is removed. | review | documented limit |
 | API | SIGTERM releases a rank without a link to rank 0 alone. | random jobs | documented limit |
 | API | `is_warmup` differs between ranks if only some evaluate. | review | documented limit |
-| P2 | Step 0 mixed the ranks of two initial states after an interrupted copy. | random jobs | reported last; not verified |
-| API | A finished learner lingers as a source of a step that it cannot serve. | random jobs | reported last; not verified |
+| P2 | Step 0 mixed the ranks of two initial states after an interrupted copy. | random jobs | fixed, verified |
+| API | A finished learner lingers as a source of a step that it cannot serve. | random jobs | fixed, verified |
+| P5 | A group whose `compute_summand` still hung was readmitted at once. | a regression test | fixed, verified |
+| P5 | If the initial source dies while all others are partly copied, no whole initial state is left. | review of the step 0 fix | documented limit; a restart ends it, verified |
+| P5 | A carried step whose only witness had a flipped bit stalled the job, and `recover --force` was refused. | seed 8013 | documented limit; the force works, verified |
+| P6 | A service that recovered one step behind adopted transfers on the carried step, and the learners crashed. | seed 8030 | fixed, verified |
+| P1 | The status showed a lower saved step at the second start after the service lost its disk. | seed 9057 | fixed, verified |
+| none | The status showed the previous epoch for 2 s after the service lost its disk. No number was reused. | seed 9097 | behaviour unchanged |
+| API | If the service restarts after most groups have finished and exited, a late member waits for their reports. | seed 9521 | open |
+
+## Regression tests
+
+Each fixed defect has a test in `tests/member/`: `test_hangs.py`, `test_sources.py`,
+`test_recovery.py` and `test_service_machine.py`. The last drives the state machine, and also covers
+two defects from the runs on separate machines: readmission after a broken link, and the livelock
+under congestion. Each test failed before its fix or with the fix reverted.
+
+At first every test passed with its fix reverted. The job fixture replaces `PYTHONPATH`, so the
+child processes had imported the unchanged package.
 
 ## Two changed fault tests
 
@@ -63,10 +107,10 @@ The adapter's recovery test, now in float64 with a bound of 1e-10, is stricter t
 run of its plain mode has an error of 6e-16. One skipped, repeated or doubled batch, at each of five
 steps, gave at least 4.7e-4.
 
-The bound of `examples/plot_loss.py` is not as strict. Another summation order gives a distance of
-1.8e-3, so the old bound of 1e-3 was wrong, and the new one is 1.8e-2.
+`examples/plot_loss.py` first had a bound of 1e-3 in float32. Another summation order gives a
+distance of 1.8e-3, so that bound was wrong. Its replacement, 1.8e-2, was not as strict:
 
-| One wrong batch in 800 steps | Distance | Caught |
+| One wrong batch in 800 steps, float32 | Distance | Caught |
 |---|---|---|
 | doubled at step 50 | 2.2e-1 | yes |
 | repeated at step 300 | 3.8e-2 | yes |
@@ -75,5 +119,16 @@ The bound of `examples/plot_loss.py` is not as strict. Another summation order g
 | skipped at step 790 | 1.3e-3 | no |
 | doubled at step 800 | 1.5e-4 | no |
 
-In float32 no bound separates the late cases from summation error. A comparison in float64 should,
-but that trial did not finish in time.
+In float32 no bound separates the late cases from summation error. The script now compares in
+float64 with a bound of 1e-8, which is stricter than both.
+
+| 800 steps, float64 | Distance |
+|---|---|
+| the job with kills | 4.3e-11 |
+| another summation order, two sets of batches | 1.2e-10, 1.4e-9 |
+| one batch doubled at step 800 | 1.4e-4 |
+| one batch skipped at step 790 | 1.5e-3 |
+
+The bound is four orders of magnitude below the smallest error, but only seven times the largest
+correct distance, so a correct run may exceed it. The plain loop uses the batches that the job
+recorded, so the script checks the arithmetic of P1, not P8.
