@@ -53,7 +53,7 @@ jobs were flagged, and are not counted above:
 | API | Held, except for that late member. |
 
 Each of the two runs before found new defects, in about one job in 65, so 74 jobs without one do
-not show that none is left. All four needed the loss of the service's disk.
+not show that none is left. All four needed a restart of the service and a lost disk.
 
 ## Strength of the check
 
