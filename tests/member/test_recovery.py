@@ -287,8 +287,7 @@ def get_acknowledged_step(node: Node) -> int:
 
 
 def test_force_drops_a_corrupt_carried_step_that_no_group_can_refute(tmp_path):
-    # The history checker knows no cause for an attempt that the operator aborts.
-    with closing(Job(tmp_path, group_count=2)) as job:
+    with Job(tmp_path, group_count=2) as job:
         job.start_all()
         job.wait_for_step(1)
         service, (blank, corrupt) = job.services[0], job.get_all_members()
@@ -304,5 +303,3 @@ def test_force_drops_a_corrupt_carried_step_that_no_group_can_refute(tmp_path):
         assert not send_recover(job, force=False).is_successful
         assert send_recover(job, force=True).is_successful
         job.wait_for_step(step + 3)
-        job.check_saved_steps()
-        assert not job.unexpected_exits

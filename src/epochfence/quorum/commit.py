@@ -29,6 +29,7 @@ TIMEOUT_DECAY = 0.9
 MAX_REDUCE_FAILURES = 3
 MAX_REJECTED_GRADIENTS = 3
 MAX_LISTED_TENSORS = 8
+IRREPRODUCIBLE_TEXT = "no group reproduces its checksum"
 SLOW_SYNC_SECONDS = 0.25
 SLOW_SYNC_FACTOR = 8
 SLOW_SYNC_STEPS = 5
@@ -164,7 +165,7 @@ def _handle_mismatch(state: JobState, expected: StepValue, expected_count: int) 
     ) and expected_count >= state.settings.min_replicas
 
     if state.failure_streak and is_claimed and not expected_count:
-        text = f"step {expected.step} may have been saved, but no group reproduces its checksum"
+        text = f"step {expected.step} may have been saved, but {IRREPRODUCIBLE_TEXT}"
         state.persistent_stall = ("checksum_mismatch", text)
     elif state.failure_streak and not can_remove:
         if state.persistent_stall is None or state.persistent_stall[0] != "checksum_mismatch":

@@ -336,7 +336,7 @@ class QuorumMachine:
     @staticmethod
     def _handle_recover(state: JobState, force: bool) -> CommandResult:
         stall = status.find_stall(state)
-        is_mismatch = stall is not None and stall[0] == "checksum_mismatch"
+        is_mismatch = stall is not None and stall[1].endswith(commit.IRREPRODUCIBLE_TEXT)
         has_lost_update = membership.is_carried_step_overdue(state) or (
             is_mismatch and state.commit is not None and state.is_carried_step_claimed
         )
@@ -352,7 +352,6 @@ class QuorumMachine:
         state.is_forced = state.has_new_reports = True
         if has_lost_update:
             state.carried = None
-            commit.start_attempt(state, state.attempt + 1, discards_gradients=True)
             require_epoch_change(state, f"the operator dropped step {state.saved_step + 1}")
         state.request_advance()
         return CommandResult(True, f"continuing without proof ({stall[1]})")
