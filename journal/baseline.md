@@ -1,0 +1,41 @@
+# The baseline
+
+The baseline is commit 183b4bb. It ran alternately with 59abaed (steps and faults) and 8b8616b
+(control plane), three times each, on an idle 32-core AMD EPYC virtual machine. Later commits were
+not timed. torchft, the all-reduce and `carry` ran against 9721137. Median (range).
+
+| `peer_workload.py` | Baseline | Final |
+|---|---|---|
+| Step, ms | 265 (264-278) | 256 (256-257) |
+| Over the bare loop | 7.3% (4.9-10.0) | 3.6% (3.0-3.9) |
+| Kill stall, s (15; 30 kills) | 0.041 (0.027-0.33) | 0.055 (0.029-0.33) |
+| Freeze stall, s | 1.00 (0.87-1.13) | 0.89 (0.88-1.12) |
+| Source-kill stall, s | 0.020 (0.016-0.026) | 0.040 (0.038-0.062) |
+| Goodput (30 s; 60 s windows) | 0.667 (0.660-0.673) | 0.698 (0.690-0.701) |
+| 1 GiB, transport alone, GB/s | 5.3 (4.7-5.3) | 4.9 (4.6-5.0) |
+| 1 GiB in a job, GB/s | 0.92 (0.72-1.05) | 0.52 (0.52-1.31) |
+| Its heal, s | 2.3 (1.9-2.6) | 3.1 (1.3-4.4) |
+| Its stall, s | 0.36 (0.33-0.86) | 0.38 (0.24-0.49) |
+| Peak extra memory, shards | 1.9 (1.8-2.1) | 1.8 (1.7-1.9) |
+
+| `control_plane.py`, ms | Baseline | Final |
+|---|---|---|
+| 1,000 x 1, p50 | 42 (32-44) | 28 (27-34) |
+| 256 x 8, p99 | 46 (33-53) | 32 (31-45) |
+| 2,048 x 8, p99 | 349; two runs exceeded a 30 s limit | 317 (314-339) |
+
+Kill stalls grew by 15 to 20 ms, and the unthrottled heal in a job was slower in two of three runs.
+Neither was investigated. For lack of time the baseline skipped the join, joiner-kill, long-compute
+and storm cases. The final long-compute case ran beside the memory case, and storms ran in pairs.
+
+## Where a step goes
+
+Apply 24 ms, compute 200, gradient copy 4, all-reduce and skew 35. A commit follows 58 ms after the
+apply starts. A kill in that window, 22% of a step, stalls 0.31 s, because the rollback waits for
+the speculative computation; other kills stall 0.02 to 0.07 s.
+
+| Change alone | Step |
+|---|---|
+| Write the update after `apply_update`, not beside it | 269.7, 262.1, 263.5 to 268.3, 259.1, 262.6 ms |
+| No disk writes | 0 to 3 ms faster |
+| 2 hashing threads instead of 8 | 3 to 10 ms slower |
