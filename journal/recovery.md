@@ -58,7 +58,18 @@ numbers instead and the state machines never see a duplicate.
   same update bytes and overwrote the recorded contributors. The check now keeps every candidate and
   requires one that the whole epoch acknowledged, and that all members are told the same one (seeds
   22436 and 178829 have two such candidates).
+
+  An independent model review: the old check was wrong, and the new one is as strict on P1 and on
+  repeated or skipped batches. It is weaker on attribution: for a carried step, a stale candidate
+  that differs only in departed groups also passes. In seeds 22436 and 178829 members were told the
+  right one, so no defect is hidden there. Take the candidate from the attempt that was carried.
+
 - Five of about 30,000 seeds stalled before step 0 once a group that holds parts of two initial
   states could no longer become step 0. No whole initial state is left there, and guessing would be
   a silent wrong answer, so it is a documented limit. The simulator now applies the remedy that the
   stall reason names, after the full 60 s and for that reason alone, and requires that it works.
+
+  An independent model review: not accepted. The test was right, and the exemption hides a P5 stall.
+  In seed 170120, groups 1 and 2 hold the whole initial states of groups 0 and 1, yet report
+  `is_mixed`, so "no whole initial state is left" is false there. The runner trusts a substring that
+  two stall reasons share. It must verify that claim itself; fix the stall or restate the limit.

@@ -63,6 +63,11 @@ in the longer gaps, the cache and the sync. The first still found a defect: once
 rank's had been wiped, the service started a new job at step 0 and refused that rank's group. It
 was fixed and not run again here.
 
+An independent model review: the first run was wrong as a durability test. Its histories show no new
+step in 19 restarts, so the wipes exceeded three copies. Its restart at step 0 was a real defect,
+whose regression test passes. The repeat is valid but less strict: it interrupted one recovery, not
+19 in a row. No hidden defect was found; the short gaps still need a run with at most two wiped groups.
+
 ## Full and slow disks
 
 The same job, with each fault for 25 s on another machine, then a power loss of all members.
