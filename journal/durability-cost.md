@@ -4,8 +4,16 @@
 times each. Every block has a checkpoint, four times the default frequency. All members share one
 virtual disk. The figures are the mean step time in ms of each block.
 
-The machine was never idle: a step that should take 240 ms took 350 to 550, so differences below
-about 40 ms are noise. Repeat these runs on an idle machine.
+On an otherwise idle machine, with 200 ms of compute:
+
+| Job | Default | No writes | Difference |
+|---|---|---|---|
+| 4 groups, 256 MiB, 16 MiB gradient | 285, 277, 277 | 270, 274, 266 | +10 |
+| 8 groups, the same sizes | 280, 280, 279 | 277, 282, 275 | +2 |
+| 32 groups, 64 MiB, 4 MiB gradient | 248, 249, 247 | 248, 249, 249 | -1 |
+
+The earlier runs below shared the machine: a step took 350 to 550 ms, so differences below about
+40 ms are noise.
 
 | 200 ms of compute | Load | Default | No writes | Difference | Update write, p50; p99 |
 |---|---|---|---|---|---|

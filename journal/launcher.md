@@ -62,3 +62,9 @@ and not the supervision.
 
 A total restart limit is wrong as a default: the reference job fails every 3 minutes for weeks. The
 default counts failures at one saved step, which separates a broken program from a broken machine.
+
+## A test that was changed after it failed
+
+`test_job_ends_although_a_restarted_group_is_still_starting` told two groups to break through a flag
+file. Once they saw it in different steps, and the later one stalled below the minimum, which is
+correct. Both now break in step 100; the assertions are unchanged. Nobody else has reviewed this.

@@ -73,3 +73,6 @@ numbers instead and the state machines never see a duplicate.
   In seed 170120, groups 1 and 2 hold the whole initial states of groups 0 and 1, yet report
   `is_mixed`, so "no whole initial state is left" is false there. The runner trusts a substring that
   two stall reasons share. It must verify that claim itself; fix the stall or restate the limit.
+
+After that review, the limit and the stall reason were restated to include whole copies of an
+abandoned initial state. The stall itself, 1 seed in 200,000, is not fixed.

@@ -32,7 +32,9 @@ def wait_for_result(
 
 def read_json_lines(path: Path) -> list[dict[str, Any]]:
     """Return the complete lines of a file that may still grow, or not exist yet."""
-    return list(map(json.loads, path.read_bytes().split(b"\n")[:-1])) if path.exists() else []
+    lines = path.read_bytes().split(b"\n")[:-1] if path.exists() else []
+    # SIGKILL can cut an event at a page boundary, and another process appends to that line.
+    return [json.loads(line[max(0, line.rfind(b'{"kind": ')) :]) for line in lines]
 
 
 def read_events(directory: Path, kind: str, **fields: object) -> list[Any]:

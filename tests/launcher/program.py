@@ -52,7 +52,9 @@ def check_process_group():
     dist.destroy_process_group()
 
 
-def train(steps=100_000, has_daemon=False, uses_torch=False, ignores_sigterm=False):
+def train(
+    steps=100_000, break_step=None, has_daemon=False, uses_torch=False, ignores_sigterm=False
+):
     if ignores_sigterm:
         signal.signal(signal.SIGTERM, signal.SIG_IGN)
     prefixes = ("MASTER_", "RANK", "WORLD_", "LOCAL_", "OMP_", "TORCHELASTIC_")
@@ -67,9 +69,9 @@ def train(steps=100_000, has_daemon=False, uses_torch=False, ignores_sigterm=Fal
         for step in replica.iter_steps(steps):
             if has_flag("hang") and os.environ["EPOCHFENCE_RESTART_COUNT"] == "0":
                 block_forever()
-            while step.index == steps and Path("hold-last-step").exists():
+            while step.index == (break_step or steps) and Path("hold-last-step").exists():
                 time.sleep(0.01)
-            if Path("break").exists():
+            if step.index == break_step:
                 break
             time.sleep(0.02)
             replica.submit_gradients({"weights": np.ones(16, np.float32)})

@@ -87,7 +87,8 @@ def test_silent_group_is_restarted(workspace):
 @pytest.mark.parametrize("is_early_exit", [False, True])
 def test_job_ends_although_a_restarted_group_is_still_starting(workspace, is_early_exit):
     workspace.set_flag("hold-last-step")
-    program = create_program_command(steps=100_000 if is_early_exit else 100)
+    # Both groups must break in the same step, or the later one rightly stalls below the minimum.
+    program = create_program_command(**{"break_step" if is_early_exit else "steps": 100})
     launcher = workspace.start_command("run", "--groups=3", *program)
     addresses = parse_addresses(launcher.wait_for_address())
     wait_for_result(lambda: fetch_status(addresses).saved_step, "a saved step")
@@ -95,8 +96,6 @@ def test_job_ends_although_a_restarted_group_is_still_starting(workspace, is_ear
     os.kill(workspace.wait_for_event("started", group=1).pid, signal.SIGKILL)
     late = workspace.wait_for_event("started", group=1, restart_count=1)
     (workspace.directory / "hold-last-step").unlink()
-    if is_early_exit:
-        workspace.set_flag("break")
     assert launcher.wait_for_exit() == 0
     assert {event.group for event in workspace.get_events("finished")} == {0, 2}
     assert not is_alive(late.pid)

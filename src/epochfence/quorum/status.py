@@ -43,7 +43,7 @@ def _describe_shortage(state: JobState, healthy: set[int]) -> tuple[StallKind, s
         and learners
         and all(g.position and g.position.is_mixed for g in learners)
     ):
-        text = "the initial state cannot be copied: every group holds parts of several"
+        text = "the initial state cannot be copied: no group is known to hold a whole one"
         return "missing_data", text + suffix + INITIAL_STATE_REMEDY
     if learners:
         suffix += f"; {format_groups(group.id for group in learners)} healing or starting"
