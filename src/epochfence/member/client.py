@@ -81,6 +81,7 @@ class MemberClient:
                 self.address,
                 len(settings.quorum) == 1,
                 environment,
+                settings.launcher_id,
             )
             self._leader = Leader(
                 settings, identity, memory, self._handle_command, self._refusals, self.history

@@ -48,6 +48,7 @@ class LeaderIdentity:
     address: Address
     has_single_service_address: bool = True
     environment: dict[str, str] = field(default_factory=dict)
+    launcher_id: str | None = None
 
 
 class GroupMachine:
@@ -117,6 +118,7 @@ class GroupMachine:
             self._get_job_id(),
             self.context.membership.term,
             self.is_service_responsive,
+            identity.launcher_id,
         )
 
     def _handle_welcome(self, session: int, welcome: messages.Welcome) -> None:

@@ -47,6 +47,8 @@ class MemberSettings:
     heal_rate_limit: float | None = None
     stall_timeout: float | None = None
     history_directory: Path | None = None
+    launcher_id: str | None = None
+    """Identifies the `epochfence run` process that started this member."""
 
 
 def parse_port_range(text: str) -> range:
@@ -113,4 +115,5 @@ def load_settings(**keywords: Unpack[SettingKeywords]) -> MemberSettings:
         read_setting("heal_rate_limit", _parse_positive),
         read_setting("stall_timeout", _parse_positive),
         read_setting("history_dir", Path),
+        read_setting("launcher_id", str),
     )

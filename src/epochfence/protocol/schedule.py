@@ -63,6 +63,17 @@ def count_batches_before(schedule: Schedule, step: int) -> int:
     return issued_count - sum(map(len, unused_rows))
 
 
+def find_pending_batches(schedule: Schedule, step: int) -> tuple[int, ...]:
+    """Return the batches that the steps before `step` >= `first_step` have passed over."""
+    offset = _get_pool_offset(schedule, step)
+    unused_rows = schedule.rows[max(0, step - schedule.first_step) :]
+    unused = sorted(chain(schedule.returned[offset:], *(row.values() for row in unused_rows)))
+    end_index = schedule.next_index + max(0, offset - len(schedule.returned))
+    while unused and unused[-1] == end_index - 1:
+        end_index = unused.pop()
+    return tuple(unused)
+
+
 def plan_schedule(
     previous: Schedule,
     first_step: int,

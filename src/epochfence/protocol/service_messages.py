@@ -39,6 +39,7 @@ class Hello(Message, frozen=True):
     term: Term = Term()
     is_probe: bool = False
     """The sender has a responsive session with the service of `term`."""
+    launcher_id: str | None = None
 
 
 class Report(Message, frozen=True):
@@ -307,6 +308,8 @@ class Drain(Message, frozen=True):
 
     group: int
     force: bool = False
+    launcher_id: str | None = None
+    """If set, the command is refused unless this launcher started the group's rank 0."""
 
 
 class Recover(Message, frozen=True):
@@ -330,6 +333,8 @@ class SnapshotGrant(Message, frozen=True):
     snapshot: Snapshot
     batch_count: int
     sources: Directory
+    pending_batch_indexes: tuple[int, ...] = ()
+    """The unconsumed batches below the highest consumed one, in ascending order."""
 
 
 ToService = (

@@ -129,7 +129,7 @@ def update_retention(state: JobState, members: list[Group], synced: Snapshot) ->
     if state.now - state.recovered_at < RETENTION_DELAY_SECONDS:
         return  # Learners of an earlier term may not have reported their snapshots yet.
     heals = [group.heal.snapshot for group in state.groups if group.heal.snapshot]
-    leased = [lease[0] for lease in state.leases.values() if lease]
+    leased = [lease.snapshot for lease in state.leases.values() if lease]
     snapshots = [synced, state.checkpoint, state.newest_snapshot, *heals, *leased]
     steps = tuple(sorted({snapshot.step for snapshot in snapshots if snapshot}))
 

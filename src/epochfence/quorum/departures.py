@@ -38,6 +38,8 @@ def handle_drain(state: JobState, connection: int, command: Drain) -> None:
         failure = f"group {command.group} is outside 0..{len(state.groups) - 1}"
     elif not group.is_formed:
         failure = f"group {group.id} is not connected"
+    elif command.launcher_id and group.hello and command.launcher_id != group.hello.launcher_id:
+        failure = f"group {group.id} was not started by launcher {command.launcher_id}"
     elif not state.is_recovered:
         # No step is running, and the group's report stays with the recovery.
         group.removal_cause = "was drained"

@@ -31,6 +31,7 @@ from epochfence.protocol.service_messages import (
     Hello,
     Position,
     Report,
+    SnapshotGrant,
 )
 from epochfence.protocol.status import StallKind
 from epochfence.quorum.effects import Append, Close, Effect, Notice, Send
@@ -250,8 +251,8 @@ class JobState:
         self.checkpoint_count = 0
         self.needs_repair = False
         self.retention: tuple[tuple[int, ...], int] = ((), NO_STEP)
-        self.leases: dict[int, tuple[Snapshot, int] | None] = {}
-        """The snapshot and batch count granted to each export connection."""
+        self.leases: dict[int, SnapshotGrant | None] = {}
+        """The first grant to each export connection."""
         self.transfer_count = 0
         # Statistics.
         self.commit_times: deque[float] = deque(maxlen=HISTORY_LENGTH)

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from epochfence.protocol.records import HealProgress, Snapshot, TransferRecord
-from epochfence.protocol.schedule import count_batches_before
+from epochfence.protocol.schedule import count_batches_before, find_pending_batches
 from epochfence.protocol.service_messages import (
     AbortTransfers,
     Follow,
@@ -193,8 +193,15 @@ def renew_leases(state: JobState) -> None:
         if lease is None:
             if not checkpoints.start_checkpoint(state) and checkpoints.get_head_holders(state):
                 continue
-            batch_count = count_batches_before(state.epoch.schedule, state.saved_step + 1)
-            lease = state.leases[connection] = (state.commit.value.snapshot, batch_count)
+            schedule, next_step = state.epoch.schedule, state.saved_step + 1
+            lease = state.leases[connection] = SnapshotGrant(
+                state.job.job_id,
+                state.epoch_number,
+                state.commit.value.snapshot,
+                count_batches_before(schedule, next_step),
+                sources={},
+                pending_batch_indexes=find_pending_batches(schedule, next_step),
+            )
         sources = state.get_directory(group for group in state.groups if group.is_formed)
-        grant = SnapshotGrant(state.job.job_id, state.epoch_number, *lease, sources)
+        grant = replace(lease, epoch=state.epoch_number, sources=sources)
         state.send_reply(connection, grant, is_last=False)
