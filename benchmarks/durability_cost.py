@@ -64,7 +64,7 @@ def run_member(options: argparse.Namespace) -> None:
     def apply_and_store(executor: RankExecutor, update: Any, link: Any) -> None:
         call_apply_update(executor, update, link)
         update.seal(link)
-        executor._store_update(update, stripe)  # The background write then finds it synced.
+        executor._writer.write_update(update, stripe)  # The background write then finds it synced.
 
     def create_slot(disk: DiskStore) -> Path:
         return disk._create_files(disk._update_directory, "slot", 1)[0]

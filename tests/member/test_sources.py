@@ -76,6 +76,19 @@ def test_step_zero_does_not_mix_the_ranks_of_two_initial_states(create_job):
     check_one_initial_state(job)
 
 
+def test_groups_return_to_their_own_states_if_all_hold_parts_of_a_lost_one(create_job):
+    job = start_seeded_job(create_job, group_count=3, group_size=2)
+    status = job.wait_until(lambda status: len(status.transfers) == 2)
+    learners = {transfer.group for transfer in status.transfers}
+    for group in learners:
+        job.wait_for_event("installed", group=group, rank=0)
+    job.wait_for_copy(0.55)
+    job.kill(*job.get_members(*set(job.all_groups) - learners))
+    job.wait_for_success(job.get_members(*learners))
+    (seed,) = {event.seed for event in job.get_events("finished")}
+    assert seed in learners
+
+
 def test_learner_that_replayed_to_the_final_step_serves_a_late_group(create_job):
     job = create_job(min_replicas=1, final_step=5, padding_bytes=PADDING_BYTES)
     first, replaying, waiting = nodes = job.get_all_members()

@@ -8,7 +8,16 @@ from simulator.mutation import replace_source
 
 from epochfence.member import group_context, group_heal, group_steps
 from epochfence.protocol import carry, schedule
-from epochfence.quorum import checkpoints, commit, detector, machine, membership, recovery, sessions
+from epochfence.quorum import (
+    checkpoints,
+    commit,
+    detector,
+    initial_state,
+    machine,
+    membership,
+    recovery,
+    sessions,
+)
 from epochfence.testing.simulator import simulate_seed
 
 MAX_SEED_COUNT = 3000
@@ -136,11 +145,14 @@ MUTATIONS = {
         247,
     ),
     "keep the initial state of a silent member": Mutation(
-        membership.choose_initial_state,
+        initial_state.choose_initial_state,
         "and get_head_holders(state)",
         "and (state.get_members() or get_head_holders(state))",
         ("P5",),
         917,
+    ),
+    "keep the parts of an abandoned initial state": Mutation(
+        initial_state.choose_initial_state, "elif mixed and", "elif False and", ("P5",), 170120
     ),
     "never repeat a storage failure": Mutation(
         group_steps.StepDriver.handle_reply, "self._outcome = reply", "pass", ("P5",), 1590

@@ -19,7 +19,7 @@ REGRESSION_SEEDS = {
     3212: "a checkpoint id of an earlier term completes a new checkpoint",
     8992: "a hold never ends after one of its reserved learners fails",
     30159: "a service without an epoch refuses the job that another service has started",
-    170120: "no stall reason names the remedy when every initial state is mixed",
+    170120: "every group holds parts of an abandoned initial state",
     59893: "a service's log has an unannounced first epoch with another job id",
     90238: "a readmitted group's new disk refutes a step that its lost disk had acknowledged",
 }

@@ -1,8 +1,6 @@
 """Executes the leader's commands on one rank's state, gradient, disk and peers.
 
-`execute_command` runs on the event loop and never blocks. It hands work to three places:
-the training thread, which alone changes the state; one state thread, which reads the state while
-user code runs; and a pool for hashing and writing that does not touch the state.
+`execute_command` runs on the event loop and never blocks; it hands work to RankThreads.
 """
 
 import logging
@@ -11,31 +9,32 @@ import sys
 import threading
 import time
 import traceback
-from collections.abc import Callable, Mapping, MutableMapping, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Mapping, MutableMapping
+from concurrent.futures import Future
+from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any
 
 from epochfence.collective import Collective, CollectiveError
 from epochfence.errors import MemberReleased, ProtocolError
 from epochfence.healing import ChunkServer, Healer
+from epochfence.member.initial_state import InitialState
+from epochfence.member.rank_threads import RankThreads, call_when_done
 from epochfence.member.settings import MemberSettings
 from epochfence.member.steps import SavedStep
+from epochfence.member.stripe_writer import StripeWriter
 from epochfence.member.trainer_queue import TrainerQueue
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol import service_messages as messages
 from epochfence.protocol.handshake import Channel
-from epochfence.protocol.records import NO_STEP, Snapshot, StepValue, Stripe
+from epochfence.protocol.records import NO_STEP, StepValue
 from epochfence.protocol.schedule import count_contributors, get_batch_indexes
 from epochfence.state import DiskStore, GradientBuffer, Manifest, Shard, Update, UpdateLink
 from epochfence.state.memory import Array
 
 logger = logging.getLogger(__name__)
-POOL_THREAD_COUNT = 6
 
-ResultT = TypeVar("ResultT")
 State = MutableMapping[str, Array]
 Gradients = Mapping[str, Array]
 
@@ -67,7 +66,6 @@ class RankExecutor:
         # Of the training thread.
         self.has_unsaved_step = False
         self.is_speculation_valid = False
-        self._initial_checksum = ""
         self._gradients: GradientBuffer | None = None
         self._update_write: Future[float | None] | None = None
         # Of the event loop.
@@ -79,18 +77,18 @@ class RankExecutor:
         self._fetch_cancelled = threading.Event()
         # Of the state thread.
         self._applied: Manifest | None = None
-        self._state_task: Future[Any] | None = None
-        self._state_lock = threading.Lock()
 
         with ExitStack() as resources:
             self.shard = Shard(state)
             resources.callback(self.shard.close)
             self.store = DiskStore(settings.data_directory)
             resources.callback(self.store.close)
-            self._pool = ThreadPoolExecutor(POOL_THREAD_COUNT, "epochfence-pool")
-            resources.callback(self._pool.shutdown, cancel_futures=True)
-            self._state_thread = ThreadPoolExecutor(1, "epochfence-state")
-            resources.callback(self._state_thread.shutdown)
+            self.threads = RankThreads(self.queue, self.fail)
+            resources.callback(self.threads.close)
+            self._writer = StripeWriter(
+                self._rank, self.shard, self.store, self.threads, send_reply
+            )
+            self._initial_state = InitialState(state, self.shard)
             self._server = ChunkServer(self.shard, self.store)
             resources.callback(self._server.close)
             self._collective = Collective(settings.group, settings.token)
@@ -104,7 +102,7 @@ class RankExecutor:
                 rate_limit=settings.heal_rate_limit,
                 environment=environment,
                 apply_update=lambda update: self._call_apply_update(update, update.link),
-                run_on_trainer=self._run_on_trainer,
+                run_on_trainer=self.threads.run_on_trainer,
                 reply=send_reply,
                 fail=self.queue.fail,
             )
@@ -167,18 +165,18 @@ class RankExecutor:
             case ranks.FetchUpdate():
                 self._cancel_reduce()
                 self._request_id = command.request_id
-                self._run_in_pool(partial(self._fetch_update, command, self._fetch_cancelled))
+                self.threads.run_in_pool(
+                    partial(self._fetch_update, command, self._fetch_cancelled)
+                )
             case ranks.CancelReduce():
                 self._cancel_reduce()
             case ranks.Reaffirm():
                 self._reaffirm_step(command)
             case ranks.Rollback():
                 self._healer.stop()
-                self._run_on_trainer(partial(self._roll_back, command))
+                self.threads.run_on_trainer(partial(self._roll_back, command))
             case ranks.Heal():
-                if command.checkpoint is not None:
-                    self._run_in_pool(partial(self._bind_job, command.job_id))
-                self._healer.start(command)
+                self._start_heal(command)
             case messages.Follow():
                 self._healer.follow(command.target)
             case messages.AbortTransfers():
@@ -186,49 +184,20 @@ class RankExecutor:
                 self._healer.abort_transfers(command.transfer_ids)
             case ranks.WriteStripe():
                 written = messages.CheckpointWritten(command.checkpoint_id)
-                self._write_checkpoint(command.snapshot, command.stripe, written)
+                self._writer.start_checkpoint(command.snapshot, command.stripe, written)
             case messages.Retain():
                 self.store.retain(command.checkpoint_steps, command.log_floor)
             case messages.PrepareSource():
                 self._healer.stop()
-                self._read_state(self.shard.ensure_saved)
+                self.threads.read_state(self.shard.ensure_saved)
             case messages.DescribeState():
                 digest = self.shard.compute_tensor_digests
-                self._read_state(lambda: self._send_reply(messages.TensorDigests(digest())))
+                self.threads.read_state(lambda: self._send_reply(messages.TensorDigests(digest())))
             case ranks.LogStack():
                 _log_stacks(command.reason)
             case messages.Release():
                 self.queue.put_item(partial(self._raise_released, command.reason))
                 self.released.set()
-
-    # Threads.
-
-    def _check_future(self, future: Future[Any]) -> None:
-        if not future.cancelled() and (error := future.exception()) is not None:
-            self.fail(error)
-
-    def _run_in_pool(self, function: Callable[[], ResultT]) -> Future[ResultT]:
-        future = self._pool.submit(function)
-        future.add_done_callback(self._check_future)
-        return future
-
-    def _read_state(self, function: Callable[[], ResultT]) -> Future[ResultT]:
-        """Run `function` in the background. The state does not change before it returns."""
-        with self._state_lock:
-            future = self._state_task = self._state_thread.submit(function)
-        future.add_done_callback(self._check_future)
-        return future
-
-    def wait_for_readers(self) -> None:
-        if (task := self._state_task) is not None:
-            task.result()
-
-    def _run_on_trainer(self, function: Callable[[], ResultT]) -> Future[ResultT]:
-        def change_state() -> ResultT:
-            self.wait_for_readers()
-            return function()
-
-        return self.queue.submit_task(change_state)
 
     # A step.
 
@@ -241,7 +210,7 @@ class RankExecutor:
 
     def _enter_epoch(self, command: ranks.EnterEpoch) -> None:
         self._healer.stop()
-        self.epoch, self._head = command, command.value
+        self.epoch, self._head, self._writer.job_id = command, command.value, command.job_id
         self._server.set_epoch(command.job_id, command.epoch)
         self._collective.set_epoch(command.job_id, command.epoch, command.peers)
 
@@ -250,7 +219,7 @@ class RankExecutor:
             self.shard.position = (command.value.step, self.shard.position[1])
             self.shard.ensure_saved()
 
-        self._read_state(save_healed_state)
+        self.threads.read_state(save_healed_state)
 
     def _cancel_reduce(self) -> None:
         self._request_id = None
@@ -279,7 +248,7 @@ class RankExecutor:
             elif error is not None:
                 self.fail(error)
             elif (compute := self._callbacks.compute_summand) and (reduced := self._update):
-                self._summand = self._run_in_pool(
+                self._summand = self.threads.run_in_pool(
                     lambda: self._send_reply(
                         ranks.Reduced(command.request_id, float(compute(reduced.gradients)))
                     )
@@ -330,7 +299,7 @@ class RankExecutor:
         def seal_and_store() -> float | None:
             update.seal(link)
             self._server.add_update(update)
-            return self._store_update(update, command.stripe)
+            return self._writer.write_update(update, command.stripe)
 
         def compute_checksum(stored: Future[float | None]) -> None:
             manifest = self._applied = self.shard.compute_manifest()
@@ -341,34 +310,11 @@ class RankExecutor:
             self.has_unsaved_step = self.is_speculation_valid = True
             self._call_apply_update(update, link)
             # Started earlier, the write would take memory bandwidth from the critical path.
-            stored = self._run_in_pool(seal_and_store)
+            stored = self.threads.run_in_pool(seal_and_store)
             self._update_write = stored if command.stripe else self._update_write
-            self._read_state(partial(compute_checksum, stored))
+            self.threads.read_state(partial(compute_checksum, stored))
 
-        self._run_on_trainer(apply_update)
-
-    def _bind_job(self, job_id: str) -> None:
-        """Mark a learner's disk, so that it never takes part in starting the job anew."""
-        with suppress(OSError):  # The first stripe's write tries again and reports the error.
-            self.store.bind_job(job_id)
-
-    def _write_durably(self, write: Callable[[], None]) -> bool:
-        try:
-            if self.epoch is not None:
-                self.store.bind_job(self.epoch.job_id)
-            write()
-        except OSError as error:
-            logger.warning("cannot write a stripe: %s", error, extra={"cause": str(error)})
-            self._send_reply(messages.StorageFailed(f"rank {self._rank}: {error}"))
-            return False
-        return True
-
-    def _store_update(self, update: Update, stripe: Stripe | None) -> float | None:
-        """Return the seconds that the write took, or None if it failed."""
-        started_at = time.monotonic()
-        if stripe and not self._write_durably(partial(self.store.write_update, update, stripe)):
-            return None
-        return time.monotonic() - started_at
+        self.threads.run_on_trainer(apply_update)
 
     def _reply_applied(
         self, request_id: int, manifest: Manifest, update: Update, stored: Future[float | None]
@@ -382,44 +328,26 @@ class RankExecutor:
         assert self._head is not None
         if command.step == 0:
             applied = ranks.Applied(command.request_id, self._head.checksums[self._rank], "")
-            self._write_checkpoint(self._head.snapshot, command.stripe, applied)
+            self._writer.start_checkpoint(self._head.snapshot, command.stripe, applied)
             return
         manifest, update = self._applied, self._update
         assert manifest is not None and update is not None
-        stored = self._run_in_pool(partial(self._store_update, update, command.stripe))
+        stored = self.threads.run_in_pool(
+            partial(self._writer.write_update, update, command.stripe)
+        )
         stored.add_done_callback(partial(self._reply_applied, command.request_id, manifest, update))
-
-    def _write_checkpoint(
-        self, snapshot: Snapshot, stripe: Stripe | None, reply: ranks.RankReply
-    ) -> None:
-        def write_pin(write: Callable[[], None]) -> None:
-            if self._write_durably(write):
-                self._send_reply(reply)
-
-        def pin_stripe() -> None:
-            if stripe is None:
-                self._send_reply(reply)
-            elif pin := self.shard.pin(snapshot.checksums[self._rank], stripe):
-                write = partial(self.store.write_checkpoint, pin, snapshot.step)
-                self._run_in_pool(partial(write_pin, write)).add_done_callback(
-                    lambda _: pin.release()
-                )
-            else:
-                reason = f"rank {self._rank} no longer holds step {snapshot.step}"
-                self._send_reply(messages.StorageFailed(reason))
-
-        self._read_state(pin_stripe)
 
     def _promote_step(self, command: ranks.Promote) -> None:
         value, manifest = command.value, self._applied
         self._head = value
+        self._initial_state.release_copy()
         # A rank that joined after the step was applied has nothing to promote.
         if manifest is None or manifest.checksum != value.checksums[self._rank]:
             return
         assert self.epoch is not None
         schedule, self._applied = self.epoch.schedule, None
         update_checksum = value.update_checksums[self._rank]
-        self._read_state(partial(self.shard.save, manifest, value.step, update_checksum))
+        self.threads.read_state(partial(self.shard.save, manifest, value.step, update_checksum))
 
         def announce_step() -> None:
             self.has_unsaved_step = False
@@ -429,35 +357,37 @@ class RankExecutor:
 
         self.queue.put_item(announce_step)
 
+    def _start_heal(self, command: ranks.Heal) -> None:
+        if command.checkpoint is None:  # Step 0 is not saved yet.
+            target_checksum = command.target.checksums[self._rank]
+            self.threads.read_state(partial(self._initial_state.create_copy, target_checksum))
+        else:
+            self.threads.read_state(self._initial_state.release_copy)
+            self.threads.run_in_pool(partial(self._writer.bind_job, command.job_id))
+        self._healer.start(command)
+
     def _roll_back(self, command: ranks.Rollback) -> None:
         shard = self.shard
         if shard.position[0] == NO_STEP:
-            shard.save(shard.compute_manifest(), 0, "")
-            self._initial_checksum = shard.position[1]
+            self._initial_state.record_checksum()
         elif self.has_unsaved_step or shard.compute_manifest().checksum != shard.position[1]:
             shard.restore()
+        if command.restores_initial_state:
+            self._initial_state.restore_copy()
         if self.has_unsaved_step:
             self.has_unsaved_step = self.is_speculation_valid = False
         aborted_checksum, self._applied = self._applied.checksum if self._applied else "", None
-        step, checksum = shard.position
-        is_copied = checksum != self._initial_checksum
+        is_copied = self._initial_state.is_replaced
         reply = ranks.RankPosition(
-            step, checksum, command.request_id, 0.0, aborted_checksum, is_copied
+            *shard.position, command.request_id, 0.0, aborted_checksum, is_copied
         )
         tasks = [self._update_write, self._summand] if command.waits_for_background else []
-        _call_when_done(tasks, partial(self._send_reply, reply))
+        call_when_done(tasks, partial(self._send_reply, reply))
 
     @staticmethod
     def _raise_released(reason: str) -> None:
         logger.info("released: %s", reason, extra={"cause": reason})
         raise MemberReleased(reason)
-
-
-def _call_when_done(futures: Sequence[Future[Any] | None], callback: Callable[[], None]) -> None:
-    if pending := next((future for future in futures if future and not future.done()), None):
-        pending.add_done_callback(lambda _: _call_when_done(futures, callback))
-    else:
-        callback()
 
 
 def _log_stacks(reason: str) -> None:

@@ -333,10 +333,11 @@ class GroupMachine:
             self.role.promote_step(message.commit)
             if not self._is_broken:
                 saved_step = self.role.step - 1
-        if self._is_broken or not isinstance(self.role, HealDriver):
+        is_restoring = message.restores_initial_state
+        if self._is_broken or is_restoring or not isinstance(self.role, HealDriver):
             if message.is_hung:
                 self.context.broadcast_command(ranks.LogStack(message.reason))
-            self.role, self._is_broken = HealDriver(self.context), False
+            self.role, self._is_broken = HealDriver(self.context, is_restoring), False
             self.context.finish_at(saved_step)
         self._synchronize_session()
 

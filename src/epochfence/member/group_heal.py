@@ -14,7 +14,7 @@ from epochfence.protocol.service_messages import (
 class HealDriver:
     """Lives from the group's exclusion to its admission."""
 
-    def __init__(self, context: GroupContext) -> None:
+    def __init__(self, context: GroupContext, restores_initial_state: bool) -> None:
         self._context = context
         self._opening: OpenTransfer | None = None
         self._is_started = False
@@ -28,7 +28,11 @@ class HealDriver:
         self._rollback: Gather[ranks.RankPosition] = context.create_gather()
         context.broadcast_command(ranks.CancelReduce())
         context.broadcast_command(
-            ranks.Rollback(self._rollback.request_id, waits_for_background=True)
+            ranks.Rollback(
+                self._rollback.request_id,
+                waits_for_background=True,
+                restores_initial_state=restores_initial_state,
+            )
         )
 
     @property

@@ -170,7 +170,7 @@ class Replica:
         self._is_wait_refused = self._is_iterator_new = False
         while self._unsubmitted is None:
             if self._finished_step >= final_step:
-                executor.wait_for_readers()
+                executor.threads.wait_for_readers()
                 return None
             command = executor.queue.run_until_step(remove=True)
             if isinstance(command, Finish):
@@ -244,7 +244,7 @@ class Replica:
         The index is the last submitted step's, or the one before if that step was aborted.
         """
         self._wait_for_outcome()
-        self._executor.wait_for_readers()
+        self._executor.threads.wait_for_readers()
         with self.extend_deadline(timeout):
             yield self._executor.shard.position[0]
 

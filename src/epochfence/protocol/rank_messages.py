@@ -110,6 +110,8 @@ class Rollback(Message, frozen=True):
     request_id: int
     waits_for_background: bool = False
     """Answer only once the last update write and `compute_summand` call have ended."""
+    restores_initial_state: bool = False
+    """Also undo the copy of a step 0 that is not known to be saved."""
 
 
 class Heal(Message, frozen=True):

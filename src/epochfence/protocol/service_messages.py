@@ -238,6 +238,8 @@ class Exclude(Message, frozen=True):
     reason: str
     commit: CommitRecord | None
     is_hung: bool = False
+    restores_initial_state: bool = False
+    """No group holds a whole initial state, so each rank returns to its own."""
 
 
 class OpenTransfer(Message, frozen=True):

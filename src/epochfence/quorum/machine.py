@@ -19,6 +19,7 @@ from epochfence.quorum import (
     commit,
     departures,
     detector,
+    initial_state,
     membership,
     recovery,
     sessions,
@@ -121,7 +122,7 @@ class QuorumMachine:
         if state.is_recovered:
             detector.detect_failures(state)
             commit.retry_failed_attempt(state)
-            membership.choose_initial_state(state)
+            initial_state.choose_initial_state(state)
             membership.review_carried_step(state)
             boundary.resolve_hold(state)
             membership.advance_membership(state)

@@ -1,21 +1,16 @@
 """Epoch changes: choose the groups, have the proposal synced, then start the epoch."""
 
-import collections
-
 from msgspec.structs import replace
 
 from epochfence.protocol.records import (
     STRIPE_COPY_COUNT,
-    CarriedStep,
     EpochRecord,
     Schedule,
-    StepValue,
 )
 from epochfence.protocol.schedule import plan_schedule
-from epochfence.protocol.service_messages import PrepareSource, Propose
+from epochfence.protocol.service_messages import Propose
 from epochfence.quorum import transfers
 from epochfence.quorum.carrying import resolve_applied_step
-from epochfence.quorum.checkpoints import get_head_holders
 from epochfence.quorum.model import (
     Counter,
     Debounce,
@@ -25,7 +20,7 @@ from epochfence.quorum.model import (
     Proposal,
     format_groups,
 )
-from epochfence.quorum.removal import remove_member, require_epoch_change
+from epochfence.quorum.removal import require_epoch_change
 
 LOSS_QUIET_SECONDS = 0.1
 LOSS_LIMIT_SECONDS = 1.0
@@ -69,31 +64,6 @@ def select_holders(state: JobState, groups: list[Group]) -> tuple[int, ...]:
     working_count = sum(state.now >= group.storage_retry_at for group in groups)
     chosen = by_retry_time[: max(working_count, get_required_holder_count(state))]
     return tuple(sorted(group.id for group in chosen))
-
-
-def choose_initial_state(state: JobState) -> None:
-    """Before step 0 is saved, make the most common initial state the head."""
-    if state.commit or state.is_carried_step_claimed:
-        return
-    if state.carried and get_head_holders(state):
-        return
-    formed = [group for group in state.groups if group.is_learner and state.is_responsive(group)]
-    if any(group.position is None for group in formed) and not state.has_reached(
-        state.first_position_at + ARRIVAL_LIMIT_SECONDS
-    ):
-        return
-    positions = [group.position for group in formed if group.position]
-    state_counts = collections.Counter(
-        p.checksums for p in positions if p.checksums and not p.is_mixed
-    )
-    if state_counts:
-        checksums = state_counts.most_common(1)[0][0]
-        state.carried = CarriedStep(StepValue(0, checksums, ("",) * len(checksums)))
-        transfers.abort_all_transfers(state, "the initial state changed")
-        for group in state.groups:
-            remove_member(state, group, "holds an abandoned initial state", is_failure=False)
-            group.heal = Heal()
-        state.send_message(get_head_holders(state), PrepareSource())
 
 
 def is_carried_step_overdue(state: JobState) -> bool:

@@ -232,6 +232,7 @@ class JobState:
         self.losses = Debounce()
         self.arrivals = Debounce()
         self.first_position_at = math.inf
+        self.restore_requested_at = -math.inf
         self.change_at = -math.inf
         self.change_due_since: float | None = None
         self.proposal: Proposal | None = None

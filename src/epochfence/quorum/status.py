@@ -16,7 +16,6 @@ from epochfence.quorum.model import Group, JobState, format_groups
 
 REPORT_DELAY_SECONDS = 2.0
 OVERDUE_STEP_COUNT = 3
-INITIAL_STATE_REMEDY = "; restart all ranks of any group"
 
 
 def _is_finished(state: JobState) -> bool:
@@ -36,15 +35,7 @@ def _describe_shortage(state: JobState, healthy: set[int]) -> tuple[StallKind, s
                 text = f"saved step {state.saved_step} cannot be rebuilt: {progress.missing}"
                 if state.commit is None:
                     text = f"the initial state cannot be copied: {progress.missing}"
-                    suffix += INITIAL_STATE_REMEDY
                 return "missing_data", text + suffix
-    if (
-        state.head is None
-        and learners
-        and all(g.position and g.position.is_mixed for g in learners)
-    ):
-        text = "the initial state cannot be copied: no group is known to hold a whole one"
-        return "missing_data", text + suffix + INITIAL_STATE_REMEDY
     if learners:
         suffix += f"; {format_groups(group.id for group in learners)} healing or starting"
     subject = "group is" if len(healthy) == 1 else "groups are"

@@ -34,18 +34,19 @@ class Invariants:
         self.last_epoch: EpochRecord | None = None
         self.used_batches: set[int] = set()
         self._acknowledgements: set[tuple[int, Acknowledgement]] = set()
-        self._inputs: dict[str, list[dict[int, int]]] = {}
-        """The batch of each contributor, by update. Other groups can reach equal bytes."""
-        self._saved_batches: dict[int, list[dict[int, int]]] = {}
+        self._inputs: dict[tuple[int, int], dict[int, int]] = {}
+        """The batch of each contributor, by epoch and step."""
+        self._origins: dict[tuple[int, StepValue], int] = {}
+        """The epoch that reduced a carried value, by the epoch that carries it."""
+        self._saved_batches: dict[int, dict[int, int]] = {}
 
     @property
     def saved_step(self) -> int:
         return len(self.saved) - 1
 
-    def record_update(self, update: str, inputs: dict[int, tuple[int, str]]) -> None:
-        batches = {group: batch_index for group, (batch_index, _) in inputs.items()}
-        if batches not in self._inputs.setdefault(update, []):
-            self._inputs[update].append(batches)
+    def record_inputs(self, epoch: int, step: int, batches: dict[int, int]) -> None:
+        expected = self._inputs.setdefault((epoch, step), batches)
+        require(batches == expected, "P8", f"step {step} of epoch {epoch} has two assignments")
 
     def check_acknowledgement(self, group: int, acknowledgement: Acknowledgement) -> None:
         disk = self._disks[group][0]
@@ -63,8 +64,7 @@ class Invariants:
         require(self.saved.get(value.step) == value, "P1", f"{name} was told of unsaved {value}")
         if value.step > 0:
             used = self._saved_batches[value.step]
-            require(batch_indexes in used, "P8", f"{name} was told {batch_indexes}, used {used}")
-            self._saved_batches[value.step] = [batch_indexes]
+            require(batch_indexes == used, "P8", f"{name} was told {batch_indexes}, used {used}")
 
     def check_record(self, record: LogRecord, log: list[LogRecord]) -> None:
         """Check `record` before a service appends it to `log`."""
@@ -81,6 +81,9 @@ class Invariants:
             return
         require(len(epoch.groups) >= self._min_replicas, "P5", f"{epoch.groups} is too small")
         self.epochs[epoch.number] = epoch
+        if epoch.carried and (value := epoch.carried.value).step:
+            previous = next(r.number for r in reversed(log) if isinstance(r, EpochRecord))
+            self._origins[epoch.number, value] = self._origins.get((previous, value), previous)
         if self.last_epoch is None or epoch.number > self.last_epoch.number:
             self.last_epoch = epoch
 
@@ -91,17 +94,15 @@ class Invariants:
             return
         require(step == self.saved_step + 1, "P1", f"step {step} follows {self.saved_step}")
         epoch = self.epochs[commit.epoch]
-
-        def is_acknowledged(group: int, batches: dict[int, int]) -> bool:
+        origin = self._origins.get((epoch.number, value), epoch.number)
+        batches = self._inputs.get((origin, step), {})
+        for group in epoch.groups:
             expected = Acknowledgement(value, commit.epoch, commit.attempt, batches.get(group))
-            return (group, expected) in self._acknowledgements
-
-        candidates = self._inputs[value.update_checksums[0]] if step else [{}]
-        matching = [b for b in candidates if all(is_acknowledged(g, b) for g in epoch.groups)]
-        require(matching, "P1", f"a group of epoch {epoch.number} did not acknowledge step {step}")
+            is_acknowledged = (group, expected) in self._acknowledgements
+            require(is_acknowledged, "P1", f"group {group} did not send {expected}")
         if step:
-            self._saved_batches[step] = matching
-            self._check_value(value, matching[0])
+            self._saved_batches[step] = batches
+            self._check_value(value, batches)
         self.saved[step] = value
         self._check_durability(commit, epoch)
 

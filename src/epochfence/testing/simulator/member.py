@@ -31,6 +31,7 @@ class MemberProcess(Process):
         self.has_non_finite_gradient = False
         self.state = self.saved_state = self._initial_state = initial_state
         self.saved_step = 0
+        self._is_step_zero_saved = False
         self.recent_updates: deque[str] = deque(maxlen=2)
         self.gradient: tuple[int, str] | None = None
         """The batch and the state that the retained gradient was computed from."""
@@ -119,8 +120,11 @@ class MemberProcess(Process):
                 self._promote_step(command)
             case ranks.Rollback():
                 self._healer.stop()
-                self._queue.append(partial(self._roll_back, command.request_id))
-            case ranks.Heal() | messages.Follow() | messages.AbortTransfers():
+                self._queue.append(partial(self._roll_back, command))
+            case ranks.Heal():
+                self._is_step_zero_saved |= command.checkpoint is not None
+                self._healer.handle_command(command)
+            case messages.Follow() | messages.AbortTransfers():
                 self._healer.handle_command(command)
             case ranks.WriteStripe():
                 self._write_checkpoint(command)
@@ -210,7 +214,7 @@ class MemberProcess(Process):
         self._write_stripe(checksum, command.snapshot.step, True, command.stripe, written)
 
     def _promote_step(self, command: ranks.Promote) -> None:
-        self.head = command.value
+        self.head, self._is_step_zero_saved = command.value, True
         if self._applied != command.value.checksums[self.rank] or self._applied is None:
             return
         assert self.epoch is not None
@@ -219,12 +223,14 @@ class MemberProcess(Process):
         self.saved_state, self.saved_step, self._applied = self._applied, command.value.step, None
         self._queue.append(lambda: setattr(self, "_has_unsaved_step", False))
 
-    def _roll_back(self, request_id: int) -> None:
+    def _roll_back(self, command: ranks.Rollback) -> None:
+        if command.restores_initial_state and not self._is_step_zero_saved:
+            self.saved_state, self.saved_step = self._initial_state, 0
         if self._has_unsaved_step:
             self._has_unsaved_step = self._is_speculation_valid = False
         aborted, self._applied, self.state = self._applied or "", None, self.saved_state
         position, is_copied = (self.saved_step, self.state), self.state != self._initial_state
-        self.send_reply(ranks.RankPosition(*position, request_id, 0.0, aborted, is_copied))
+        self.send_reply(ranks.RankPosition(*position, command.request_id, 0.0, aborted, is_copied))
 
     def _finish(self, step: int) -> None:
         saved = self.job.invariants.saved[step].checksums[self.rank]

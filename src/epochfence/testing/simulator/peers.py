@@ -96,7 +96,8 @@ class ReduceModel:
         gradients = (data_model.compute_gradient(state, batch) for batch, state in inputs.values())
         update = data_model.compute_update(step, base, previous, gradients)
         member.job.links[update] = data_model.UpdateLink(step, base, previous)
-        member.job.invariants.record_update(update, inputs)
+        batches = {group: batch_index for group, (batch_index, _) in inputs.items()}
+        member.job.invariants.record_inputs(member.epoch.epoch, step, batches)
         return update
 
     def _finish(self, request_id: int, update: str) -> None:

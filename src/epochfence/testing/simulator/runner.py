@@ -82,15 +82,7 @@ def _check_liveness(job: Job) -> None:
             job, groups, lambda: invariants.saved_step >= step, PROGRESS_SECONDS, f"step {step}"
         )
 
-    try:
-        wait_for_steps(2)
-    except InvariantError as error:
-        if "restart all ranks" not in str(error):
-            raise
-        # A documented limit: no group holds a whole initial state. Its remedy must work.
-        for member in [member for member in job.iter_members() if member.group == groups[0]]:
-            member.kill()
-        wait_for_steps(2)
+    wait_for_steps(2)
     if job.final_step != ENDLESS_STEP:
         while invariants.saved_step < job.final_step:
             wait_for_steps(1)

@@ -1,0 +1,42 @@
+"""A rank's own initial state, which it can return to until the job has saved step 0.
+
+A copy of another group's initial state may be installed on only some ranks when its source fails.
+If that happens to every group, no whole state would be left to become step 0.
+"""
+
+from collections.abc import Mapping
+
+from epochfence.state import Shard
+from epochfence.state.memory import Array
+
+
+class InitialState:
+    def __init__(self, state: Mapping[str, Array], shard: Shard) -> None:
+        self._state, self._shard = state, shard
+        self._checksum = ""
+        self._copies: dict[str, Array] = {}
+
+    @property
+    def is_replaced(self) -> bool:
+        return self._shard.position[1] != self._checksum
+
+    def _save_as_step_zero(self) -> None:
+        self._shard.save(self._shard.compute_manifest(), 0, "")
+
+    def record_checksum(self) -> None:
+        self._save_as_step_zero()
+        self._checksum = self._shard.position[1]
+
+    def create_copy(self, target_checksum: str) -> None:
+        """Prepare for a heal to an unsaved step 0 with `target_checksum`."""
+        if not (self._copies or self.is_replaced or target_checksum == self._checksum):
+            self._copies = {name: array.copy("K") for name, array in self._state.items()}
+
+    def release_copy(self) -> None:
+        self._copies = {}
+
+    def restore_copy(self) -> None:
+        if self.is_replaced and (copies := self._copies):
+            for name, copy in copies.items():
+                self._state[name][...] = copy
+            self._save_as_step_zero()

@@ -1,0 +1,73 @@
+"""Writes a rank's stripes of updates and checkpoints, and reports failures to its leader."""
+
+import logging
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+
+from epochfence.member.rank_threads import RankThreads
+from epochfence.protocol.rank_messages import RankReply
+from epochfence.protocol.records import Snapshot, Stripe
+from epochfence.protocol.service_messages import StorageFailed
+from epochfence.state import DiskStore, Shard, Update
+
+logger = logging.getLogger(__name__)
+
+
+class StripeWriter:
+    def __init__(
+        self,
+        rank: int,
+        shard: Shard,
+        store: DiskStore,
+        threads: RankThreads,
+        send_reply: Callable[[RankReply], None],
+    ) -> None:
+        self._rank, self._shard, self._store = rank, shard, store
+        self._threads, self._send_reply = threads, send_reply
+        self.job_id: str | None = None
+        """The job to which the next write binds the disk."""
+
+    def bind_job(self, job_id: str) -> None:
+        """Mark a learner's disk, so that it never takes part in starting the job anew."""
+        with suppress(OSError):  # The first stripe's write tries again and reports the error.
+            self._store.bind_job(job_id)
+
+    def _write_durably(self, write: Callable[[], None]) -> bool:
+        try:
+            if self.job_id is not None:
+                self._store.bind_job(self.job_id)
+            write()
+        except OSError as error:
+            logger.warning("cannot write a stripe: %s", error, extra={"cause": str(error)})
+            self._send_reply(StorageFailed(f"rank {self._rank}: {error}"))
+            return False
+        return True
+
+    def write_update(self, update: Update, stripe: Stripe | None) -> float | None:
+        """Return the seconds that the write took, or None if it failed."""
+        started_at = time.monotonic()
+        if stripe and not self._write_durably(partial(self._store.write_update, update, stripe)):
+            return None
+        return time.monotonic() - started_at
+
+    def start_checkpoint(self, snapshot: Snapshot, stripe: Stripe | None, reply: RankReply) -> None:
+        """Write `stripe` of the saved copy in the background, then send `reply`."""
+
+        def write_pin(write: Callable[[], None]) -> None:
+            if self._write_durably(write):
+                self._send_reply(reply)
+
+        def pin_stripe() -> None:
+            if stripe is None:
+                self._send_reply(reply)
+            elif pin := self._shard.pin(snapshot.checksums[self._rank], stripe):
+                write = partial(self._store.write_checkpoint, pin, snapshot.step)
+                written = self._threads.run_in_pool(partial(write_pin, write))
+                written.add_done_callback(lambda _: pin.release())
+            else:
+                reason = f"rank {self._rank} no longer holds step {snapshot.step}"
+                self._send_reply(StorageFailed(reason))
+
+        self._threads.read_state(pin_stripe)
