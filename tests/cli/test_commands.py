@@ -117,6 +117,7 @@ def test_export_from_a_running_and_from_a_killed_job(workspace):
     wait_for_steps(quorum, 0)
     live = workspace.run_command("export", "--quorum", quorum, "--output=live")
     assert get_exported_weight(workspace, "live") == -int(live.stdout.split()[2])
+    assert live.stdout.splitlines()[1] == f"batch position: {live.stdout.split()[2]}"
     workspace.run_command("export", "--quorum", quorum, "--output=live", exit_code=2)
 
     saved_step = wait_for_steps(quorum, 0).saved_step

@@ -19,6 +19,8 @@ from epochfence.healing.export import (
     export_periodically,
     load_export,
 )
+from epochfence.healing.export_file import read_export
+from epochfence.protocol.schedule import BatchPosition
 
 PADDING_BYTES = 4 << 20
 
@@ -61,6 +63,25 @@ def test_export_of_a_running_job_aborts_nothing(start_job, tmp_path):
     assert after.counters["aborted_attempts"] == before.counters["aborted_attempts"]
     rows = {event.index: event.batch_indexes for event in job.get_events("saved")}
     assert info.batch_count == sum(len(row) for index, row in rows.items() if index <= info.step)
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+def test_export_records_the_pending_batches_of_a_removed_group(start_job, tmp_path, is_running):
+    job = start_job(service_options={"batch_lookahead": 1024})
+    job.remove_group(1)
+    job.wait_for_more_steps()
+    if is_running:
+        info = export_from_service(job.addresses, job.token, tmp_path / "export")
+    else:
+        job.kill(*job.nodes)
+        info = export_from_disks([job.directory / "data"], tmp_path / "export", apply_update)
+    # Groups 0 and 2 keep their batches for 1024 steps, so those of group 1 stay pending.
+    rows = {event.index: event.batch_indexes for event in job.get_events("saved")}
+    last_step = max(index for index, row in rows.items() if "1" in row)
+    expected = tuple(3 * index + 1 for index in range(last_step, info.step))
+    assert expected and info.pending_batch_indexes == expected
+    assert info.batch_position == BatchPosition(3 * info.step - len(expected), expected)
+    assert read_export(tmp_path / "export", 0)[1] == info
 
 
 def test_export_continues_across_an_epoch_change(start_job, tmp_path, monkeypatch):

@@ -61,7 +61,7 @@ def stopped_job(create_job):
 def test_disks_are_replayed_to_the_last_acknowledged_step(stopped_job, tmp_path):
     output = tmp_path / "export"
     info = export.export_from_disks([stopped_job.directory], output, apply_gradients)
-    assert info == ExportInfo(JOB_ID, 5, stopped_job.value.checksums, 25)
+    assert info == ExportInfo(JOB_ID, 5, stopped_job.value.checksums, 25, ())
     tensors = load_file(output / "rank-0.safetensors")
     assert np.array_equal(tensors["weights"], stopped_job.holders[0].state["weights"])
     state = create_state(7, stopped_job.row_count)
@@ -82,6 +82,11 @@ def test_older_checkpoint_needs_consent_and_failures_leave_no_output(stopped_job
     shutil.rmtree(stopped_job.holders[2].store.directory)
     with pytest.raises(StorageError, match="chunks 0-12 of the state of step 2"):
         export.export_from_disks(directories, tmp_path / "two", apply_gradients)
+
+
+def test_export_without_a_batch_count_has_no_position():
+    with pytest.raises(ConfigurationError, match="step 2 of job j has no batch position"):
+        _ = ExportInfo("j", 2, ("",), None).batch_position
 
 
 def test_every_dtype_and_memory_order_round_trips_and_corruption_is_refused(tmp_path):

@@ -3,19 +3,25 @@
 from collections.abc import Iterator
 from dataclasses import dataclass
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from epochfence.protocol.records import Schedule
 from epochfence.protocol.schedule import (
+    BatchPosition,
     count_batches_before,
     count_contributors,
+    create_initial_schedule,
+    find_pending_batches,
     get_batch_index,
     get_batch_indexes,
+    parse_batch_position,
     plan_schedule,
 )
 
 ALL_GROUPS = range(6)
+FIRST_POSITION = BatchPosition()
 many_examples = settings(max_examples=200)
 
 
@@ -42,10 +48,10 @@ def create_subsets(groups: frozenset[int]) -> st.SearchStrategy[frozenset[int]]:
 
 
 @st.composite
-def create_histories(draw: st.DrawFn) -> list[Epoch]:
+def create_histories(draw: st.DrawFn, position: BatchPosition = FIRST_POSITION) -> list[Epoch]:
     """A restarted service may change `lookahead` and `contributor_limit` between epochs."""
     epochs: list[Epoch] = []
-    previous, old_groups, step = Schedule(), frozenset[int](), 1
+    previous, old_groups, step = create_initial_schedule(position), frozenset[int](), 1
     options = st.tuples(st.integers(2, 5), st.none() | st.integers(1, len(ALL_GROUPS)))
     usual_options = draw(options)
     for _ in range(draw(st.integers(1, 8))):
@@ -104,6 +110,38 @@ def test_count_batches_before_equals_the_saved_batches(epochs):
             assert count_batches_before(epoch.schedule, step) == batch_count
             batch_count += len(get_batch_indexes(epoch.schedule, step))
         assert count_batches_before(epoch.schedule, epoch.saved_steps.stop) == batch_count
+
+
+def compute_position(consumed: set[int]) -> BatchPosition:
+    pending = (index for index in range(max(consumed, default=0)) if index not in consumed)
+    return BatchPosition(len(consumed), tuple(pending))
+
+
+@many_examples
+@given(data=st.data())
+def test_position_equals_the_saved_batches_in_a_chain_of_jobs(data):
+    consumed: set[int] = set()
+    position = FIRST_POSITION
+    for _ in range(3):
+        for epoch in data.draw(create_histories(parse_batch_position(str(position)))):
+            for step in range(epoch.saved_steps.start, epoch.saved_steps.stop + 1):
+                position = BatchPosition(
+                    count_batches_before(epoch.schedule, step),
+                    find_pending_batches(epoch.schedule, step),
+                )
+                assert position == compute_position(consumed)
+                if step in epoch.saved_steps:
+                    batches = get_batch_indexes(epoch.schedule, step).values()
+                    assert consumed.isdisjoint(batches)
+                    consumed.update(batches)
+
+
+@pytest.mark.parametrize(
+    "text", ["", "-1", "1.5", "None", "3:", "3:1,1", "3:2,1", "3:-1", "3:3", "0:0", str(1 << 64)]
+)
+def test_invalid_position_is_refused(text):
+    with pytest.raises(ValueError, match="expected"):
+        parse_batch_position(text)
 
 
 @many_examples

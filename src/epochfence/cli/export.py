@@ -33,7 +33,9 @@ def _import_function(reference: str) -> Callable[..., Any]:
 
 
 def _print_export(path: Path, info: "ExportInfo") -> None:
-    print(f"exported step {info.step} of job {info.job_id} to {path}", flush=True)
+    position = "unknown" if info.batch_count is None else info.batch_position
+    print(f"exported step {info.step} of job {info.job_id} to {path}")
+    print(f"batch position: {position}", flush=True)
 
 
 def export_step(

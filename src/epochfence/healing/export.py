@@ -109,7 +109,13 @@ class _Lease:
         self._grant = grant
         self._thread.start()
         snapshot = grant.snapshot
-        return ExportInfo(grant.job_id, snapshot.step, snapshot.checksums, grant.batch_count)
+        return ExportInfo(
+            grant.job_id,
+            snapshot.step,
+            snapshot.checksums,
+            grant.batch_count,
+            grant.pending_batch_indexes,
+        )
 
     def _receive_grant(self) -> SnapshotGrant | None:
         with suppress(TimeoutError):
@@ -268,13 +274,12 @@ def _replay_rank(
 def _write_from_disks(
     job: StoppedJob, snapshot: Snapshot, output: Path, apply_update: ApplyUpdate | None
 ) -> ExportInfo:
-    job_id = job.epoch.job.job_id
-    info = ExportInfo(job_id, snapshot.step, snapshot.checksums, job.count_batches(snapshot.step))
+    info = job.create_export_info(snapshot)
     scope = FetchScope(threading.Event(), is_missing_fatal=True)
     with _create_atomically(output) as directory:
         for rank in range(len(snapshot.checksums)):
             fetcher = Fetcher("", job.stores.get(rank, []))
-            fetcher.transfer = Transfer(TransferTag(job_id, job.epoch.number, ""), ())
+            fetcher.transfer = Transfer(TransferTag(info.job_id, job.epoch.number, ""), ())
             try:
                 if apply_update is None:
                     state, manifest = _fetch_state(fetcher, snapshot, rank, scope)

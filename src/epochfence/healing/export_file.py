@@ -1,6 +1,7 @@
 """One rank's exported state as a safetensors file."""
 
 import ast
+import logging
 import math
 import os
 from collections.abc import Mapping
@@ -13,11 +14,13 @@ import numpy as np
 
 from epochfence.errors import ConfigurationError, StorageError
 from epochfence.protocol.records import Record
+from epochfence.protocol.schedule import BatchPosition
 from epochfence.state import Manifest, TensorSpec, files
 from epochfence.state.layout import Layout
 from epochfence.state.manifest import choose_chunk_bytes, compute_digests, split_chunks
 from epochfence.state.memory import Array, allocate_buffer
 
+logger = logging.getLogger(__name__)
 FORMAT_VERSION = "1"
 METADATA_KEY = "__metadata__"
 MAX_HEADER_BYTES = 100_000_000
@@ -36,6 +39,25 @@ class ExportInfo(Record, frozen=True):
     checksums: tuple[str, ...]
     batch_count: int | None
     """The batches in all steps up to `step`; None if the disks no longer record it."""
+    pending_batch_indexes: tuple[int, ...] | None = None
+    """The unconsumed batches below the highest consumed one; None if they are not recorded."""
+
+    @property
+    def batch_position(self) -> BatchPosition:
+        """The consumed batches, for the `batch_position` of a job that continues this one."""
+        subject = f"the export of step {self.step} of job {self.job_id}"
+        if self.batch_count is None:
+            raise ConfigurationError(
+                f"{subject} has no batch position, because it is a checkpoint from before the "
+                "job's last epoch; resume that job and export while it runs"
+            )
+        if self.pending_batch_indexes is None:
+            logger.warning(
+                "%s does not record its pending batches; if it was taken shortly after an epoch "
+                "change, a job that continues from it skips or repeats some batches",
+                subject,
+            )
+        return BatchPosition(self.batch_count, self.pending_batch_indexes or ())
 
 
 def get_rank_path(directory: Path, rank: int) -> Path:
@@ -78,6 +100,7 @@ def write_rank_file(
         "checksum": info.checksums[rank],
         "checksums": ",".join(info.checksums),
         "batch_count": "" if info.batch_count is None else str(info.batch_count),
+        "pending_batch_indexes": msgspec.json.encode(info.pending_batch_indexes).decode(),
         "tensors": msgspec.json.encode(tensors).decode(),
     }
     header: dict[str, object] = {METADATA_KEY: metadata}
@@ -139,6 +162,9 @@ def _read_rank_file(path: Path, rank: int) -> tuple[dict[str, Array], ExportInfo
         int(metadata["step"]),
         tuple(metadata["checksums"].split(",")),
         int(metadata["batch_count"]) if metadata["batch_count"] else None,
+        msgspec.json.decode(
+            metadata.get("pending_batch_indexes", "null"), type=tuple[int, ...] | None
+        ),
     )
     chunk_bytes = choose_chunk_bytes(byte_count, is_update=False)
     digests = compute_digests(split_chunks(buffer.data, chunk_bytes))

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from epochfence.errors import ConfigurationError
+from epochfence.healing.export_file import ExportInfo
 from epochfence.protocol.carry import find_carried_step, refute_claims
 from epochfence.protocol.records import (
     NO_STEP,
@@ -16,7 +17,7 @@ from epochfence.protocol.records import (
     Snapshot,
     StepValue,
 )
-from epochfence.protocol.schedule import count_batches_before
+from epochfence.protocol.schedule import count_batches_before, find_pending_batches
 from epochfence.state import DiskStore, RecordFile
 
 _MEMBER_PATTERN = re.compile(r"group-(\d+)/rank-(\d+)")
@@ -30,9 +31,17 @@ class StoppedJob:
     stores: dict[int, list[DiskStore]]
     """By rank."""
 
-    def count_batches(self, step: int) -> int | None:
-        schedule = self.epoch.schedule
-        return count_batches_before(schedule, step + 1) if step + 1 >= schedule.first_step else None
+    def create_export_info(self, snapshot: Snapshot) -> ExportInfo:
+        """The disks keep only the last epoch's schedule, so earlier steps have no position."""
+        schedule, next_step = self.epoch.schedule, snapshot.step + 1
+        is_scheduled = next_step >= schedule.first_step
+        return ExportInfo(
+            self.epoch.job.job_id,
+            snapshot.step,
+            snapshot.checksums,
+            count_batches_before(schedule, next_step) if is_scheduled else None,
+            find_pending_batches(schedule, next_step) if is_scheduled else None,
+        )
 
 
 def _find_member_directories(directories: Iterable[Path]) -> dict[Path, tuple[int, int]]:

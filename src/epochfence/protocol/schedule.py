@@ -7,9 +7,42 @@ followed by all integers from `next_index`, to `contributors` in order.
 
 from bisect import bisect_left
 from collections.abc import Collection, Sequence
-from itertools import chain, count
+from itertools import chain, count, pairwise
 
-from epochfence.protocol.records import Schedule
+from epochfence.protocol.records import Record, Schedule
+
+MAX_BATCH_COUNT = 1 << 62
+
+
+class BatchPosition(Record, frozen=True):
+    """A set of consumed batches: the first `batch_count` indexes that are not pending."""
+
+    batch_count: int = 0
+    pending_batch_indexes: tuple[int, ...] = ()
+    """The unconsumed batches below the highest consumed one, in ascending order."""
+
+    def __str__(self) -> str:
+        pending = ",".join(map(str, self.pending_batch_indexes))
+        return f"{self.batch_count}:{pending}" if pending else str(self.batch_count)
+
+
+def parse_batch_position(text: str) -> BatchPosition:
+    """Parse `COUNT` or `COUNT:PENDING,PENDING,...`. Raises ValueError."""
+    count_text, separator, pending_text = text.partition(":")
+    numbers = [count_text, *(pending_text.split(",") if separator else ())]
+    if not all(number.isdecimal() and int(number) < MAX_BATCH_COUNT for number in numbers):
+        raise ValueError("expected COUNT or COUNT:PENDING,PENDING,... with non-negative integers")
+    batch_count, *pending = map(int, numbers)
+    end_index = batch_count + len(pending)
+    if any(first >= second for first, second in pairwise([*pending, end_index - 1])):
+        raise ValueError(f"expected ascending pending batch indexes below {end_index - 1}")
+    return BatchPosition(batch_count, tuple(pending))
+
+
+def create_initial_schedule(position: BatchPosition) -> Schedule:
+    """Return the predecessor of a job's first schedule. It issues what `position` lacks."""
+    pending = position.pending_batch_indexes
+    return Schedule(returned=pending, next_index=position.batch_count + len(pending))
 
 
 def _get_pool_entry(schedule: Schedule, offset: int) -> int:
