@@ -13,12 +13,15 @@ import pytest
 from jobs.support import read_events, read_json_lines, wait_for_result
 from jobs.trainer import Trainer, compute_gradient, compute_next_weights, get_flag_path
 
+import epochfence
 from epochfence.protocol.records import Address
 from epochfence.protocol.status import Status, TransferStatus
 from epochfence.testing.checker import check_history
 from epochfence.testing.cluster import Cluster, Node
 
 TESTS_DIRECTORY = Path(__file__).parents[1]
+PYTHON_PATH = f"{TESTS_DIRECTORY}:{Path(epochfence.__file__).parents[1]}"
+"""Child processes import the same copy of the package as the test."""
 LOG_TAIL_CHARACTERS = 3000
 CLUSTER_KEYWORDS = frozenset(inspect.signature(Cluster).parameters)
 
@@ -37,7 +40,7 @@ class Job(Cluster):
         arguments = {"group_count": 3, **{name: keywords.pop(name) for name in cluster_names}}
         self._trainer, self._attributes = trainer, keywords
         arguments.setdefault("command", create_command(directory, trainer, **keywords))
-        environment = {"PYTHONPATH": str(TESTS_DIRECTORY), **arguments.pop("environment", {})}
+        environment = {"PYTHONPATH": PYTHON_PATH, **arguments.pop("environment", {})}
         super().__init__(directory, environment=environment, **arguments)
         self.all_groups = range(self.group_count)
 
