@@ -24,3 +24,27 @@ Python fell from 47 and 54 ms (34 and 17 ms alone) to 24 and 17 ms (29 and 15 ms
 A permuted dense array is hashed in memory order, with the order in the layout digest, because C
 order would need a transposing copy on every step. Strided arrays are copied chunk by chunk, with
 no mirror.
+
+## Copying and hashing in one pass
+
+A rollback and an install copy the shard to the live arrays and then hash those. Hashing each block
+right after its copy saves the second read from memory, but each block costs GIL handovers of 40 to
+70 µs. Milliseconds, median of 15, 8 threads:
+
+| Block | Two passes | 512 KiB | 1 MiB | 2 MiB | 4 MiB (chosen) | 8 MiB | 32 MiB |
+|---|---|---|---|---|---|---|---|
+| 256 MiB, one process | 12.4 | 84 | 42 | 11.8 | 9.4 | 9.7 | 11.9 |
+| 256 MiB, 7 processes at once | 17 to 30 | | | 13 to 30 | 12 to 24 | 12 to 24 | 17 to 28 |
+| 1 GiB, one process | 44 | 221 | 102 | 63 | | 36 | 40 |
+
+The columns below 2 MiB and the 63 are from an earlier run on a busier machine. Arrays that overlap
+or have gaps keep two passes, since a later block's copy can change bytes that were already hashed.
+
+## Small tensors
+
+| Hash; save; restore, ms (2 alternating runs) | Before | After |
+|---|---|---|
+| 4,000 x 256 B: views are created once, not on each call | 1.6; 1.3; 3.1 and 4.3; 3.7; 8.4 | 0.65; 0.75; 1.4 |
+| 5,000 x 52 KiB: the same, and one thread for tensors that keep the GIL | 40 to 47; 39; 77 to 80 | 15 to 18; 23 to 29; 35 to 39 |
+
+The views alone left the second row within the noise.

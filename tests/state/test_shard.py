@@ -80,6 +80,43 @@ def test_restore_detects_a_corrupt_saved_copy():
     assert shard.position == (4, "")
 
 
+def create_dense_state(seed):
+    """Spans several blocks of `Layout.load_bytes`, with tensors that cross their boundaries."""
+    generator = np.random.default_rng(seed)
+    sizes = [3, 5 << 20, 1, 100_001, 9 << 20, 7]
+    return {f"t{i}": generator.integers(256, size=n, dtype=np.uint8) for i, n in enumerate(sizes)}
+
+
+def stage_state(shard, source):
+    manifest = source.compute_manifest()
+    staging = shard.begin_staging(manifest, lambda: False)
+    for index, chunk in source.find_chunk_sets(manifest.checksum)[0].chunks.items():
+        staging.targets[index][:] = chunk
+        staging.chunks[index] = staging.targets[index]
+    return staging
+
+
+@pytest.mark.parametrize("chunk_index", [0, 40, 112])
+def test_restore_of_dense_arrays_verifies_every_block(chunk_index):
+    state = create_dense_state(0)
+    shard = save_shard(state)
+    for array in state.values():
+        array += 1
+    assert shard.restore()
+    assert all(np.array_equal(state[name], each) for name, each in create_dense_state(0).items())
+    shard.find_chunk_sets(shard.position[1])[0].chunks[chunk_index][-1] ^= 1
+    assert not shard.restore()
+
+
+def test_install_refuses_arrays_that_overlap_unlike_the_source():
+    tied = np.zeros(4 << 20, np.uint8)
+    source = save_shard({"a": np.full_like(tied, 1), "b": np.full_like(tied, 2)})
+    shard = save_shard({"a": tied, "b": tied[:]})
+    with pytest.raises(ConfigurationError, match="overlap"):
+        shard.install(stage_state(shard, source), 5, "")
+    assert shard.position[1] == ""
+
+
 def test_rebound_and_swapped_arrays_are_copied_into_the_originals():
     first, second, count = np.zeros(3), np.ones(3), np.array(1)
     state = {"first": first, "second": second, "count": count}

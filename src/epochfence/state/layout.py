@@ -2,14 +2,16 @@
 
 from bisect import bisect_right
 from collections.abc import Iterator, Mapping
-from itertools import accumulate
-from typing import Any
+from functools import partial
+from itertools import accumulate, pairwise
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.lib.recfunctions import repack_fields
 
 from epochfence.errors import ConfigurationError
 from epochfence.state.manifest import (
+    MIN_UNLOCKED_HASH_BYTES,
     Manifest,
     TensorSpec,
     choose_chunk_bytes,
@@ -18,8 +20,10 @@ from epochfence.state.manifest import (
 )
 from epochfence.state.memory import Array, count_threads, map_parallel
 
-MIN_UNLOCKED_COPY_BYTES = 128 << 10
+MIN_UNLOCKED_COPY_BYTES = MIN_UNLOCKED_HASH_BYTES
 """A smaller copy keeps the GIL, since handing it to another thread takes longer."""
+MIN_BLOCK_BYTES = 4 << 20
+"""Copied and then hashed from the cache. Smaller blocks lose more to GIL handovers."""
 _X87_MANTISSA_BITS = 63
 
 
@@ -99,17 +103,46 @@ class _Tensor:
         copy_elements(self.array, first, flat, to_flat=True)
         return flat.view(np.uint8).data[skipped : skipped + stop - start]
 
-    def copy_bytes(self, start: int, stop: int, flat: memoryview, *, to_flat: bool) -> None:
+    def copy_strided(self, start: int, stop: int, flat: memoryview, *, to_flat: bool) -> None:
         """Copy between this tensor and `flat`, which starts at the tensor's first byte."""
-        if self.data is None:
-            # Rounding both ends down assigns an element that spans two ranges to one of them.
-            size = self.dtype.itemsize
-            elements = np.frombuffer(flat[start - start % size : stop - stop % size], self.dtype)
-            copy_elements(self.array, start // size, elements, to_flat=to_flat)
+        # Rounding both ends down assigns an element that spans two ranges to one of them.
+        size = self.dtype.itemsize
+        elements = np.frombuffer(flat[start - start % size : stop - stop % size], self.dtype)
+        copy_elements(self.array, start // size, elements, to_flat=to_flat)
+
+
+def _are_disjoint(tensors: list[_Tensor]) -> bool:
+    """Return whether all `tensors` are dense and no two share memory."""
+    if any(tensor.data is None for tensor in tensors if tensor.byte_count):
+        return False
+    spans = sorted((each.array.ctypes.data, each.byte_count) for each in tensors if each.byte_count)
+    return all(start + size <= next_start for (start, size), (next_start, _) in pairwise(spans))
+
+
+class _Piece(NamedTuple):
+    """Bytes `start` to `stop` of a tensor, which are `flat_range` of the whole sequence."""
+
+    data: memoryview | None
+    flat_range: slice
+    tensor: _Tensor
+    start: int
+    stop: int
+
+
+def _hash_pieces(pieces: list[_Piece]) -> bytes:
+    return compute_digest(
+        [data or tensor.read_bytes(start, stop) for data, _, tensor, start, stop in pieces]
+    )
+
+
+def _copy_pieces(pieces: list[_Piece], flat: memoryview, *, to_flat: bool) -> None:
+    for data, flat_range, tensor, start, stop in pieces:
+        if data is None:
+            tensor.copy_strided(start, stop, flat[flat_range.start - start :], to_flat=to_flat)
         elif to_flat:
-            copy_memory(flat[start:stop], self.data[start:stop])
+            copy_memory(flat[flat_range], data)
         else:
-            copy_memory(self.data[start:stop], flat[start:stop])
+            copy_memory(data, flat[flat_range])
 
 
 def copy_memory(destination: memoryview, source: memoryview) -> None:
@@ -131,32 +164,40 @@ class Layout:
         self.digest = compute_layout_digest(self.specs)
         self.byte_count = self._offsets[-1]
         self.chunk_bytes = choose_chunk_bytes(self.byte_count, is_update=False)
-        self._chunk_pieces = self._split_pieces(self.chunk_bytes)
+        # Threads only contend for the GIL on tensors that are processed while it is held.
+        sizes = [tensor.byte_count for tensor in self._tensors]
+        self._parallel_bytes = sum(size for size in sizes if size >= MIN_UNLOCKED_COPY_BYTES)
+        self._chunks = self._split_pieces(self.chunk_bytes)
         # Few large ranges per thread: few GIL acquisitions, and memcpy bypasses the cache.
-        range_count = 2 * count_threads(self.byte_count) - 1
-        self._copy_pieces = self._split_pieces(self.byte_count // range_count + 1)
+        range_count = 2 * count_threads(self._parallel_bytes) - 1
+        self._copy_ranges = self._split_pieces(self.byte_count // range_count + 1)
+        self._block_bytes = max(self.chunk_bytes, MIN_BLOCK_BYTES)
+        self._blocks = self._split_pieces(self._block_bytes)
+        self._is_disjoint = _are_disjoint(self._tensors)
 
-    def _split_pieces(self, range_bytes: int) -> list[list[tuple[int, int, int]]]:
-        """Return (tensor index, start, stop) of the pieces of each range of `range_bytes`."""
+    def _split_pieces(self, range_bytes: int) -> list[list[_Piece]]:
+        """Return the pieces of each range of `range_bytes`."""
         ranges = []
         for position in range(0, self.byte_count, range_bytes):
             end = min(position + range_bytes, self.byte_count)
             pieces = []
             while position < end:
                 index = bisect_right(self._offsets, position) - 1
-                offset, stop = self._offsets[index], min(end, self._offsets[index + 1])
-                pieces.append((index, position - offset, stop - offset))
-                position = stop
+                tensor, offset = self._tensors[index], self._offsets[index]
+                flat_range = slice(position, min(end, self._offsets[index + 1]))
+                start, stop = position - offset, flat_range.stop - offset
+                data = tensor.data and tensor.data[start:stop]
+                pieces.append(_Piece(data, flat_range, tensor, start, stop))
+                position = flat_range.stop
             ranges.append(pieces)
         return ranges
 
-    def _hash_chunk(self, pieces: list[tuple[int, int, int]]) -> bytes:
-        views = [self._tensors[index].read_bytes(start, stop) for index, start, stop in pieces]
-        return compute_digest(views)
+    def _create_manifest(self, digests: list[bytes]) -> Manifest:
+        return Manifest(self.specs, self.byte_count, self.chunk_bytes, b"".join(digests))
 
     def compute_manifest(self) -> Manifest:
-        digests = map_parallel(self._hash_chunk, self._chunk_pieces, self.byte_count)
-        return Manifest(self.specs, self.byte_count, self.chunk_bytes, b"".join(digests))
+        digests = map_parallel(_hash_pieces, self._chunks, self._parallel_bytes)
+        return self._create_manifest(digests)
 
     def compute_tensor_digests(self) -> dict[str, str]:
         def hash_tensor(tensor: _Tensor) -> tuple[str, str]:
@@ -170,10 +211,21 @@ class Layout:
 
     def copy_bytes(self, flat: memoryview, *, to_flat: bool) -> None:
         """Copy all arrays to `flat`, or from it."""
+        copy_range = partial(_copy_pieces, flat=flat, to_flat=to_flat)
+        map_parallel(copy_range, self._copy_ranges, self._parallel_bytes)
 
-        def copy_range(pieces: list[tuple[int, int, int]]) -> None:
-            for index, start, stop in pieces:
-                tensor_flat = flat[self._offsets[index] :]
-                self._tensors[index].copy_bytes(start, stop, tensor_flat, to_flat=to_flat)
+    def load_bytes(self, flat: memoryview) -> Manifest:
+        """Copy `flat` to the arrays, and return the manifest of what the arrays then hold."""
+        if not self._is_disjoint:
+            # The copy of one block can change bytes that belong to another block's digests.
+            self.copy_bytes(flat, to_flat=False)
+            return self.compute_manifest()
+        chunk_count = self._block_bytes // self.chunk_bytes
 
-        map_parallel(copy_range, self._copy_pieces, self.byte_count)
+        def load_block(index: int) -> bytes:
+            _copy_pieces(self._blocks[index], flat, to_flat=False)
+            chunks = self._chunks[index * chunk_count : (index + 1) * chunk_count]
+            return b"".join(map(_hash_pieces, chunks))
+
+        indexes = range(len(self._blocks))
+        return self._create_manifest(map_parallel(load_block, indexes, self._parallel_bytes))

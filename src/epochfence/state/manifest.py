@@ -100,7 +100,7 @@ class ChunkSet:
 def compute_digest(pieces: Iterable[memoryview | bytes]) -> bytes:
     hasher = xxhash.xxh3_128()
     for piece in pieces:
-        if len(piece) >= MIN_UNLOCKED_HASH_BYTES:
+        if not LOCKED_SLICE_BYTES < len(piece) < MIN_UNLOCKED_HASH_BYTES:
             hasher.update(piece)
         else:
             for start in range(0, len(piece), LOCKED_SLICE_BYTES):

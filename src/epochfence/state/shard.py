@@ -70,8 +70,10 @@ class Shard:
             if self._manifest is None:
                 return False
             if self._is_saved:
-                self._layout.copy_bytes(self._saved.data, to_flat=False)
-            if self.compute_manifest().checksum == self._manifest.checksum:
+                manifest = self._layout.load_bytes(self._saved.data)
+            else:
+                manifest = self.compute_manifest()
+            if manifest.checksum == self._manifest.checksum:
                 return True
             self.invalidate_position()
             return False
@@ -148,8 +150,7 @@ class Shard:
             if staging.discard_corrupt_chunks() or not staging.is_complete:
                 return False
             self.invalidate_position()
-            self._layout.copy_bytes(self._saved.data, to_flat=False)
-            if self.compute_manifest().checksum != staging.manifest.checksum:
+            if self._layout.load_bytes(self._saved.data).checksum != staging.manifest.checksum:
                 raise ConfigurationError(
                     f"the state arrays differ from state {staging.manifest.checksum} after a copy "
                     "of it; they overlap differently than its source's, or a thread writes them"
