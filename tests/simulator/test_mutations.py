@@ -9,6 +9,7 @@ from simulator.mutation import replace_source
 from epochfence.member import group_context, group_heal, group_steps
 from epochfence.protocol import carry, schedule
 from epochfence.quorum import (
+    carrying,
     checkpoints,
     commit,
     detector,
@@ -51,6 +52,9 @@ MUTATIONS = {
     ),
     "trust the gradients of an aborted attempt": Mutation(
         commit.try_commit, "_are_retained_gradients_verified(state)", "True", ("P1",), 2378
+    ),
+    "carry a step with an unverified gradient": Mutation(
+        carrying._find_unverified_contributors, "== AppliedSteps.CARRY", "", ("P1",)
     ),
     "skip the rollback": Mutation(
         group_steps.StepDriver.handle_directive,

@@ -77,6 +77,7 @@ class RankExecutor:
         self._fetch_cancelled = threading.Event()
         # Of the state thread.
         self._applied: Manifest | None = None
+        self._checksum_seconds = 0.0
 
         with ExitStack() as resources:
             self.shard = Shard(state)
@@ -201,12 +202,20 @@ class RankExecutor:
 
     # A step.
 
-    def submit_gradients(self, gradients: Gradients, request_id: int, seconds: float) -> None:
+    def submit_gradients(
+        self, gradients: Gradients, command: ranks.Compute, seconds: float
+    ) -> None:
         """Copy `gradients`, which took `seconds` to compute, on the training thread."""
+        if command.verifies_state:
+            self.threads.read_state(partial(self._verify_state, command.request_id))
         if self._gradients is None:
             self._gradients = GradientBuffer(gradients)
         is_finite, layout = self._gradients.store(gradients), self._gradients.layout_digest
-        self._send_reply(ranks.Computed(request_id, is_finite, seconds, layout))
+        self._send_reply(ranks.Computed(command.request_id, is_finite, seconds, layout))
+
+    def _verify_state(self, request_id: int) -> None:
+        if self.shard.compute_manifest().checksum == self.shard.position[1]:
+            self._send_reply(ranks.StateVerified(request_id))
 
     def _enter_epoch(self, command: ranks.EnterEpoch) -> None:
         self._healer.stop()
@@ -236,13 +245,14 @@ class RankExecutor:
             self._update_write = None  # Its callback references the update.
         self._server.catalog.release_updates()
         update = self._update = gradients.create_update()
-        self._request_id = command.request_id
+        self._request_id, started_at = command.request_id, time.monotonic()
 
         # The collective keeps this callback until the next start, so it must not capture `update`.
         def finish_reduce(future: Future[None]) -> None:
             error = None if future.cancelled() else future.exception()
             if future.cancelled() or self._request_id != command.request_id:
                 return
+            seconds = time.monotonic() - started_at
             if isinstance(error, CollectiveError):
                 self._send_reply(ranks.ReduceError(command.request_id, error.peers, error.reason))
             elif error is not None:
@@ -250,11 +260,13 @@ class RankExecutor:
             elif (compute := self._callbacks.compute_summand) and (reduced := self._update):
                 self._summand = self.threads.run_in_pool(
                     lambda: self._send_reply(
-                        ranks.Reduced(command.request_id, float(compute(reduced.gradients)))
+                        ranks.Reduced(
+                            command.request_id, float(compute(reduced.gradients)), seconds
+                        )
                     )
                 )
             else:
-                self._send_reply(ranks.Reduced(command.request_id))
+                self._send_reply(ranks.Reduced(command.request_id, reduce_seconds=seconds))
 
         self._collective.start_reduce(
             command.step,
@@ -302,7 +314,9 @@ class RankExecutor:
             return self._writer.write_update(update, command.stripe)
 
         def compute_checksum(stored: Future[float | None]) -> None:
+            started_at = time.monotonic()
             manifest = self._applied = self.shard.compute_manifest()
+            self._checksum_seconds = time.monotonic() - started_at
             reply = partial(self._reply_applied, command.request_id, manifest, update)
             stored.add_done_callback(reply)
 
@@ -322,7 +336,11 @@ class RankExecutor:
         if stored.cancelled() or stored.exception() or (seconds := stored.result()) is None:
             return
         checksums = (manifest.checksum, update.manifest.checksum)
-        self._send_reply(ranks.Applied(request_id, *checksums, update.byte_count, seconds))
+        self._send_reply(
+            ranks.Applied(
+                request_id, *checksums, update.byte_count, seconds, self._checksum_seconds
+            )
+        )
 
     def _reaffirm_step(self, command: ranks.Reaffirm) -> None:
         assert self._head is not None

@@ -128,6 +128,7 @@ class GroupMachine:
             return
         self._close_session(messages.Superseded(welcome.term))
         context.session, self._welcome, self._service_heard_at = session, welcome, self._now
+        context.is_verification_accepted = welcome.accepts_verification
         if welcome.term != context.membership.term or self._is_memory_dirty:
             context.persist_memory(replace(context.membership, term=welcome.term))
         if self._is_memory_dirty:

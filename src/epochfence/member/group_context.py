@@ -79,6 +79,7 @@ class GroupContext:
         self.final_step = NO_STEP
         self.finished_step = NO_STEP
         self.has_computed = False
+        self.is_verification_accepted = False
         self.session: int | None = None
         self.is_synchronized = False
         """The service has answered this session's report."""

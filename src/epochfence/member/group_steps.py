@@ -22,11 +22,16 @@ from epochfence.protocol.service_messages import (
     Acknowledge,
     Directive,
     GradientRejected,
+    GradientVerified,
     ReduceFailed,
     StageReport,
     StorageFailed,
     ToService,
 )
+
+MIN_VERIFIED_COMPUTE_SECONDS = 0.05
+MAX_VERIFICATION_SHARE = 0.5
+"""Of the all-reduce's duration. A second checksum that is this short does not delay the apply."""
 
 
 class Stage(Enum):
@@ -43,6 +48,7 @@ class Gradient:
     batch_index: int | None
     """None for a warm-up step."""
     computed: Gather[ranks.Computed]
+    verified: Gather[ranks.StateVerified]
 
 
 class StepDriver:
@@ -62,6 +68,8 @@ class StepDriver:
         self._reduced: Gather[ranks.Reduced] | None = None
         self._applied: Gather[ranks.Applied] | None = None
         self._is_applied = False
+        self._checksum_seconds = math.inf
+        self._is_verification_free = False
         self._value: StepValue | None = None
         """The result of the applied step, once every rank has its checksum."""
         self._outcome: ToService | None = None
@@ -166,18 +174,35 @@ class StepDriver:
 
     def _start_compute(self, step: int, batch_index: int | None) -> Gradient:
         schedule = self.epoch.schedule
-        gradient = Gradient(step, batch_index, self._context.create_gather())
+        computed: Gather[ranks.Computed] = self._context.create_gather()
+        verified: Gather[ranks.StateVerified] = Gather(computed.request_id, computed.rank_count)
         command = ranks.Compute(
-            gradient.computed.request_id,
+            computed.request_id,
             step,
             batch_index or 0,
             is_warmup=batch_index is None,
             is_speculative=self._is_applied,
             contributor_count=count_contributors(schedule, step),
             consumed_batch_count=count_batches_before(schedule, step),
+            verifies_state=self._is_verification_free and batch_index is not None,
         )
         self._context.broadcast_command(command)
-        return gradient
+        return Gradient(step, batch_index, computed, verified)
+
+    def _plan_verification(self, replies: list[ranks.Reduced]) -> None:
+        """Verify the next gradient if, as in this step, that can save time and costs none."""
+        computed = self._gradient.computed.replies.values() if self._gradient else ()
+        self._is_verification_free = (
+            self._context.is_verification_accepted
+            and any(reply.compute_seconds > MIN_VERIFIED_COMPUTE_SECONDS for reply in computed)
+            and self._checksum_seconds
+            < MAX_VERIFICATION_SHARE * max(reply.reduce_seconds for reply in replies)
+        )
+
+    def _report_verification(self) -> None:
+        gradient = self._gradient
+        if gradient and gradient.verified.is_complete and self._stage is not Stage.COMPUTING:
+            self._context.send_message(GradientVerified(*self.attempt_order))
 
     def advance(self) -> None:
         context, step = self._context, self.step
@@ -214,6 +239,7 @@ class StepDriver:
                     is_contributor=batch_index is not None,
                 )
             )
+            self._report_verification()
 
     def _start_carried_step(self, value: StepValue) -> None:
         context = self._context
@@ -235,6 +261,9 @@ class StepDriver:
                 for gradient in filter(None, (self._gradient, self._next_gradient)):
                     if gradient.computed.add_reply(rank, reply.request_id, reply):
                         self._context.has_computed = True
+            case ranks.StateVerified() if self._gradient:
+                if self._gradient.verified.add_reply(rank, reply.request_id, reply):
+                    self._report_verification()
             case ranks.Reduced() if self._reduced and self.is_reducing:
                 self._reduced.add_reply(rank, reply.request_id, reply)
             case ranks.ReduceError() if self._reduced and self.is_reducing:
@@ -260,6 +289,8 @@ class StepDriver:
         stripe = find_stripe(self.epoch.holders, context.group)
         group_sum = math.fsum(summands) if summands else None
         context.broadcast_command(ranks.Apply(self._applied.request_id, step, stripe, group_sum))
+        if not self._get_carried_value():
+            self._plan_verification(replies)
         batch_index = self._get_batch_index(step + 1)
         if step < context.final_step and batch_index is not None:
             self._next_gradient = self._start_compute(step + 1, batch_index)
@@ -271,6 +302,8 @@ class StepDriver:
             tuple(reply.checksum for reply in replies),
             tuple(reply.update_checksum for reply in replies),
         )
+        if step > 0:
+            self._checksum_seconds = max(reply.checksum_seconds for reply in replies)
         batch_index = self._get_batch_index(step)
         durations = [0.0]
         if self._gradient and batch_index is not None and not self._get_carried_value():

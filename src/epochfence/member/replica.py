@@ -217,7 +217,7 @@ class Replica:
             raise
         self._refused_gradients = None
         if executor.is_speculation_valid or not command.is_speculative:
-            executor.submit_gradients(gradients, command.request_id, compute_seconds)
+            executor.submit_gradients(gradients, command, compute_seconds)
         self._unsubmitted = None
 
     def _wait_for_outcome(self) -> None:

@@ -56,6 +56,8 @@ class Compute(Message, frozen=True):
     is_speculative: bool = False
     contributor_count: int = 0
     consumed_batch_count: int = 0
+    verifies_state: bool = False
+    """Checksum the state again afterwards, and send StateVerified if it is the saved step."""
 
 
 class Reduce(Message, frozen=True):
@@ -187,10 +189,17 @@ class Computed(Message, frozen=True):
     gradient_layout: str = ""
 
 
+class StateVerified(Message, frozen=True):
+    """The gradient of this Compute comes from an intact state."""
+
+    request_id: int
+
+
 class Reduced(Message, frozen=True):
     request_id: int
     summand: float | None = None
     """This rank's part of `Apply.group_sum`."""
+    reduce_seconds: float = 0.0
 
 
 class ReduceError(Message, frozen=True):
@@ -205,6 +214,7 @@ class Applied(Message, frozen=True):
     update_checksum: str
     update_bytes: int = 0
     sync_seconds: float = 0.0
+    checksum_seconds: float = 0.0
 
 
 class RankPosition(Message, frozen=True):
@@ -230,4 +240,5 @@ RankCommand = (
 RankReply = (
     Join | RankHeartbeat | KeepAlive | SetFinalStep | Computed | Reduced | ReduceError | Applied
     | RankPosition | StorageFailed | CheckpointWritten | TensorDigests | TransferFailed | Leave
+    | StateVerified
 )  # fmt: skip

@@ -101,6 +101,14 @@ class StageReport(Message, frozen=True):
     is_applied: bool
 
 
+class GradientVerified(Message, frozen=True):
+    """After computing its gradient of this attempt, every rank still held the saved step."""
+
+    epoch: int
+    step: int
+    attempt: int
+
+
 class Acknowledge(Message, frozen=True):
     acknowledgement: Acknowledgement
     update_bytes: int = 0
@@ -189,6 +197,8 @@ class Welcome(Message, frozen=True):
     known_epoch: tuple[int, Term, int] | None
     """The `order` of an epoch record that the report may omit."""
     heartbeat_timeout: float
+    accepts_verification: bool = False
+    """The service makes use of GradientVerified."""
 
 
 class Redirect(Message, frozen=True):
@@ -343,7 +353,7 @@ ToService = (
     Hello | Report | Heartbeat | KeepAlive | ProposalSynced | Acknowledge | ReduceFailed
     | GradientRejected | StorageFailed | CheckpointWritten | TensorDigests | Position
     | GradientLayouts | TransferFailed | Leave | GroupBroken | Superseded | GetStatus | Drain
-    | Recover | RequestSnapshot | StageReport
+    | Recover | RequestSnapshot | StageReport | GradientVerified
 )  # fmt: skip
 FromService = (
     Welcome | Redirect | Refusal | Ping | Propose | Directive | Exclude | OpenTransfer | Follow

@@ -29,7 +29,6 @@ TIMEOUT_DECAY = 0.9
 MAX_REDUCE_FAILURES = 3
 MAX_REJECTED_GRADIENTS = 3
 MAX_LISTED_TENSORS = 8
-IRREPRODUCIBLE_TEXT = "no group reproduces its checksum"
 SLOW_SYNC_SECONDS = 0.25
 SLOW_SYNC_FACTOR = 8
 SLOW_SYNC_STEPS = 5
@@ -67,9 +66,9 @@ def try_commit(state: JobState) -> None:
     ):
         return
     values = [acknowledgement.value for acknowledgement in state.acknowledgements.values()]
-    is_claimed = state.is_carried_step_claimed
-    value = state.carried.value if state.carried and is_claimed else values[0]
-    if (count := values.count(value)) < len(values) and not is_claimed:
+    # A recovery looks for no other result than the one that the epoch carries.
+    value = state.carried.value if state.carried else values[0]
+    if (count := values.count(value)) < len(values) and not state.carried:
         value, count = collections.Counter(values).most_common(1)[0]
     if count < len(state.epoch.groups):
         _handle_mismatch(state, value, count)
@@ -112,7 +111,7 @@ def _commit_step(state: JobState, value: StepValue) -> None:
         state.groups[group_id].blocking_since = None
     state.acknowledgements = {}
     state.carried = state.persistent_stall = state.retry_at = None
-    state.failure_streak = 0
+    state.failure_streak, state.is_carried_step_irreproducible = 0, False
     state.timeout_factor = max(1.0, TIMEOUT_DECAY * state.timeout_factor)
     state.failed_links.clear()
 
@@ -164,8 +163,11 @@ def _handle_mismatch(state: JobState, expected: StepValue, expected_count: int) 
         is_claimed or 2 * expected_count > len(values)
     ) and expected_count >= state.settings.min_replicas
 
-    if state.failure_streak and is_claimed and not expected_count:
-        text = f"step {expected.step} may have been saved, but {IRREPRODUCIBLE_TEXT}"
+    state.is_carried_step_irreproducible = bool(
+        state.failure_streak and is_claimed and not expected_count
+    )
+    if state.is_carried_step_irreproducible:
+        text = f"step {expected.step} may have been saved, but no group reproduces its checksum"
         state.persistent_stall = ("checksum_mismatch", text)
     elif state.failure_streak and not can_remove:
         if state.persistent_stall is None or state.persistent_stall[0] != "checksum_mismatch":

@@ -38,7 +38,12 @@ PING_SECONDS = 0.5
 STATUS_CACHE_SECONDS_PER_GROUP = 2e-4
 NO_STORAGE_RETRY_SECONDS = 2.0
 _SESSION_MESSAGES = (messages.Heartbeat, messages.GroupBroken, messages.Superseded)
-_ATTEMPT_MESSAGES = (messages.ReduceFailed, messages.GradientRejected, messages.StageReport)
+_ATTEMPT_MESSAGES = (
+    messages.ReduceFailed,
+    messages.GradientRejected,
+    messages.StageReport,
+    messages.GradientVerified,
+)
 
 
 class QuorumMachine:
@@ -193,6 +198,8 @@ class QuorumMachine:
                 self._handle_heartbeat(state, group, message)
             case messages.Acknowledge():
                 commit.handle_acknowledge(state, group, message)
+            case messages.GradientVerified():
+                group.verified_attempt = state.attempt_order
             case messages.Report() if sessions.log_missed_decision(state, message):
                 self._raise_term(state.term)
             case messages.Report():
@@ -337,9 +344,10 @@ class QuorumMachine:
     @staticmethod
     def _handle_recover(state: JobState, force: bool) -> CommandResult:
         stall = status.find_stall(state)
-        is_mismatch = stall is not None and stall[1].endswith(commit.IRREPRODUCIBLE_TEXT)
         has_lost_update = membership.is_carried_step_overdue(state) or (
-            is_mismatch and state.commit is not None and state.is_carried_step_claimed
+            state.commit is not None
+            and state.is_carried_step_claimed
+            and state.is_carried_step_irreproducible
         )
         if stall is None or not (
             stall[0] in ("recovering", "unconfirmed_epoch") or has_lost_update

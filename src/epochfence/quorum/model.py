@@ -103,6 +103,8 @@ class Group:
     slow_sync_count: int = 0
     rejected_gradient_count: int = 0
     aborted_results: tuple[AbortedResult, ...] = ()
+    verified_attempt: tuple[int, int, int] | None = None
+    """The `attempt_order` of its last gradient that is known to come from an intact state."""
     storage_failure_count: int = 0
     storage_retry_at: float = -math.inf
     # Outside the epoch.
@@ -225,6 +227,7 @@ class JobState:
         self.failure_streak = 0
         """Aborted attempts since the last commit, not counting removals."""
         self.persistent_stall: tuple[StallKind, str] | None = None
+        self.is_carried_step_irreproducible = False
         self.tensor_digests: dict[int, dict[str, str]] = {}
         # Membership.
         self.causes: list[str] = []

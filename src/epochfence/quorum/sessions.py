@@ -16,6 +16,7 @@ from epochfence.quorum import checkpoints, commit, departures, recovery, transfe
 from epochfence.quorum.effects import Close
 from epochfence.quorum.model import Counter, Group, JobState
 from epochfence.quorum.removal import remove_member, send_exclusion
+from epochfence.quorum.settings import AppliedSteps
 
 
 def refuse_connection(state: JobState, connection: int, refusal: Refusal) -> None:
@@ -67,7 +68,12 @@ def open_session(state: JobState, group: Group, connection: int, hello: Hello) -
     group.heartbeat_at = state.now
     epochs = [state.epoch, *(() if state.is_recovered else state.reported_epochs.values())]
     known = group.welcomed_epoch = max(filter(None, epochs), key=lambda e: e.order, default=None)
-    welcome = Welcome(state.term, known.order if known else None, state.settings.heartbeat_timeout)
+    welcome = Welcome(
+        state.term,
+        known.order if known else None,
+        state.settings.heartbeat_timeout,
+        accepts_verification=state.settings.applied_steps == AppliedSteps.VERIFIED,
+    )
     state.send_reply(connection, welcome, is_last=False)
 
 

@@ -14,6 +14,7 @@ def get_majority(group_count: int) -> int:
 
 class AppliedSteps(StrEnum):
     ABORT = "abort"
+    VERIFIED = "verified"
     CARRY = "carry"
 
 
@@ -35,12 +36,14 @@ class QuorumSettings:
     """Steps for which a continuing group keeps its batches across an epoch change."""
     checkpoint_interval: int = 256
     """The most steps between checkpoints."""
-    applied_steps: AppliedSteps = AppliedSteps.ABORT
+    applied_steps: AppliedSteps = AppliedSteps.VERIFIED
     """What becomes of a step that survivors have applied when a group fails to acknowledge it.
 
-    CARRY saves one gradient computation per such fault, which is the longest stall after a crash.
-    It is off because the step then includes a gradient whose group's checksum was never compared.
-    Turn it on if crashes are frequent and corrupt weights are not; see journal/applied-steps.md.
+    Keeping the step saves one gradient computation, which is the longest stall after a crash.
+    VERIFIED keeps it if the group checksummed its state again during the all-reduce, which groups
+    do when that delays nothing. ABORT saves the CPU time of those checksums. CARRY always keeps it,
+    and is off because the step may then include the gradient of corrupt weights. Turn it on if
+    crashes are frequent and corrupt weights are not; see journal/applied-steps.md.
     """
 
     def __post_init__(self) -> None:

@@ -42,6 +42,7 @@ class FaultInjector:
             self._lose_group_disks,
             self._fill_disk,
             self._flip_state_bit,
+            self._crash_after_reduce,
             self._poison_gradient,
             self._drain_group,
         ]
@@ -205,17 +206,34 @@ class FaultInjector:
             self._schedule_undo(partial(setattr, member.disk, "is_full", False))
 
     def _flip_state_bit(self) -> None:
+        for member in self._choose_member():
+            self._corrupt_state(member)
+
+    def _corrupt_state(self, member: MemberProcess) -> None:
         # Comparison needs a second group, and a service that has finished its recovery.
         services = list(self._job.iter_services())
         is_stable = len(services) == 1 and services[0].machine.state.is_recovered
         settings = self._job.settings
-        is_compared = settings.min_replicas > 1 and settings.applied_steps is AppliedSteps.ABORT
+        is_compared = settings.min_replicas > 1 and settings.applied_steps is not AppliedSteps.CARRY
         if not (is_compared and is_stable and len(self._job.services) == 1):
             return
+        if member.epoch and services[0].machine.state.groups[member.group].is_member:
+            self._flipped_step = self._job.invariants.saved_step + 3
+            member.state = compute_digest("flipped", member.name, self._world.now)
+
+    def _crash_after_reduce(self) -> None:
+        """Kill a member when it next applies an update. Often it, or another one, is corrupt."""
+
+        def kill_member(member: MemberProcess) -> None:
+            member.on_apply = None
+            kill = partial(self._kill_members, [member], is_silent=False)
+            member.schedule_action(self._world.draw_delay() / 2, self._bind_while_active(kill))
+
         for member in self._choose_member():
-            if member.epoch and services[0].machine.state.groups[member.group].is_member:
-                self._flipped_step = self._job.invariants.saved_step + 3
-                member.state = compute_digest("flipped", member.name, self._world.now)
+            (victim,) = self._random.choice(([member], self._choose_member()))
+            victim.on_apply = kill_member
+            if self._random.random() < 0.7:
+                self._corrupt_state(member)
 
     def _poison_gradient(self) -> None:
         for member in self._choose_member():

@@ -29,6 +29,7 @@ class MemberProcess(Process):
         self.disk = job.disks[group][rank]
         self.is_machine_off = self.is_hung = self.has_exited_cleanly = False
         self.has_non_finite_gradient = False
+        self.on_apply: Callable[[MemberProcess], None] | None = None
         self.state = self.saved_state = self._initial_state = initial_state
         self.saved_step = 0
         self._is_step_zero_saved = False
@@ -168,6 +169,11 @@ class MemberProcess(Process):
                 self.gradient = (command.batch_index, state)
                 is_finite, self.has_non_finite_gradient = not self.has_non_finite_gradient, False
                 self.send_reply(ranks.Computed(command.request_id, is_finite, seconds))
+                if command.verifies_state and self.state == self.saved_state:
+                    verified = ranks.StateVerified(command.request_id)
+                    self.schedule_action(
+                        self.world.draw_delay(), partial(self.send_reply, verified)
+                    )
 
         def finish_compute() -> None:
             self._is_computing, self._speculation = False, submit_gradient
@@ -180,6 +186,8 @@ class MemberProcess(Process):
         self._has_unsaved_step = self._is_speculation_valid = True
         self.state = self._applied = data_model.apply_update(self.state, update)
         self.recent_updates.append(update)
+        if self.on_apply:
+            self.on_apply(self)
         self._store_step(command, self.state, update)
 
     def _store_step(self, command: ranks.Apply | ranks.Reaffirm, state: str, update: str) -> None:
