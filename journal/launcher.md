@@ -26,6 +26,21 @@ member ends at once on its second SIGTERM, so forwarding would turn each drain i
 wrapper would also die before its child had drained. The launcher asks the service to drain, and
 signals only groups that the service cannot drain.
 
+## Duplicate launchers
+
+Problem: a drain named only the group, so stopping a duplicate launcher drained the other one's
+group. The first remedy was a guess: a group that was connected before the launcher started is
+another's. It failed when both launchers started at the same moment.
+
+Now the members get a launcher id, rank 0 sends it in `Hello`, and the service refuses a drain with
+another id. Three cases needed more than that:
+
+| Case | Rule |
+|---|---|
+| A group on several launchers | They use the round's id. Launcher 0's own id would also let a replaced launcher drain the next round. |
+| The same with `--restart-scope rank` | There is no round, so the drain of a higher rank's launcher is refused. It signals its rank, unless the group is draining after 0.5 s: a scheduler's SIGTERM plus its own would kill the rank. |
+| Two launchers of two ranks | One's rank 1 can join the other's rank 0, and a SIGTERM to it drains that group. A refused launcher signals only its rank 0. SIGKILL for all would turn every stop into a crash behind a wrapper that drops the variable. |
+
 ## Groups that span machines
 
 Problem: all launchers of a group need one new `MASTER_ADDR:MASTER_PORT` per start, before any

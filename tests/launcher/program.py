@@ -53,14 +53,19 @@ def check_process_group():
 
 
 def train(
-    steps=100_000, break_step=None, has_daemon=False, uses_torch=False, ignores_sigterm=False
+    steps=100_000,
+    break_step=None,
+    has_daemon=False,
+    uses_torch=False,
+    ignores_sigterm=False,
+    blocked_rank=None,
 ):
     if ignores_sigterm:
         signal.signal(signal.SIGTERM, signal.SIG_IGN)
     prefixes = ("MASTER_", "RANK", "WORLD_", "LOCAL_", "OMP_", "TORCHELASTIC_")
     variables = {name: value for name, value in os.environ.items() if name.startswith(prefixes)}
     record_event("started", variables=variables, daemon=start_daemon() if has_daemon else None)
-    if has_flag("block-start"):
+    if has_flag("block-start") or int(os.environ["EPOCHFENCE_RANK"]) == blocked_rank:
         block_forever()
     if uses_torch:
         check_process_group()
@@ -69,6 +74,10 @@ def train(
         for step in replica.iter_steps(steps):
             if has_flag("hang") and os.environ["EPOCHFENCE_RESTART_COUNT"] == "0":
                 block_forever()
+            if has_flag("pause"):
+                record_event("paused")
+                while has_flag("pause"):
+                    time.sleep(0.01)
             while step.index == (break_step or steps) and Path("hold-last-step").exists():
                 time.sleep(0.01)
             if step.index == break_step:

@@ -160,6 +160,31 @@ def test_stopping_a_duplicate_launcher_does_not_drain_the_running_group(workspac
     assert wait_for_steps(quorum, 0).epoch == before.epoch
 
 
+@pytest.mark.parametrize("scope", ["group", "rank"])
+@pytest.mark.parametrize("group_size", [1, 2])
+def test_duplicate_that_started_first_does_not_drain_the_other_launchers_group(
+    workspace, group_size, scope
+):
+    """With two ranks, the group consists of the owner's rank 0 and the duplicate's rank 1."""
+    service, quorum = workspace.start_service(1)
+    arguments = ("run", f"--quorum={quorum}", f"--group-size={group_size}", "--drain-timeout=2")
+    arguments += (f"--restart-scope={scope}",)
+    duplicate = workspace.start_command(
+        *arguments, "--data-dir=duplicate", *create_program_command(blocked_rank=0)
+    )
+    workspace.wait_for_event("started", rank=0)
+    owner = workspace.start_command(
+        *arguments, "--data-dir=owner", *create_program_command(blocked_rank=1)
+    )
+    wait_for_steps(quorum, 0)
+    duplicate.process.send_signal(signal.SIGINT)
+    assert duplicate.wait_for_exit() == 130
+    assert "was drained" not in service.stderr
+    assert len(pids := owner.get_child_pids()) == group_size and all(map(is_alive, pids))
+    if group_size == 1:  # The only copy of a second rank's shard was the duplicate's.
+        wait_for_steps(quorum, 0)
+
+
 def test_max_restarts_bounds_the_starts(workspace):
     command = ("--", "sh", "-c", "echo start; exit 1")
     launcher = workspace.run_command("run", "--max-restarts=1", *command, exit_code=8)

@@ -3,6 +3,7 @@
 import os
 import signal
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -10,6 +11,7 @@ import yaml
 from launcher.commands import REPOSITORY, create_program_command, wait_for_steps
 
 from epochfence.launcher.environment import reserve_port
+from epochfence.launcher.group import OWN_DRAIN_SECONDS
 
 FAKE_SRUN = """#!/usr/bin/env bash
 while [[ $1 == --* ]]; do shift; done
@@ -21,8 +23,8 @@ for index in 0 1 2 3; do wait -n || exit; done
 EXAMPLE = (sys.executable, str(REPOSITORY / "examples/train_numpy.py"), "--steps=20")
 
 
-def start_launcher(workspace, quorum, index, **program):
-    arguments = (f"--quorum={quorum}", "--group-size=2", f"--data-dir=machine-{index}")
+def start_launcher(workspace, quorum, index, *options, **program):
+    arguments = (f"--quorum={quorum}", "--group-size=2", f"--data-dir=machine-{index}", *options)
     command = create_program_command(**program)
     return workspace.start_command("run", *arguments, *command, SLURM_PROCID=index, SLURM_NTASKS=4)
 
@@ -59,6 +61,35 @@ def test_replaced_machine_rejoins_its_group(workspace, number):
     start_launcher(workspace, quorum, 2)
     wait_for_steps(quorum, 0, 1)
     assert len(workspace.get_events("started", group=1, rank=1)) == 2
+
+
+@pytest.mark.parametrize("index", [2, 3])
+def test_every_launcher_of_a_group_drains_it_through_the_service(workspace, index):
+    service, quorum = workspace.start_service(2, "--min-replicas=1")
+    launchers = [start_launcher(workspace, quorum, i, ignores_sigterm=True) for i in range(4)]
+    wait_for_steps(quorum, 0, 1)
+    launchers[index].process.terminate()
+    assert launchers[index].wait_for_exit() == 143
+    service.wait_for_matches("group 1 was drained")
+    assert "--drain-timeout" not in launchers[index].stderr
+
+
+@pytest.mark.parametrize("is_member_signalled", [False, True])
+def test_launcher_of_a_higher_rank_drains_its_group_with_rank_scope(workspace, is_member_signalled):
+    service, quorum = workspace.start_service(2, "--min-replicas=1")
+    launchers = [start_launcher(workspace, quorum, i, "--restart-scope=rank") for i in range(4)]
+    wait_for_steps(quorum, 0, 1)
+    if is_member_signalled:  # As by Slurm. The drain then waits for group 0's step.
+        workspace.set_flag("pause-0")
+        workspace.wait_for_event("paused")
+        os.kill(workspace.wait_for_event("started", group=1, rank=1).pid, signal.SIGTERM)
+    launchers[3].process.terminate()
+    if is_member_signalled:
+        time.sleep(4 * OWN_DRAIN_SECONDS)
+        (workspace.directory / "pause-0").unlink()
+    assert [launcher.wait_for_exit() for launcher in launchers[2:]] == [0, 143]
+    service.wait_for_matches("group 1 was drained")
+    assert "--drain-timeout" not in launchers[3].stderr
 
 
 def test_torchrun_starts_one_launcher_per_member(workspace):

@@ -62,6 +62,7 @@ def create_rank_environment(
     rank: int,
     master: Address | None,
     restart_count: int,
+    launcher_id: str,
 ) -> dict[str, str]:
     local_rank = rank - assignment.ranks.start
     local_index = assignment.first_local_index + local_rank
@@ -70,6 +71,7 @@ def create_rank_environment(
         "EPOCHFENCE_RANK": rank,
         "EPOCHFENCE_LOCAL_INDEX": local_index,
         "EPOCHFENCE_RESTART_COUNT": restart_count,
+        "EPOCHFENCE_LAUNCHER_ID": launcher_id,
         "RANK": rank,
         # Under Slurm and torchrun, scripts expect an index that is unique on the machine.
         "LOCAL_RANK": local_rank if settings.position.local_index is None else local_index,

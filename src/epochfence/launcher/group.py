@@ -25,6 +25,8 @@ logger = logging.getLogger(__name__)
 CHECK_SECONDS = 0.05
 STALE_STATUS_SECONDS = 0.25
 """A status from this soon after a start may describe the previous processes."""
+OWN_DRAIN_SECONDS = 0.5
+"""A member that a scheduler has signalled requests its drain within this time."""
 UNCAUGHT_EXCEPTION_EXIT_CODE = 1
 
 
@@ -43,7 +45,12 @@ class GroupSupervisor:
         assignment: Assignment,
         environment: Mapping[str, str],
         watcher: StatusWatcher,
+        launcher_id: str,
+        *,
+        has_leader: bool,
     ) -> None:
+        """`has_leader` tells whether this launcher runs rank 0 of the group."""
+        self._launcher_id, self._has_leader = launcher_id, has_leader
         self._settings, self._assignment = settings, assignment
         self._environment, self._watcher = environment, watcher
         self.group = assignment.group
@@ -59,8 +66,6 @@ class GroupSupervisor:
         self._recorders: dict[int, ExceptionRecorder] = {}
         self._raising_rank: int | None = None
         self._is_stopping = False
-        self._is_duplicate = watcher.get_group_state(self.group) in CONNECTED_STATES
-        """The group's session at the service predates this launcher, so it is another's."""
 
     @property
     def is_running(self) -> bool:
@@ -71,7 +76,7 @@ class GroupSupervisor:
 
     async def supervise_ranks(self) -> Outcome:
         """Restart the ranks until they exit with code 0. Cancelling this kills them."""
-        if self._is_duplicate:
+        if self._watcher.get_group_state(self.group) in CONNECTED_STATES:
             self._log_event(logging.WARNING, "another launcher or process already runs this group")
         while not self._is_stopping:
             started_at = time.monotonic()
@@ -143,14 +148,17 @@ class GroupSupervisor:
         if self.rendezvous is None:
             return master
         self._log_event(logging.INFO, "waiting for the group's other launchers")
-        return await self.rendezvous.join_round(master)
+        start = await self.rendezvous.join_round(master)
+        # The launchers of a round share one id, so each may drain that round and no other.
+        self._launcher_id = f"{start.round_id:016x}"
+        return start.master
 
     async def _start_rank(
         self, rank: int, master: Address | None, stack: AsyncExitStack
     ) -> ChildProcess:
         settings, prefix = self._settings, f"[group {self.group} rank {rank}] "
         variables = create_rank_environment(
-            settings, self._assignment, rank, master, self.failures.total_count
+            settings, self._assignment, rank, master, self.failures.total_count, self._launcher_id
         )
         self._recorders[rank] = ExceptionRecorder(
             create_line_writer(STDERR, "" if settings.prefix_mode is PrefixMode.NONE else prefix)
@@ -182,7 +190,6 @@ class GroupSupervisor:
                 return round_end.reason
             if watcher.requested_at > started_at + STALE_STATUS_SECONDS:
                 state = watcher.get_group_state(self.group)
-                self._is_duplicate &= state in CONNECTED_STATES
                 if fault := self.health.find_fault(state, watcher.requested_at):
                     return fault
             await asyncio.wait(running, timeout=CHECK_SECONDS, return_when=asyncio.FIRST_COMPLETED)
@@ -196,7 +203,6 @@ class GroupSupervisor:
 
         The service drains the group. A scheduler may already have signalled the members, and a
         second SIGTERM would end them at once, so only groups that it cannot drain get one.
-        A duplicate also gets one, since the service would drain the other launcher's group.
         """
         self._is_stopping = True
         if self.rendezvous:
@@ -206,9 +212,29 @@ class GroupSupervisor:
         answer = None
         await self._watcher.refresh_status()
         is_reachable = time.monotonic() - self._watcher.requested_at < REQUEST_TIMEOUT_SECONDS
-        if is_reachable and not self._is_duplicate:
+        if is_reachable:
             with suppress(RefusedError):
-                command = Drain(self.group, force=True)
+                command = Drain(self.group, force=True, launcher_id=self._launcher_id)
                 answer = await self._watcher.send_command(command, self._settings.drain_timeout)
-        if not (isinstance(answer, CommandResult) and answer.is_successful):
+        result = answer if isinstance(answer, CommandResult) else CommandResult(False, "")
+        if result.is_successful:
+            return
+        if self._launcher_id in result.text:  # Only the refusal of a foreign group names the id.
+            await self._stop_ranks_of_foreign_group()
+        else:
             self._signal_ranks(signal.SIGTERM)
+
+    async def _stop_ranks_of_foreign_group(self) -> None:
+        """Stop the ranks of a group whose connected rank 0 has another launcher id.
+
+        This launcher is a duplicate, or runs only higher ranks with `--restart-scope rank`.
+        """
+        await asyncio.sleep(OWN_DRAIN_SECONDS)
+        await self._watcher.refresh_status()
+        if self._watcher.get_group_state(self.group) not in CONNECTED_STATES - {"draining"}:
+            return
+        if not self._has_leader:
+            self._signal_ranks(signal.SIGTERM)
+        elif 0 in self._processes:
+            # A duplicate's higher rank may have joined the other rank 0, and would drain it.
+            self._processes[0].send_signal(signal.SIGTERM)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import secrets
 import signal
 import time
 from collections.abc import Callable, Coroutine, Iterable
@@ -159,8 +160,17 @@ class Launcher:
     def _start_groups(self, assignments: list[Assignment], member_count: int) -> None:
         settings, quorum = self._settings, self._watcher.quorum
         environment = create_job_environment(settings, quorum, member_count)
+        launcher_id = secrets.token_hex(8)
+        led_groups = {each.group for each in assignments if 0 in each.ranks}
         for assignment in assignments:
-            group = GroupSupervisor(settings, assignment, environment, self._watcher)
+            group = GroupSupervisor(
+                settings,
+                assignment,
+                environment,
+                self._watcher,
+                launcher_id,
+                has_leader=assignment.group in led_groups,
+            )
             self._groups[group] = asyncio.create_task(group.supervise_ranks())
             if group.rendezvous:
                 self._start_task(group.rendezvous.maintain_connection(quorum, settings.token))

@@ -132,7 +132,7 @@ class RendezvousClient:
     def __init__(self, group: int, index: int, count: int) -> None:
         self._state = LauncherState(group, index, count, secrets.randbits(62))
         self._connection: Connection[ServerMessage] | None = None
-        self._masters: asyncio.Queue[Address] = asyncio.Queue()
+        self._starts: asyncio.Queue[StartRound] = asyncio.Queue()
         self._refusal: Refusal | None = None
         self.round_end: EndRound | None = None
 
@@ -165,7 +165,7 @@ class RendezvousClient:
         match message:
             case StartRound() if self._state.is_ready:
                 self._state = replace(self._state, round_id=message.round_id, is_ready=False)
-                self._masters.put_nowait(message.master)
+                self._starts.put_nowait(message)
             case EndRound() if message.round_id == self._state.round_id:
                 if self.round_end is None or self.round_end.is_draining:
                     self.round_end = message
@@ -177,11 +177,11 @@ class RendezvousClient:
         if self._connection:
             self._connection.send_message(state)
 
-    async def join_round(self, master: Address | None) -> Address:
-        """Wait for the group's other launchers, and return the address that launcher 0 gave."""
+    async def join_round(self, master: Address | None) -> StartRound:
+        """Wait for the group's other launchers. The result has the address that launcher 0 gave."""
         self.round_end = None
         self._report_state(replace(self._state, round_id=None, is_ready=True, master=master))
-        return await self._masters.get()
+        return await self._starts.get()
 
     def leave_round(self) -> None:
         self._report_state(replace(self._state, round_id=None, is_ready=False))
