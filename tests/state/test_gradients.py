@@ -1,3 +1,5 @@
+import weakref
+
 import ml_dtypes
 import numpy as np
 import pytest
@@ -30,6 +32,8 @@ def test_update_has_the_stored_values_as_read_only_views():
     for name, array in gradients.items():
         view = update.gradients[name]
         assert np.array_equal(view, array.astype(view.dtype)) and not view.flags.writeable
+        assert isinstance(view, np.ndarray)
+    assert list(update.gradients) == sorted(gradients)
     assert update.gradients["narrow"].dtype == np.float32
     checksums = {update.seal(UpdateLink(1, "a", "", 2, each)).checksum for each in (None, 1, 1.0)}
     assert len(checksums) == 2
@@ -69,3 +73,37 @@ def test_buffer_is_reused_only_when_no_view_references_it():
     assert not np.shares_memory(other.segments[0], np.asarray(view))
     del view
     assert buffer.create_update().segments[0][5] == 7.0
+
+
+@pytest.mark.parametrize("element_count", [5, 1 << 18])
+def test_chunk_set_is_emptied_when_its_update_is_collected(element_count):
+    update = GradientBuffer({"a": np.zeros(element_count, np.float32)}).create_update()
+    update.segments[0][:] = np.arange(element_count)
+    manifest, chunk_set = update.seal(UpdateLink(1, "a", "", 2)), update.chunk_set
+    assert len(chunk_set.chunks) == manifest.chunk_count
+    assert all(manifest.verify_chunk(*entry) for entry in chunk_set.chunks.items())
+    del update
+    assert not chunk_set.chunks
+
+
+def test_chunk_in_an_upload_does_not_prevent_reuse_of_the_buffer():
+    buffer = GradientBuffer({"a": np.zeros(1 << 18, np.float32)})
+    update = buffer.create_update()
+    update.seal(UpdateLink(1, "a", "", 2))
+    chunk = update.chunk_set.chunks[0]
+    del update
+    assert np.shares_memory(buffer.create_update().segments[0], np.asarray(chunk))
+
+
+def test_released_gradient_is_freed_and_cannot_be_reduced():
+    gradients = create_gradients()
+    buffer = GradientBuffer(gradients)
+    buffer.store(gradients)
+    expected = [segment.copy() for segment in buffer.segments]
+    memory = weakref.ref(buffer.segments[0].base)
+    buffer.release_memory()
+    assert memory() is None
+    with pytest.raises(AssertionError, match="no gradient is stored"):
+        _ = buffer.segments
+    assert buffer.store(gradients)
+    assert all(map(np.array_equal, buffer.segments, expected))

@@ -1,9 +1,13 @@
 """A member's retained gradient, and the update that the all-reduce makes of it."""
 
 import math
+import weakref
 from collections.abc import Mapping
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cache, cached_property
+from itertools import compress, groupby
+from operator import attrgetter
+from typing import Any
 
 import numpy as np
 
@@ -27,59 +31,70 @@ BLOCK_BYTES = 4 << 20
 """A block is copied and then range-checked while it is in the cache."""
 MIN_PARALLEL_PIECE_BYTES = 256 << 10
 """With smaller pieces, threads spend their time handing over the GIL."""
+_STORED_DTYPES = {"float32": 4, "float64": 8, "complex64": 8, "complex128": 16}
+"""In the order of preference, with their item sizes."""
 _WIDE_DTYPES = ("float64", "complex128")
 
 
-def _choose_stored_dtype(name: str, array: Array) -> str:
-    """Return the dtype in which the gradient `array` is summed."""
-    if array.dtype.kind in "biu":
-        return "float64"
-    for candidate in ("float32", "float64", "complex64", "complex128"):
-        if np.can_cast(array.dtype, candidate):
-            return candidate
-    raise ConfigurationError(
-        f"gradient {name!r} has dtype {array.dtype}, expected a number of at most 64 bits"
-    )
+@cache
+def _describe_dtype(dtype: np.dtype[Any]) -> tuple[str, str | None]:
+    """Return the name of `dtype`, and that of the dtype in which it is summed if there is one."""
+    if dtype.kind in "biu":
+        return str(dtype), "float64"
+    return str(dtype), next((name for name in _STORED_DTYPES if np.can_cast(dtype, name)), None)
 
 
-def _get_byte_count(spec: TensorSpec) -> int:
-    return math.prod(spec.shape) * spec.item_bytes
+class _Packing:
+    """The positions of `tensors` in a buffer. The float64 segment is first, which aligns both."""
 
+    def __init__(self, tensors: tuple[TensorSpec, ...]) -> None:
+        self.tensors = tensors
+        sizes = [math.prod(spec.shape) * spec.item_bytes for spec in tensors]
+        self.byte_count = sum(sizes)
+        self.wide_bytes = sum(compress(sizes, (spec.dtype in _WIDE_DTYPES for spec in tensors)))
 
-def _count_wide_bytes(tensors: tuple[TensorSpec, ...]) -> int:
-    return sum(_get_byte_count(spec) for spec in tensors if spec.dtype in _WIDE_DTYPES)
+    @cached_property
+    def _runs(self) -> list[tuple[str, slice, list[tuple[str, slice, tuple[int, ...]]]]]:
+        """Per run of one dtype: its bytes, and the name, elements and shape of each tensor."""
+        runs, start = [], 0
+        for dtype, specs in groupby(self.tensors, attrgetter("dtype")):
+            entries, end = [], 0
+            for spec in specs:
+                first, end = end, end + math.prod(spec.shape)
+                entries.append((spec.name, slice(first, end), spec.shape))
+            byte_count = end * _STORED_DTYPES[dtype]
+            runs.append((dtype, slice(start, start + byte_count), entries))
+            start += byte_count
+        return runs
 
+    def split_segments(self, buffer: Array) -> list[Array]:
+        narrow, wide = buffer[self.wide_bytes :], buffer[: self.wide_bytes]
+        return [each for each in (narrow.view(np.float32), wide.view(np.float64)) if each.size]
 
-def _split_segments(buffer: Array, wide_bytes: int) -> list[Array]:
-    """The float64 segment is first in `buffer`, which aligns both."""
-    segments = (buffer[wide_bytes:].view(np.float32), buffer[:wide_bytes].view(np.float64))
-    return [segment for segment in segments if segment.size]
-
-
-def _create_views(tensors: tuple[TensorSpec, ...], buffer: Array) -> dict[str, Array]:
-    views, offset = {}, 0
-    for spec in tensors:
-        end = offset + _get_byte_count(spec)
-        views[spec.name] = buffer[offset:end].view(spec.dtype).reshape(spec.shape)
-        offset = end
-    return views
+    def create_views(self, buffer: Array) -> dict[str, Array]:
+        """Return the tensors in `buffer`, in the order of their names."""
+        views = {}
+        for dtype, byte_range, entries in self._runs:
+            flat = buffer[byte_range].view(dtype)
+            for name, elements, shape in entries:
+                views[name] = flat[elements] if len(shape) == 1 else flat[elements].reshape(shape)
+        return views if len(self._runs) == 1 else dict(sorted(views.items()))
 
 
 class Update:
     """The mean gradient of one step. `segments` must not change after `seal`."""
 
-    def __init__(self, tensors: tuple[TensorSpec, ...], buffer: Array, wide_bytes: int) -> None:
-        self._tensors = tensors
+    def __init__(self, packing: _Packing, buffer: Array) -> None:
+        self._packing = packing
         self._buffer = buffer
         self._manifest: Manifest | None = None
-        self.segments = _split_segments(buffer, wide_bytes)
+        self.segments = packing.split_segments(buffer)
         self.byte_count = len(buffer)
 
     @classmethod
     def from_manifest(cls, manifest: Manifest, pool: BufferPool) -> "Update":
         """Return a sealed update whose `chunks` the caller fills."""
-        buffer = pool.acquire_buffer(manifest.byte_count)
-        update = cls(manifest.tensors, buffer, _count_wide_bytes(manifest.tensors))
+        update = cls(_Packing(manifest.tensors), pool.acquire_buffer(manifest.byte_count))
         update._manifest = manifest
         return update
 
@@ -98,11 +113,22 @@ class Update:
         """Read-only views, in the order of their names."""
         read_only = self._buffer.view()
         read_only.flags.writeable = False
-        return dict(sorted(_create_views(self._tensors, read_only).items()))
+        return self._packing.create_views(read_only)
 
     @cached_property
     def chunks(self) -> list[memoryview]:
         return split_chunks(self._buffer.data, choose_chunk_bytes(self.byte_count, is_update=True))
+
+    @cached_property
+    def chunk_set(self) -> ChunkSet:
+        """The chunks of the sealed update. They are removed when the update is collected.
+
+        They do not keep the buffer from its pool, so a slow upload forces no second allocation.
+        """
+        memory = self._buffer if self._buffer.base is None else self._buffer.base
+        chunks = dict(enumerate(split_chunks(memoryview(memory), self.manifest.chunk_bytes)))
+        weakref.finalize(self, chunks.clear)
+        return ChunkSet(self.manifest, chunks)
 
     def create_apply_argument(self, link: UpdateLink) -> dict[str, Array]:
         """Return the `gradients` argument of `apply_update`."""
@@ -126,16 +152,36 @@ class Update:
             )
         chunk_bytes = choose_chunk_bytes(self.byte_count, is_update=True)
         digests = compute_digests(self.chunks)
-        self._manifest = Manifest(self._tensors, self.byte_count, chunk_bytes, digests, link)
+        tensors = self._packing.tensors
+        self._manifest = Manifest(tensors, self.byte_count, chunk_bytes, digests, link)
         return self._manifest
 
 
 @dataclass(frozen=True)
 class _Block:
-    pieces: list[tuple[str, int, Array]]
-    """Name, first element and destination. A whole tensor's destination has its shape."""
+    pieces: list[tuple[int, int, Array]]
+    """Tensor index, first element and destination. A whole tensor's destination has its shape."""
     values: Array
     limit: float
+
+
+def _plan_blocks(packing: _Packing, buffer: Array) -> list[_Block]:
+    blocks, pieces = [], []
+    block_start = offset = 0
+    views = packing.create_views(buffer)
+    for index, spec in enumerate(packing.tensors):
+        view, block_size = views[spec.name], BLOCK_BYTES // spec.item_bytes
+        for start in range(0, view.size, block_size):
+            piece = view if view.size <= block_size else view.reshape(-1)[start:][:block_size]
+            pieces.append((index, start, piece))
+            offset += piece.nbytes
+            is_segment_end = offset in (packing.wide_bytes, packing.byte_count)
+            if is_segment_end or offset - block_start >= BLOCK_BYTES:
+                values = buffer[block_start:offset].view(view.real.dtype)
+                limit = float(np.finfo(values.dtype).max) / (2 * MAX_GROUP_COUNT)
+                blocks.append(_Block(pieces, values, limit))
+                block_start, pieces = offset, []
+    return blocks
 
 
 class GradientBuffer:
@@ -145,51 +191,43 @@ class GradientBuffer:
         if not isinstance(gradients, Mapping) or not all(isinstance(key, str) for key in gradients):
             raise ConfigurationError("gradients must be a mapping from str to numpy.ndarray")
         arrays = {name: np.asarray(gradients[name]) for name in sorted(gradients)}
-        self._signatures = {name: (array.shape, array.dtype) for name, array in arrays.items()}
         submitted, stored = [], []
         for name, array in arrays.items():
-            dtype = _choose_stored_dtype(name, array)
-            submitted.append(TensorSpec(name, str(array.dtype), array.shape, array.itemsize))
-            stored.append(TensorSpec(name, dtype, array.shape, np.dtype(dtype).itemsize))
+            dtype, stored_dtype = _describe_dtype(array.dtype)
+            if stored_dtype is None:
+                raise ConfigurationError(
+                    f"gradient {name!r} has dtype {dtype}, expected a number of at most 64 bits"
+                )
+            submitted.append(TensorSpec(name, dtype, array.shape, array.itemsize))
+            stored.append(TensorSpec(name, stored_dtype, array.shape, _STORED_DTYPES[stored_dtype]))
         self.layout_digest = compute_layout_digest(submitted)
-        self._tensors = tuple(sorted(stored, key=lambda spec: spec.dtype not in _WIDE_DTYPES))
-        self._wide_bytes = _count_wide_bytes(self._tensors)
-        self.byte_count = sum(map(_get_byte_count, self._tensors))
-        buffer = allocate_buffer(self.byte_count)
-        self.segments = _split_segments(buffer, self._wide_bytes)
-        self._blocks = self._plan_blocks(buffer)
-        piece_count = sum(len(block.pieces) for block in self._blocks)
-        is_parallel = self.byte_count >= piece_count * MIN_PARALLEL_PIECE_BYTES
-        self._parallel_bytes = self.byte_count if is_parallel else 0
+        stored.sort(key=lambda spec: spec.dtype not in _WIDE_DTYPES)
+        self._packing = _Packing(tuple(stored))
+        self._signatures = {spec.name: (spec.shape, arrays[spec.name].dtype) for spec in stored}
+        self.byte_count = self._packing.byte_count
+        self.release_memory()
+
+    def release_memory(self) -> None:
+        """Discard the stored gradient, and free the buffer that the next update would reuse."""
+        self._buffer: Array | None = None
+        self._blocks: list[_Block] = []
         self._pool = BufferPool(max_free_count=1)
 
-    def _plan_blocks(self, buffer: Array) -> list[_Block]:
-        blocks, pieces = [], []
-        block_start = offset = 0
-        for name, view in _create_views(self._tensors, buffer).items():
-            block_size = BLOCK_BYTES // view.itemsize
-            for start in range(0, view.size, block_size):
-                piece = view if view.size <= block_size else view.reshape(-1)[start:][:block_size]
-                pieces.append((name, start, piece))
-                offset += piece.nbytes
-                is_segment_end = offset in (self._wide_bytes, self.byte_count)
-                if is_segment_end or offset - block_start >= BLOCK_BYTES:
-                    values = buffer[block_start:offset].view(view.real.dtype)
-                    limit = float(np.finfo(values.dtype).max) / (2 * MAX_GROUP_COUNT)
-                    blocks.append(_Block(pieces, values, limit))
-                    block_start, pieces = offset, []
-        return blocks
+    @property
+    def segments(self) -> list[Array]:
+        assert self._buffer is not None, "no gradient is stored"
+        return self._packing.split_segments(self._buffer)
 
-    def _validate_gradients(self, gradients: Mapping[str, Array]) -> dict[str, Array]:
+    def validate_gradients(self, gradients: Mapping[str, Array]) -> list[Array]:
+        """Return the arrays in the order of the buffer. Raises ConfigurationError."""
         if not isinstance(gradients, Mapping):
             raise ConfigurationError(f"gradients is a {type(gradients).__name__}, expected a dict")
         if gradients.keys() != self._signatures.keys():
             name = min(gradients.keys() ^ self._signatures.keys(), key=repr)
             problem = "was not in the first submission" if name in gradients else "is missing"
             raise ConfigurationError(f"gradient {name!r} {problem}")
-        arrays = {}
-        for name, (shape, dtype) in self._signatures.items():
-            array = arrays[name] = np.asarray(gradients[name])
+        arrays = [np.asarray(gradients[name]) for name in self._signatures]
+        for array, (name, (shape, dtype)) in zip(arrays, self._signatures.items(), strict=True):
             if array.shape != shape or array.dtype != dtype:
                 raise ConfigurationError(
                     f"gradient {name!r} is {array.dtype}{list(array.shape)}, "
@@ -199,20 +237,25 @@ class GradientBuffer:
 
     def store(self, gradients: Mapping[str, Array]) -> bool:
         """Copy `gradients`. Returns False if a value is not finite or could overflow a sum."""
-        arrays = self._validate_gradients(gradients)
+        arrays = self.validate_gradients(gradients)
+        if self._buffer is None:
+            self._buffer = allocate_buffer(self.byte_count)
+            self._blocks = _plan_blocks(self._packing, self._buffer)
 
         def store_block(block: _Block) -> bool:
             with np.errstate(all="ignore"):
-                for name, start, destination in block.pieces:
-                    array = arrays[name]
+                for index, start, destination in block.pieces:
+                    array = arrays[index]
                     if destination.size == array.size:
                         destination[...] = array
                     else:
                         copy_elements(array, start, destination, to_flat=True)
                 return bool(block.values.max() <= block.limit >= -block.values.min())
 
-        return all(map_parallel(store_block, self._blocks, self._parallel_bytes))
+        piece_count = sum(len(block.pieces) for block in self._blocks)
+        is_parallel = self.byte_count >= piece_count * MIN_PARALLEL_PIECE_BYTES
+        return all(map_parallel(store_block, self._blocks, self.byte_count if is_parallel else 0))
 
     def create_update(self) -> Update:
         """Return an update with uninitialized segments of the same sizes."""
-        return Update(self._tensors, self._pool.acquire_buffer(self.byte_count), self._wide_bytes)
+        return Update(self._packing, self._pool.acquire_buffer(self.byte_count))
