@@ -125,7 +125,7 @@ class Update:
 
         They do not keep the buffer from its pool, so a slow upload forces no second allocation.
         """
-        memory = self._buffer if self._buffer.base is None else self._buffer.base
+        memory: Any = self._buffer if self._buffer.base is None else self._buffer.base
         chunks = dict(enumerate(split_chunks(memoryview(memory), self.manifest.chunk_bytes)))
         weakref.finalize(self, chunks.clear)
         return ChunkSet(self.manifest, chunks)
