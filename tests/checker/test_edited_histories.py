@@ -296,6 +296,14 @@ def reissue_saved_batch(history: History) -> None:
     append_epoch(history)["schedule"]["returned"].append(0)
 
 
+@breaks_promise("P8", "epoch 1 issues a batch a second time")
+def ignore_batch_position(history: History) -> None:
+    for events in history.files.values():
+        for event in events:
+            if event.get("body", {}).get("type") == "Hello":
+                event["body"]["batch_position"] = {"batch_count": 2, "pending_batch_indexes": [1]}
+
+
 @pytest.mark.parametrize(("promise", "text", "edit"), EDITS, ids=[e[2].__name__ for e in EDITS])
 def test_edit_violates_exactly_one_promise(
     history: History, tmp_path: Path, promise: str, text: str, edit: Edit

@@ -30,9 +30,12 @@ class ResumedTrainer(Trainer):
 
     def create_state(self):
         state = super().create_state()
-        load_export(self.export_path, self.rank, state)
+        self.export_info = load_export(self.export_path, self.rank, state)
         state["step_index"][...] = 0
         return state
+
+    def create_replica(self):
+        return super().create_replica(batch_position=self.export_info.batch_position)
 
 
 def apply_update(state, gradients, step_index):
@@ -82,6 +85,57 @@ def test_export_records_the_pending_batches_of_a_removed_group(start_job, tmp_pa
     assert expected and info.pending_batch_indexes == expected
     assert info.batch_position == BatchPosition(3 * info.step - len(expected), expected)
     assert read_export(tmp_path / "export", 0)[1] == info
+
+
+def test_chain_of_three_jobs_consumes_every_batch_once(create_job, start_job, tmp_path):
+    options = {"service_options": {"batch_lookahead": 1024}}
+    first = start_job(**options)
+    first.remove_group(1)
+    first.wait_for_more_steps(20)
+    first_info = export_from_service(first.addresses, first.token, tmp_path / "first")
+    first.wait_for_event("saved", index=first_info.step)
+    first.kill(*first.nodes)
+    rows = {event.index: event.batch_indexes for event in first.get_events("saved")}
+    batches = [batch for step in range(1, first_info.step + 1) for batch in rows[step].values()]
+
+    # The second job ends before it has consumed the first one's pending batches.
+    second = create_job(ResumedTrainer, export_path=f"{tmp_path}/first", final_step=5, **options)
+    second.set_trainer(*second.get_members(0), final_step=2)
+    second.start_all()
+    second.wait_for_success()
+    second_info = export_from_disks([second.directory / "data"], tmp_path / "second")
+    batches += second.get_saved_batches()
+    assert second_info.batch_count == len(batches)
+    pending = set(second_info.pending_batch_indexes)
+    assert pending and pending < set(first_info.pending_batch_indexes)
+
+    third = create_job(
+        ResumedTrainer, export_path=f"{tmp_path}/second", group_count=2, final_step=len(pending)
+    )
+    third.start_all()
+    third.wait_for_success()
+    batches += third.get_saved_batches()
+    assert sorted(batches) == list(range(len(batches)))
+
+
+class PositionedTrainer(Trainer):
+    batch_position = ""
+
+    def create_replica(self):
+        return super().create_replica(batch_position=self.batch_position)
+
+
+def test_most_common_batch_position_starts_a_job_and_none_changes_a_resumed_one(create_job):
+    job = create_job(PositionedTrainer, batch_position="1000:7,500", final_step=2, min_replicas=3)
+    job.set_trainer(*job.get_members(0), batch_position="50")
+    job.start_all()
+    job.wait_for_success()
+    job.set_trainer(*job.get_all_members(), batch_position="2000", final_step=4)
+    job.restart(*job.nodes)
+    job.wait_for_success()
+    batches = job.get_saved_batches()
+    assert job.get_events("saved", index=4)
+    assert batches == [7, 500, *range(1002, 1000 + len(batches))]
 
 
 def test_export_continues_across_an_epoch_change(start_job, tmp_path, monkeypatch):
@@ -135,7 +189,7 @@ def test_finished_job_is_exported_and_starts_a_new_job(create_job, start_job, tm
         # The first step's gradients and update both start from the exported weights.
         weight = job.wait_for_event("saved", index=12, rank=rank).weight
         first = resumed.wait_for_event("saved", index=1, rank=rank)
-        mean = np.mean([0.25 * weight + batch for batch in first.batch_indexes.values()])
+        mean = np.mean([0.25 * weight + batch % 101 for batch in first.batch_indexes.values()])
         assert first.weight == pytest.approx(compute_next_weights(weight, mean))
 
 

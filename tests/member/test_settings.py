@@ -25,6 +25,7 @@ def create_replica(create_job, tmp_path):
         ({"quorum": "localhost:65536"}, "quorum='localhost:65536'"),
         ({"group": None}, "set EPOCHFENCE_GROUP"),
         ({"group": -1}, "group=-1"),
+        ({"batch_position": "3:7"}, "batch_position='3:7'"),
         ({"group": 1.5}, "group=1.5"),
         ({"group": 2**64}, f"group={2**64}"),
         ({"rank": 1}, "rank=1 and group_size=1"),

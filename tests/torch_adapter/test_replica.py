@@ -123,6 +123,17 @@ def test_export_resumes_training_and_loads_into_a_model(cluster, tmp_path):
     LocalMember(resumed).assert_equal(objects)
 
 
+def test_loader_continues_from_a_batch_position(cluster):
+    objects, samples = create_objects(), []
+    with Replica(*objects, batch_position="4:1,3") as replica:
+        loader = replica.create_loader(range(100), 2, shuffle=False)
+        for step, batch in replica.iter_batches(loader, steps=4):
+            samples.append((loader.count_consumed_samples(step), batch.tolist()))
+            compute_gradients(objects[0])
+            replica.submit_gradients()
+    assert samples == [(8, [2, 3]), (10, [6, 7]), (12, [12, 13]), (14, [14, 15])]
+
+
 def test_export_of_a_sharded_group_loads_into_a_plain_model(tmp_path):
     command = [sys.executable, sharded_worker.__file__, str(tmp_path)]
     with Cluster(tmp_path, group_count=1, group_size=2, command=command) as cluster:

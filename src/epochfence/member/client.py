@@ -82,6 +82,7 @@ class MemberClient:
                 len(settings.quorum) == 1,
                 environment,
                 settings.launcher_id,
+                settings.batch_position,
             )
             self._leader = Leader(
                 settings, identity, memory, self._handle_command, self._refusals, self.history

@@ -29,6 +29,7 @@ from epochfence.protocol.records import (
     ProgressMemory,
     find_stripe,
 )
+from epochfence.protocol.schedule import BatchPosition
 from epochfence.protocol.service_messages import FromService, Leave, Ping, Refusal
 
 HEARTBEAT_SECONDS = 0.1
@@ -49,6 +50,7 @@ class LeaderIdentity:
     has_single_service_address: bool = True
     environment: dict[str, str] = field(default_factory=dict)
     launcher_id: str | None = None
+    batch_position: BatchPosition | None = None
 
 
 class GroupMachine:
@@ -119,6 +121,7 @@ class GroupMachine:
             self.context.membership.term,
             self.is_service_responsive,
             identity.launcher_id,
+            identity.batch_position,
         )
 
     def _handle_welcome(self, session: int, welcome: messages.Welcome) -> None:

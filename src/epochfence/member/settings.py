@@ -10,6 +10,7 @@ from typing import TypedDict, TypeVar, Unpack
 from epochfence.errors import ConfigurationError
 from epochfence.protocol.handshake import load_token
 from epochfence.protocol.records import MAX_GROUP_COUNT, Address, parse_addresses
+from epochfence.protocol.schedule import BatchPosition, parse_batch_position
 
 ValueT = TypeVar("ValueT")
 DEFAULT_DATA_DIRECTORY = Path(".epochfence")
@@ -31,6 +32,7 @@ class SettingKeywords(TypedDict, total=False):
     heal_rate_limit: float | None
     stall_timeout: float | None
     history_dir: str | Path | None
+    batch_position: BatchPosition | str | None
 
 
 @dataclass(frozen=True)
@@ -49,6 +51,8 @@ class MemberSettings:
     history_directory: Path | None = None
     launcher_id: str | None = None
     """Identifies the `epochfence run` process that started this member."""
+    batch_position: BatchPosition | None = None
+    """The batches that earlier jobs have consumed."""
 
 
 def parse_port_range(text: str) -> range:
@@ -116,4 +120,5 @@ def load_settings(**keywords: Unpack[SettingKeywords]) -> MemberSettings:
         read_setting("stall_timeout", _parse_positive),
         read_setting("history_dir", Path),
         read_setting("launcher_id", str),
+        read_setting("batch_position", parse_batch_position),
     )

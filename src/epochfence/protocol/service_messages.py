@@ -22,6 +22,7 @@ from epochfence.protocol.records import (
     Term,
     TransferRecord,
 )
+from epochfence.protocol.schedule import BatchPosition
 from epochfence.protocol.status import Status
 
 # Member to service.
@@ -40,6 +41,8 @@ class Hello(Message, frozen=True):
     is_probe: bool = False
     """The sender has a responsive session with the service of `term`."""
     launcher_id: str | None = None
+    batch_position: BatchPosition | None = None
+    """The batches that earlier jobs have consumed. It is read only until step 0 is saved."""
 
 
 class Report(Message, frozen=True):

@@ -1,5 +1,7 @@
 """Epoch changes: choose the groups, have the proposal synced, then start the epoch."""
 
+import collections
+
 from msgspec.structs import replace
 
 from epochfence.protocol.records import (
@@ -7,7 +9,7 @@ from epochfence.protocol.records import (
     EpochRecord,
     Schedule,
 )
-from epochfence.protocol.schedule import plan_schedule
+from epochfence.protocol.schedule import BatchPosition, create_initial_schedule, plan_schedule
 from epochfence.protocol.service_messages import Propose
 from epochfence.quorum import transfers
 from epochfence.quorum.carrying import resolve_applied_step
@@ -113,11 +115,19 @@ def _get_earliest_change(state: JobState, members: list[Group]) -> float:
     return earliest
 
 
+def _get_previous_schedule(state: JobState) -> Schedule:
+    if state.epoch and state.commit:
+        return state.epoch.schedule
+    # As with the initial state, the most common position wins, and then the lowest group's.
+    positions = collections.Counter(g.hello.batch_position for g in state.groups if g.hello)
+    return create_initial_schedule(positions.most_common(1)[0][0] or BatchPosition())
+
+
 def _create_record(state: JobState, groups: list[Group], admitted: list[int]) -> EpochRecord:
     assert state.job is not None
     group_ids = tuple(sorted(group.id for group in groups))
     schedule = plan_schedule(
-        state.epoch.schedule if state.epoch and state.commit else Schedule(),
+        _get_previous_schedule(state),
         max(1, state.saved_step + 1),
         group_ids,
         lookahead=state.settings.batch_lookahead,

@@ -1,6 +1,7 @@
 """P8: the batches of each saved step, from the epoch records and from what members did."""
 
 from collections import defaultdict
+from dataclasses import dataclass
 
 from epochfence.testing.checker.evidence import Commit, Epoch, Evidence
 
@@ -20,18 +21,54 @@ def _assign_batches(epoch: Epoch, step: int) -> Batches:
     return dict(zip(epoch.contributors, [*returned, *fresh], strict=True))
 
 
-def _check_pool(evidence: Evidence, epoch: Epoch, used: dict[int, int], highest: int) -> None:
-    """Every index below `next_index` is either saved or scheduled, exactly once."""
-    scheduled = [*(index for row in epoch.rows for index in row.values()), *epoch.returned]
+@dataclass(frozen=True)
+class _EarlierBatches:
+    """What earlier jobs have consumed: the first `count` indexes that are not `pending`."""
+
+    count: int = 0
+    pending: frozenset[int] = frozenset()
+
+    @property
+    def end_index(self) -> int:
+        return self.count + len(self.pending)
+
+    def __contains__(self, index: int) -> bool:
+        return index < self.end_index and index not in self.pending
+
+
+def _list_scheduled(epoch: Epoch) -> list[int]:
+    return [*(index for row in epoch.rows for index in row.values()), *epoch.returned]
+
+
+def _find_earlier_batches(evidence: Evidence, epoch: Epoch) -> _EarlierBatches:
+    """Return the position that a leader asked for and that best fits the job's first `epoch`."""
+    scheduled = _list_scheduled(epoch)
+    return min(
+        (_EarlierBatches(*position) for position in evidence.batch_positions),
+        key=lambda earlier: (
+            abs(earlier.count + len(scheduled) - epoch.next_index),
+            sum(index in earlier for index in scheduled),
+        ),
+        default=_EarlierBatches(),
+    )
+
+
+def _check_pool(
+    evidence: Evidence, epoch: Epoch, earlier: _EarlierBatches, used: dict[int, int], highest: int
+) -> None:
+    """Every index below `next_index` is in an earlier job, saved or scheduled, exactly once."""
+    scheduled = _list_scheduled(epoch)
     pending = set(scheduled)
     if (
         len(pending) < len(scheduled)
         or not used.keys().isdisjoint(pending)
-        or max([highest, *pending]) >= epoch.next_index
+        or any(index in earlier for index in pending)
+        or max([highest, earlier.end_index - 1, *pending]) >= epoch.next_index
     ):
         evidence.add_violation("P8", f"epoch {epoch.number} issues a batch a second time")
-    elif len(used) + len(pending) < epoch.next_index:
-        skipped = sorted(set(range(epoch.next_index)).difference(used, pending))
+    elif earlier.count + len(used) + len(pending) < epoch.next_index:
+        expected = earlier.pending.union(range(earlier.end_index, epoch.next_index))
+        skipped = sorted(expected.difference(used, pending))
         evidence.add_violation(
             "P8",
             f"epoch {epoch.number} skips {len(skipped)} batches, starting with "
@@ -88,7 +125,7 @@ def check_batches(evidence: Evidence) -> list[Batches]:
         starting_epochs[epoch.first_step].append(epoch)
     steps: list[Batches] = []
     used: dict[int, int] = {}
-    highest = -1
+    highest, earlier = -1, _EarlierBatches()
     while len(steps) in evidence.commits:
         step = len(steps)
         if (batches := _find_batches(evidence, step)) is None:
@@ -100,7 +137,12 @@ def check_batches(evidence: Evidence) -> list[Batches]:
             used[index], highest = step, max(highest, index)
         steps.append(batches)
         for epoch in starting_epochs[step + 1]:
-            _check_pool(evidence, epoch, used, highest)
+            # Until step 0 is saved, each epoch chooses the position again.
+            if epoch.base is None:
+                earlier = _find_earlier_batches(evidence, epoch)
+            _check_pool(evidence, epoch, earlier, used, highest)
     evidence.counts["batches"] = len(used)
-    evidence.counts["outstanding_batches"] = highest + 1 - len(used)
+    evidence.counts["outstanding_batches"] = (
+        max(highest + 1, earlier.end_index) - earlier.count - len(used)
+    )
     return steps

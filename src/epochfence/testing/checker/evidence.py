@@ -118,6 +118,8 @@ class Evidence:
         self.retentions: set[tuple[tuple[int, ...], int]] = set()
         self.reported_batches: dict[int, list[dict[str, int]]] = defaultdict(list)
         """The distinct `batch_indexes` that the training programs were told, by step."""
+        self.batch_positions: set[tuple[int, frozenset[int]]] = set()
+        """The batch count and the pending batches from which a leader asked the job to start."""
         self.command_contexts: dict[tuple[int, int], tuple[Json, Json | None, Member]] = {}
         """By group and request id: a command, its predecessor, and the first rank seen."""
         self.verified_states: dict[tuple[int, int, str], Member] = {}

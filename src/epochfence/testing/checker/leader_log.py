@@ -41,6 +41,10 @@ class LeaderReader:
                 if message.get("aborted_results"):
                     # The service discards retained gradients that it cannot verify.
                     evidence.failed_attempts.add((fields["epoch"], fields["attempt"]))
+            case "Hello":
+                position = message.get("batch_position") or {}
+                pending = frozenset(position.get("pending_batch_indexes", ()))
+                evidence.batch_positions.add((position.get("batch_count", 0), pending))
             case "Report":
                 self._read_report(message)
             case "ReduceFailed":
