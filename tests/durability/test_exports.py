@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from jobs.job import Job, wait_for_result
+from jobs.support import TIMEOUT_SECONDS
 from jobs.trainer import Trainer, compute_next_weights
 from safetensors.numpy import load_file
 
@@ -153,6 +154,14 @@ def test_export_continues_across_an_epoch_change(start_job, tmp_path, monkeypatc
     info = export_from_service(job.addresses, job.token, tmp_path / "export")
     assert written_steps == [info.step] * 2
     check_export(job, tmp_path / "export", info)
+
+
+def test_export_does_not_wait_for_the_poll_interval(start_job, tmp_path, monkeypatch):
+    monkeypatch.setattr(export, "POLL_SECONDS", 2 * TIMEOUT_SECONDS)
+    job = start_job(group_count=1)
+    with ThreadPoolExecutor(1) as pool:
+        exporter = pool.submit(export_from_service, job.addresses, job.token, tmp_path / "export")
+        check_export(job, tmp_path / "export", exporter.result(TIMEOUT_SECONDS))
 
 
 def test_periodic_exports_keep_the_newest_and_survive_a_service_restart(start_job, tmp_path):

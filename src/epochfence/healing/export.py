@@ -102,10 +102,8 @@ class _Lease:
 
     def acquire(self) -> ExportInfo:
         self._client.send_message(RequestSnapshot())
-        deadline = time.monotonic() + self._timeout
-        while (grant := self._receive_grant()) is None:
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"the service granted no snapshot within {self._timeout} s")
+        if (grant := self._receive_grant(self._timeout)) is None:
+            raise TimeoutError(f"the service granted no snapshot within {self._timeout} s")
         self._grant = grant
         self._thread.start()
         snapshot = grant.snapshot
@@ -117,13 +115,12 @@ class _Lease:
             grant.pending_batch_indexes,
         )
 
-    def _receive_grant(self) -> SnapshotGrant | None:
-        with suppress(TimeoutError):
-            message = self._client.receive_message(POLL_SECONDS)
-            if isinstance(message, CommandResult):
-                raise RefusedError(message.text)
-            if isinstance(message, SnapshotGrant):
-                return message
+    def _receive_grant(self, timeout: float) -> SnapshotGrant | None:
+        with suppress(TimeoutError, BlockingIOError):
+            while not isinstance(message := self._client.receive_message(timeout), SnapshotGrant):
+                if isinstance(message, CommandResult):
+                    raise RefusedError(message.text)
+            return message
         return None
 
     def _select_sources(self) -> None:
@@ -135,8 +132,9 @@ class _Lease:
     def _follow_grants(self) -> None:
         available_time = time.monotonic()
         try:
-            while not self._scope.cancelled.is_set():
-                if (grant := self._receive_grant()) is not None:
+            # The thread waits on the event and not in the socket, so that `close` wakes it.
+            while not self._scope.cancelled.wait(POLL_SECONDS):
+                while (grant := self._receive_grant(timeout=0)) is not None:
                     if grant.snapshot != self._grant.snapshot:
                         raise _SnapshotReplacedError
                     self._grant = grant
