@@ -11,10 +11,10 @@ from typing import Annotated
 import typer
 
 from epochfence.cli import options
+from epochfence.cli.job_options import JobOptions, add_job_options, format_job_options
 from epochfence.errors import ConfigurationError
 from epochfence.launcher.placement import LauncherPosition, detect_position
 from epochfence.launcher.settings import LauncherSettings, PrefixMode, RestartScope, ServiceSettings
-from epochfence.quorum.settings import QuorumSettings, get_majority
 
 
 def _choose_position(index: int | None, count: int | None, has_quorum: bool) -> LauncherPosition:
@@ -37,21 +37,12 @@ def _choose_position(index: int | None, count: int | None, has_quorum: bool) -> 
     return LauncherPosition()
 
 
-def _format_service_options(settings: QuorumSettings) -> list[str]:
-    """Return the options of `epochfence serve` that differ from their defaults."""
-    defaults = QuorumSettings(settings.group_count, get_majority(settings.group_count))
-    return [
-        f"--{name.replace('_', '-')}={value}"
-        for name, value in dataclasses.asdict(settings).items()
-        if value != getattr(defaults, name)
-    ]
-
-
 def _create_run_directory(parent: Path) -> Path:
     parent.mkdir(exist_ok=True)
     return Path(tempfile.mkdtemp(prefix=time.strftime("run-%Y%m%d-%H%M%S-"), dir=parent))
 
 
+@add_job_options
 def run_members(
     command: Annotated[list[str], typer.Argument(metavar="-- COMMAND", help="A member's command.")],
     groups: Annotated[
@@ -135,15 +126,8 @@ def run_members(
         ),
     ] = None,
     http: options.HttpOption = None,
-    min_replicas: options.MinReplicasOption = None,
-    contributors: options.ContributorsOption = None,
-    heartbeat_timeout: options.HeartbeatTimeoutOption = QuorumSettings.heartbeat_timeout,
-    progress_timeout: options.ProgressTimeoutOption = QuorumSettings.progress_timeout,
-    link_timeout: options.LinkTimeoutOption = QuorumSettings.link_timeout,
-    reconfiguration_hold: options.ReconfigurationHoldOption = QuorumSettings.reconfiguration_hold,
-    batch_lookahead: options.BatchLookaheadOption = QuorumSettings.batch_lookahead,
-    checkpoint_interval: options.CheckpointIntervalOption = QuorumSettings.checkpoint_interval,
-    applied_steps: options.AppliedStepsOption = QuorumSettings.applied_steps,
+    *,
+    job_options: JobOptions,
 ) -> None:
     """Start, supervise and restart members, and a quorum service if none is given."""
     import asyncio
@@ -174,20 +158,7 @@ def run_members(
     has_service = quorum is None or listen is not None
     # The count of an existing service is not known yet, so any count must pass the checks.
     group_count = groups or (1 if has_service else MAX_GROUP_COUNT)
-    service_options = _format_service_options(
-        QuorumSettings(
-            group_count,
-            get_majority(group_count) if min_replicas is None else min_replicas,
-            contributors,
-            heartbeat_timeout,
-            progress_timeout,
-            link_timeout,
-            reconfiguration_hold,
-            batch_lookahead,
-            checkpoint_interval,
-            applied_steps,
-        )
-    )
+    service_options = format_job_options(group_count, job_options)
     if not has_service and (service_options or http):
         raise ConfigurationError(
             f"{[*service_options, '--http'][0]} configures a service, but --quorum names an "

@@ -7,13 +7,14 @@ import typer
 
 from epochfence.cli import options
 from epochfence.cli.errors import CommandError, ExitCode
-from epochfence.quorum.settings import QuorumSettings, get_majority
+from epochfence.cli.job_options import JobOptions, add_job_options, create_quorum_settings
 
 if TYPE_CHECKING:
     from epochfence.protocol.records import Address
     from epochfence.quorum.server import QuorumServer
 
 
+@add_job_options
 def run_service(
     groups: Annotated[int, typer.Option(help="The number of replica groups.")],
     data_directory: Annotated[
@@ -22,19 +23,12 @@ def run_service(
     listen: Annotated[
         str, typer.Option(metavar="HOST:PORT", help="Listening address. Port 0 picks a free port.")
     ] = "127.0.0.1:29510",
-    min_replicas: options.MinReplicasOption = None,
-    contributors: options.ContributorsOption = None,
-    heartbeat_timeout: options.HeartbeatTimeoutOption = QuorumSettings.heartbeat_timeout,
-    progress_timeout: options.ProgressTimeoutOption = QuorumSettings.progress_timeout,
-    link_timeout: options.LinkTimeoutOption = QuorumSettings.link_timeout,
-    reconfiguration_hold: options.ReconfigurationHoldOption = QuorumSettings.reconfiguration_hold,
-    batch_lookahead: options.BatchLookaheadOption = QuorumSettings.batch_lookahead,
-    checkpoint_interval: options.CheckpointIntervalOption = QuorumSettings.checkpoint_interval,
-    applied_steps: options.AppliedStepsOption = QuorumSettings.applied_steps,
     http: options.HttpOption = None,
     history_directory: options.HistoryDirectoryOption = None,
     token_file: options.TokenFileOption = None,
     log_format: options.LogFormatOption = options.LogFormat.TEXT,
+    *,
+    job_options: JobOptions,
 ) -> None:
     """Run the quorum service until SIGTERM or SIGINT."""
     import uvloop
@@ -44,18 +38,7 @@ def run_service(
     from epochfence.protocol.records import parse_address
     from epochfence.quorum.server import QuorumServer, ServiceFencedError
 
-    settings = QuorumSettings(
-        groups,
-        get_majority(groups) if min_replicas is None else min_replicas,
-        contributors,
-        heartbeat_timeout,
-        progress_timeout,
-        link_timeout,
-        reconfiguration_hold,
-        batch_lookahead,
-        checkpoint_interval,
-        applied_steps,
-    )
+    settings = create_quorum_settings(groups, job_options)
     http_address = None if http is None else parse_address(http)
     token = load_token(token_file=token_file)
     configure_logging(log_format.value)

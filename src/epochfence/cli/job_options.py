@@ -1,0 +1,79 @@
+"""The options that become the QuorumSettings of `epochfence serve` and `epochfence run`."""
+
+import dataclasses
+import functools
+import inspect
+from collections.abc import Callable, Mapping
+from typing import Annotated, Any
+
+import typer
+
+from epochfence.quorum.settings import QuorumSettings, get_majority
+
+JobOptions = Mapping[str, Any]
+"""The value of each option, by the name of its field in QuorumSettings."""
+
+_DESCRIPTIONS = {
+    "min_replicas": "The fewest groups that may save a step. Default: a majority of --groups.",
+    "contributors": "The most groups that contribute to a step; the others are spares.",
+    "heartbeat_timeout": "Silence after which a group that blocks a step is removed.",
+    "progress_timeout": "How long most groups wait for a group that still heartbeats.",
+    "link_timeout": "How long two groups may report each other as unreachable.",
+    "reconfiguration_hold": "How long a voluntary epoch change waits for open transfers.",
+    "batch_lookahead": "Steps for which a group keeps its batches across an epoch change.",
+    "checkpoint_interval": "The most steps between checkpoints.",
+    "applied_steps": (
+        "For a step that survivors have applied when a group fails: `abort` repeats it, `verified` "
+        "keeps it if that group had checksummed its state again after computing its gradient, and "
+        "`carry` keeps it without that check."
+    ),
+}
+
+
+def _create_parameter(field: dataclasses.Field[Any]) -> inspect.Parameter:
+    has_default = field.default is not dataclasses.MISSING
+    value_type: Any = field.type
+    option = typer.Option(
+        metavar="SECONDS" if value_type is float else None, help=_DESCRIPTIONS[field.name]
+    )
+    return inspect.Parameter(
+        field.name,
+        inspect.Parameter.KEYWORD_ONLY,
+        default=field.default if has_default else None,
+        annotation=Annotated[value_type if has_default else value_type | None, option],
+    )
+
+
+def add_job_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Replace the keyword parameter `job_options` of `command` with one option per setting."""
+    fields = [f for f in dataclasses.fields(QuorumSettings) if f.name in _DESCRIPTIONS]
+    parameters = [
+        *(p for p in inspect.signature(command).parameters.values() if p.name != "job_options"),
+        *map(_create_parameter, fields),
+    ]
+
+    @functools.wraps(command)
+    def run_command(**arguments: Any) -> None:
+        job_options = {field.name: arguments.pop(field.name) for field in fields}
+        command(**arguments, job_options=job_options)
+
+    # Typer reads both attributes.
+    run_command.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
+    run_command.__annotations__ = {parameter.name: parameter.annotation for parameter in parameters}
+    return run_command
+
+
+def create_quorum_settings(group_count: int, job_options: JobOptions) -> QuorumSettings:
+    given = {name: value for name, value in job_options.items() if value is not None}
+    return QuorumSettings(group_count, **{"min_replicas": get_majority(group_count), **given})
+
+
+def format_job_options(group_count: int, job_options: JobOptions) -> list[str]:
+    """Validate `job_options`, and return the arguments that differ from their defaults."""
+    settings = create_quorum_settings(group_count, job_options)
+    defaults = create_quorum_settings(group_count, {})
+    return [
+        f"--{name.replace('_', '-')}={getattr(settings, name)}"
+        for name in job_options
+        if getattr(settings, name) != getattr(defaults, name)
+    ]
