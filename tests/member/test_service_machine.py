@@ -9,6 +9,7 @@ from epochfence.protocol import service_messages as messages
 from epochfence.protocol.records import (
     Acknowledgement,
     Address,
+    CarriedStep,
     CommitRecord,
     EpochRecord,
     JobRecord,
@@ -21,9 +22,10 @@ from epochfence.protocol.records import (
     TransferRecord,
 )
 from epochfence.protocol.schedule import get_batch_index
-from epochfence.quorum import detector
+from epochfence.quorum import boundary, commit, detector
 from epochfence.quorum.effects import Send
 from epochfence.quorum.machine import QuorumMachine
+from epochfence.quorum.model import Hold
 from epochfence.quorum.settings import QuorumSettings
 
 GROUPS = (0, 1, 2, 3)
@@ -49,15 +51,14 @@ class ScriptedJob:
         for group in GROUPS:
             self.report_group(group)
 
-    def report_group(self, group: int, transfer: TransferRecord | None = None) -> None:
-        """With `transfer`, the group reports as a learner."""
+    def report_group(self, group: int, transfer=None, *, is_member: bool = True) -> None:
         memories = (
             MembershipMemory(EPOCH.term, EPOCH, has_participated=True),
             ProgressMemory(COMMIT),
         )
         job_fields = (EPOCH.number, JOB.job_id, (ADDRESS,), JOB.layouts, 1, {}, True, FINAL_STEP)
         self.send_message(group, messages.Hello(group, 0, 1, group, ADDRESS))
-        report = messages.Report(*memories, *job_fields, None if transfer else 0, transfer)
+        report = messages.Report(*memories, *job_fields, 0 if is_member else None, transfer)
         self.send_message(group, report)
 
     def send_message(self, connection: int, message: messages.ToService) -> None:
@@ -67,9 +68,9 @@ class ScriptedJob:
         self.connected.remove(group)
         self.machine.handle_disconnect(group, self.now)
 
-    def acknowledge_step(self) -> None:
+    def acknowledge_step(self, *groups: int) -> None:
         epoch = self.state.epoch
-        for group in epoch.groups:
+        for group in groups or epoch.groups:
             batch_index = get_batch_index(epoch.schedule, NEXT_VALUE.step, group)
             value = Acknowledgement(NEXT_VALUE, epoch.number, self.state.attempt, batch_index)
             self.send_message(group, messages.Acknowledge(value))
@@ -131,7 +132,54 @@ def is_step_saved_despite_congestion() -> bool:
     return job.run_until(lambda: state.saved_step == NEXT_VALUE.step, starve_connection)
 
 
+def is_silent_group_removed_although_it_has_acknowledged() -> bool:
+    """The other groups still need its part of the all-reduce."""
+    job = ScriptedJob()
+    job.run_until(lambda: job.state.is_recovered, lambda: None)
+    job.acknowledge_step(3)
+    job.connected.remove(3)
+    return job.run_until(lambda: job.state.epoch.groups == (0, 1, 2), lambda: None)
+
+
+def is_ready_learner_admitted_after_another_reserved_one_fails() -> bool:
+    job = ScriptedJob()
+    state, learners = job.state, job.state.groups[2:]
+    job.run_until(lambda: state.is_recovered, lambda: None)
+    for group in (2, 3):
+        job.disconnect_group(group)
+        job.machine.handle_death(group, group, job.now)
+    job.run_until(lambda: state.epoch.groups == (0, 1), lambda: None)
+    state.hold = Hold(job.now + 1, learners, is_voluntary_change=True)
+    job.report_group(2, is_member=False)
+    job.connected.add(2)
+    return job.run_until(lambda: state.epoch.groups == (0, 1, 2), lambda: None)
+
+
+def is_other_result_than_the_carried_one_refused() -> bool:
+    """A recovery would look only for acknowledgements of the carried result."""
+    job = ScriptedJob()
+    job.run_until(lambda: job.state.is_recovered, lambda: None)
+    job.state.carried = CarriedStep(StepValue(11, ("corrupt state",), ("next update",)))
+    job.acknowledge_step()
+    return job.state.commit == COMMIT
+
+
 REVERTED_FIXES = {
+    is_silent_group_removed_although_it_has_acknowledged: (
+        detector._remove_silent_groups,
+        "or is_any_waiting or",
+        "or (is_any_waiting and any(group.id not in acknowledged for group in silent)) or",
+    ),
+    is_ready_learner_admitted_after_another_reserved_one_fails: (
+        boundary.resolve_hold,
+        "hold.reserved, hold.is_resolved = [], True",
+        "hold.is_resolved = all(map(state.is_at_head, hold.reserved))",
+    ),
+    is_other_result_than_the_carried_one_refused: (
+        commit.try_commit,
+        "state.carried.value if state.carried else",
+        "state.carried.value if state.is_carried_step_claimed else",
+    ),
     is_busy_group_without_a_session_removed: (
         QuorumMachine._handle_first_message,
         "and not is_awaited",
@@ -157,7 +205,8 @@ def test_learner_on_the_carried_step_gets_no_snapshot_beyond_its_target():
     """An earlier term saved step 11 and opened a transfer on it, and its disk is lost."""
     job = ScriptedJob()
     job.disconnect_group(3)
-    job.report_group(3, TransferRecord("1-0001-1", EPOCH.number, 3, NEXT_VALUE.snapshot, (0,)))
+    transfer = TransferRecord("1-0001-1", EPOCH.number, 3, NEXT_VALUE.snapshot, (0,))
+    job.report_group(3, transfer, is_member=False)
     job.run_until(lambda: job.state.is_recovered, lambda: None)
     job.send_message(3, messages.Position(0, ("initial",), True))
     job.run_until(lambda: job.now > 1, lambda: None)

@@ -118,7 +118,7 @@ class EvaluatingTrainer(Trainer):
 
 
 def test_use_saved_state_never_shows_an_aborted_step(start_job):
-    job = start_job(EvaluatingTrainer)
+    job = start_job(EvaluatingTrainer, service_options={"applied_steps": "abort"})
     step_index = job.block_trainer("apply", *job.get_members(2))
     job.wait_for_stall("blocked")
     assert not job.get_events("evaluated", index=step_index)

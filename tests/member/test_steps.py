@@ -54,7 +54,7 @@ def test_epoch_change_reuses_the_retained_gradients(start_job):
 
 
 def test_abort_repeats_only_the_speculative_step_with_the_same_batch(start_job):
-    job = start_job()
+    job = start_job(service_options={"applied_steps": "abort"})
     step_index = job.block_trainer("apply", *job.get_members(2))
     for group in (0, 1):
         job.wait_for_event("compute", group=group, index=step_index + 1)

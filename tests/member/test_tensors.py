@@ -120,7 +120,7 @@ class BufferReusingTrainer(Trainer):
 
 
 def test_submitted_buffer_may_be_reused_although_its_step_is_reduced_again(start_job):
-    job = start_job(BufferReusingTrainer)
+    job = start_job(BufferReusingTrainer, service_options={"applied_steps": "abort"})
     step_index = job.block_trainer("apply", *job.get_members(2))
     job.wait_for_event("compute", group=0, index=step_index + 1)
     job.remove_group(2)

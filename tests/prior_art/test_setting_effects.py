@@ -132,7 +132,7 @@ def test_checkpoint_interval(create_job, interval, has_checkpoints):
     assert (job.require_status().counters["checkpoints"] > 1) is has_checkpoints
 
 
-@pytest.mark.parametrize(("mode", "is_kept"), [("carry", True), (None, False)])
+@pytest.mark.parametrize(("mode", "is_kept"), [("carry", True), ("abort", False)])
 def test_applied_steps(start_job, mode, is_kept):
     job = start_job(service_options={"applied_steps": mode})
     step_index = job.block_trainer("apply", *job.get_members(2))

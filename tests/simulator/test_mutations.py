@@ -134,13 +134,6 @@ MUTATIONS = {
     "refuse a late group that knows the commit of the carried step": Mutation(
         sessions.log_missed_decision, "if known is not None and", "if False and", ("P6",), 7
     ),
-    "keep a silent group that has acknowledged": Mutation(
-        detector._remove_silent_groups,
-        "or is_any_waiting or",
-        "or (is_any_waiting and any(group.id not in acknowledged for group in silent)) or",
-        ("P5",),
-        460,
-    ),
     "continue the all-reduce after another rank has failed": Mutation(
         group_steps.StepDriver.handle_reply,
         "self._context.broadcast_command(ranks.CancelReduce())",

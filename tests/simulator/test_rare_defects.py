@@ -8,6 +8,7 @@ from simulator.mutation import replace_source
 from epochfence.member.group import GroupMachine, LeaderIdentity
 from epochfence.member.group_context import GroupContext
 from epochfence.member.group_steps import StepDriver
+from epochfence.protocol import carry
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol.records import (
     Address,
@@ -31,7 +32,7 @@ from epochfence.protocol.service_messages import (
     TransferFailed,
     WriteCheckpoint,
 )
-from epochfence.quorum import checkpoints, sessions
+from epochfence.quorum import checkpoints, recovery, sessions
 from epochfence.quorum.machine import QuorumMachine
 from epochfence.quorum.settings import QuorumSettings
 
@@ -115,7 +116,47 @@ def is_claim_on_an_incomplete_step_zero_dropped() -> bool:
     return not state.carried.claims
 
 
+def start_new_job(proposals: tuple[EpochRecord, ...]) -> QuorumMachine:
+    """Return a service to which every group has reported no started epoch."""
+    machine = QuorumMachine(QuorumSettings(JOB.group_count, JOB.min_replicas), [], 2, 0.0)
+    for group in GROUPS:
+        memories = MembershipMemory(EPOCH.term, proposals=proposals), ProgressMemory()
+        machine.handle_message(group, Hello(group, 0, 1, group, *ADDRESSES), 0.0)
+        report = Report(*memories, 0, None, ADDRESSES, JOB.layouts, 1, {}, True, 1000)
+        machine.handle_message(group, report, 0.0)
+    machine.advance(0.0)
+    return machine
+
+
+def is_job_of_a_higher_term_accepted_before_the_first_epoch() -> bool:
+    """Another service has started the job, and this one must learn that it is fenced."""
+    hello = Hello(0, 0, 1, 0, *ADDRESSES, JOB.job_id, Term(5, 1), is_probe=True)
+    return sessions.check_hello(start_new_job(()).state, hello) is None
+
+
+def is_job_id_of_a_first_proposal_adopted() -> bool:
+    """The proposal may be a started epoch in the log of a service that comes back."""
+    return start_new_job((EPOCH,)).state.job.job_id == JOB.job_id
+
+
+def is_claim_kept_against_a_disk_that_is_newer_than_it() -> bool:
+    """The group's lost disk may have had the acknowledgement."""
+    carried = CarriedStep(COMMIT.value, (Claim(EPOCH.number, 0, GROUPS, is_first_step=True),))
+    return carry.refute_claims(carried, 0, EPOCH.number + 1, None, None) == carried
+
+
 REVERTED_FIXES = {
+    is_job_of_a_higher_term_accepted_before_the_first_epoch: (
+        sessions.check_hello,
+        "if state.epoch else None",
+        "",
+    ),
+    is_job_id_of_a_first_proposal_adopted: (recovery._create_job, "if first else", "if False else"),
+    is_claim_kept_against_a_disk_that_is_newer_than_it: (
+        carry.refute_claims,
+        "max(first_epoch, last_order[0])",
+        "last_order[0]",
+    ),
     is_claim_on_an_incomplete_step_zero_dropped: (
         QuorumMachine._handle_transfer_failure,
         "recovery.review_initial_state(state)",

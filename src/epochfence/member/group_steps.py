@@ -30,8 +30,8 @@ from epochfence.protocol.service_messages import (
 )
 
 MIN_VERIFIED_COMPUTE_SECONDS = 0.05
-MAX_VERIFICATION_SHARE = 0.5
-"""Of the all-reduce's duration. A second checksum that is this short does not delay the apply."""
+MAX_VERIFICATION_SHARE = 0.2
+"""Of the all-reduce's duration. It bounds the cost where memory, not the network, limits that."""
 
 
 class Stage(Enum):
@@ -69,7 +69,7 @@ class StepDriver:
         self._applied: Gather[ranks.Applied] | None = None
         self._is_applied = False
         self._checksum_seconds = math.inf
-        self._is_verification_free = False
+        self._should_verify = False
         self._value: StepValue | None = None
         """The result of the applied step, once every rank has its checksum."""
         self._outcome: ToService | None = None
@@ -184,15 +184,15 @@ class StepDriver:
             is_speculative=self._is_applied,
             contributor_count=count_contributors(schedule, step),
             consumed_batch_count=count_batches_before(schedule, step),
-            verifies_state=self._is_verification_free and batch_index is not None,
+            verifies_state=self._should_verify and batch_index is not None,
         )
         self._context.broadcast_command(command)
         return Gradient(step, batch_index, computed, verified)
 
     def _plan_verification(self, replies: list[ranks.Reduced]) -> None:
-        """Verify the next gradient if, as in this step, that can save time and costs none."""
+        """Verify the next gradient if, in this step, that would have been cheap and useful."""
         computed = self._gradient.computed.replies.values() if self._gradient else ()
-        self._is_verification_free = (
+        self._should_verify = (
             self._context.is_verification_accepted
             and any(reply.compute_seconds > MIN_VERIFIED_COMPUTE_SECONDS for reply in computed)
             and self._checksum_seconds

@@ -41,9 +41,9 @@ class QuorumSettings:
 
     Keeping the step saves one gradient computation, which is the longest stall after a crash.
     VERIFIED keeps it if the group checksummed its state again during the all-reduce, which groups
-    do when that delays nothing. ABORT saves the CPU time of those checksums. CARRY always keeps it,
-    and is off because the step may then include the gradient of corrupt weights. Turn it on if
-    crashes are frequent and corrupt weights are not; see journal/applied-steps.md.
+    do if the all-reduce takes far longer. ABORT saves the CPU time of those checksums. CARRY
+    always keeps it, and is off because the step may then include the gradient of corrupt weights.
+    Turn it on if crashes are frequent and corrupt weights are not; see journal/applied-steps.md.
     """
 
     def __post_init__(self) -> None:
