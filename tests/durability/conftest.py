@@ -1,0 +1,3 @@
+from launcher.commands import workspace
+
+__all__ = ["workspace"]

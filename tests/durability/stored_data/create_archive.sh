@@ -1,0 +1,30 @@
+#!/usr/bin/env bash
+# Stores a killed job of the importable epochfence: create_archive.sh OUTPUT.tar.xz
+# version-0.1.0.tar.xz was written by commit 6148bb5. Add an archive per release; replace none.
+#
+# Three groups of two ranks. Group 2 leaves after step 3, step 5 is exported, which checkpoints it,
+# and all processes are killed after step 9.
+set -euo pipefail
+output=$(realpath "$1")
+member=$(dirname "$(realpath "$0")")/member.py
+directory=$(mktemp -d)
+cd "$directory"
+
+wait_for_text() { timeout 60 sh -c 'until grep -qs "$0" "$1"; do sleep 0.05; done' "$1" "$2"; }
+
+python -m epochfence run --groups 3 --group-size 2 --data-dir data --history-dir history -- \
+    sh -c 'exec python "$0" $((EPOCHFENCE_GROUP == 2 ? 3 : 100)) 5 9' "$member" 2>log &
+launcher=$!
+trap 'kill -KILL $launcher 2>/dev/null || true' EXIT
+wait_for_text '"index": 5' events.jsonl
+quorum=$(sed -n 's/.*listening on //p' log)
+python -m epochfence export --quorum "$quorum" --output export
+sleep 1
+touch continue-5
+wait_for_text '"index": 9' events.jsonl
+sleep 1
+kill -KILL $launcher
+sleep 2
+tar --create --xz --sort=name --owner=0 --group=0 --numeric-owner --mtime=@0 \
+    --file "$output" data export history events.jsonl
+rm -r "$directory"
