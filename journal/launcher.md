@@ -82,4 +82,34 @@ default counts failures at one saved step, which separates a broken program from
 
 `test_job_ends_although_a_restarted_group_is_still_starting` told two groups to break through a flag
 file. Once they saw it in different steps, and the later one stalled below the minimum, which is
-correct. Both now break in step 100; the assertions are unchanged. Nobody else has reviewed this.
+correct. Both now break in step 100; the assertions are unchanged.
+
+Independent model review, by a model that did not write the change: **the old test was wrong, and
+the new one is as strict.**
+
+- The old failure was reproduced on purpose, with group 0 breaking in step 100 and group 2 in step
+  101. The job stalled at step 99 with one healthy group, as P5 requires. Once group 1 was allowed to
+  start, it healed, step 100 was saved and the launcher exited with 0. Ending the job during that
+  stall would have dropped a step that a running program had asked for.
+- The early-exit case still has a final step of 100,000, so only the early-exit rule can end it.
+  The limits and the assertions are the same.
+- Each of these defects in `launcher/job.py` makes the new test fail:
+
+| Defect | Normal end | Early exit |
+|---|---|---|
+| Late groups are never cancelled | fails | fails |
+| A group that has never connected counts as drained | fails | fails |
+| Programs that stop early never end the job | passes, as it should | fails |
+| The early-exit rule needs one more group to have left | not run | fails |
+
+Neither version tells the 3 s limit from the 60 s one, since the test waits 120 s.
+
+## Defects found by following the documentation
+
+| Mistake | Before | Now |
+|---|---|---|
+| A second job with the same `--export-dir` and final step | Exit code 0, and `final-step-N` kept the first job's weights | Stored under another name; exit code 2 |
+| An unwritable `--export-dir` | The job ran to its end with no export | Exit code 5 at the start |
+| A wrong `--group-size` for a running job | Endless restarts, since the saved step kept rising | Exit code 2 |
+| `export --data-dir` with a minority of the groups | A possibly older step, silently | A warning |
+| `export --data-dir` without one rank's directories | It asked for `--apply-update` | It names the rank |

@@ -22,7 +22,7 @@ ALLOWED_IMPORTS = {
     "healing": {"protocol", "state"},
     "member": DATA_PLANE | {"monitoring"},
     "torch": DATA_PLANE | {"member"},
-    "launcher": {"protocol", "member", "monitoring"},
+    "launcher": {"protocol", "healing", "member", "monitoring"},
     "testing": DATA_PLANE | {"member", "quorum", "monitoring", "launcher"},
     "cli": DATA_PLANE | {"member", "quorum", "monitoring", "launcher", "testing"},
 }

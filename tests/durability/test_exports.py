@@ -202,6 +202,22 @@ def test_finished_job_is_exported_and_starts_a_new_job(create_job, start_job, tm
         assert first.weight == pytest.approx(compute_next_weights(weight, mean))
 
 
+def test_export_from_too_few_disks_names_what_is_absent(create_job, tmp_path, caplog):
+    job = create_job(group_size=2, final_step=3)
+    job.start_all()
+    job.wait_for_success()
+    directories = [job.directory / "data"]
+    job.wipe(*job.get_members(0))
+    export_from_disks(directories, tmp_path / "majority")
+    assert "later steps" not in caplog.text
+    job.wipe(*job.get_members(1))
+    export_from_disks(directories, tmp_path / "minority")
+    assert "only 1 of the job's 3 groups" in caplog.text
+    job.wipe(job.get_members(2)[1])
+    with pytest.raises(ConfigurationError, match="no group-G/rank-1 directory"):
+        export_from_disks(directories, tmp_path / "one-rank")
+
+
 @pytest.mark.parametrize("lost_groups", [(), (0, 1), (1, 3)])
 def test_killed_job_is_exported_at_its_last_saved_step(start_job, tmp_path, lost_groups):
     job = start_job(group_count=5, padding_bytes=PADDING_BYTES, min_replicas=3)

@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import signal
 import sys
 
@@ -15,6 +16,7 @@ from launcher.commands import (
     wait_for_steps,
 )
 
+from epochfence.healing.export_file import read_job_id
 from epochfence.protocol.client import fetch_status
 from epochfence.protocol.records import parse_addresses
 
@@ -214,6 +216,39 @@ def test_exports_are_periodic_bounded_and_end_with_the_final_step(workspace):
     names = sorted(path.name for path in (workspace.directory / "exports").iterdir())
     assert [name.rpartition("-")[0] for name in names] == ["final-step", "step"]
     assert (workspace.directory / "exports/final-step-40/rank-0.safetensors").exists()
+
+
+def test_final_export_of_another_job_is_not_taken_for_this_jobs(workspace):
+    exports = workspace.directory / "exports"
+
+    def run_job(data_directory, exit_code):
+        for path in exports.glob("step-*"):  # They would end the second job before its last step.
+            shutil.rmtree(path)
+        arguments = ("--export-dir=exports", f"--data-dir={data_directory}")
+        program = create_program_command(steps=2)
+        return workspace.run_command("run", *arguments, *program, exit_code=exit_code)
+
+    run_job("first", exit_code=0)
+    first_job_id = read_job_id(exports / "final-step-2")
+    run_job("first", exit_code=0)
+    output = workspace.directory / run_job("second", exit_code=2).stderr.split()[-1]
+    assert output.name == f"final-step-2-{read_job_id(output)}"
+    assert read_job_id(exports / "final-step-2") == first_job_id != read_job_id(output)
+
+
+def test_unwritable_export_directory_fails_before_any_member_starts(workspace):
+    workspace.set_flag("file")
+    program = create_program_command(steps=2)
+    launcher = workspace.run_command("run", "--export-dir=file", *program, exit_code=5)
+    assert "cannot write to --export-dir=file" in launcher.stderr
+    assert not workspace.get_events("started")
+
+
+def test_launcher_with_another_group_size_than_the_job_fails_at_once(workspace):
+    quorum = workspace.start_command("run", *create_program_command()).wait_for_address()
+    wait_for_steps(quorum, 0)
+    arguments = (f"--quorum={quorum}", "--group-size=2", *create_program_command())
+    assert "has --group-size=1" in workspace.run_command("run", *arguments, exit_code=2).stderr
 
 
 def test_interrupt_during_a_recovery_stall_does_not_wait_for_the_drain_timeout(workspace):

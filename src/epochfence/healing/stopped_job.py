@@ -1,5 +1,6 @@
 """Reads the newest saved step, and the stripes of each rank, from a stopped job's directories."""
 
+import logging
 import re
 from collections.abc import Iterable
 from contextlib import ExitStack, closing
@@ -20,6 +21,7 @@ from epochfence.protocol.records import (
 from epochfence.protocol.schedule import count_batches_before, find_pending_batches
 from epochfence.state import DiskStore, RecordFile
 
+logger = logging.getLogger(__name__)
 _MEMBER_PATTERN = re.compile(r"group-(\d+)/rank-(\d+)")
 
 
@@ -77,6 +79,18 @@ def _find_head(
     return (commit.value, commit.checkpoint) if commit else None
 
 
+def _warn_of_absent_groups(epoch: EpochRecord, groups: set[int]) -> None:
+    """A cold start would wait for more groups in this case."""
+    job = epoch.job
+    if job.group_count - len(groups) >= job.min_replicas and not groups.issuperset(epoch.groups):
+        logger.warning(
+            "the directories hold only %d of the job's %d groups, so the other groups may have "
+            "saved later steps than the exported one",
+            len(groups),
+            job.group_count,
+        )
+
+
 def open_stopped_job(directories: list[Path], stack: ExitStack) -> StoppedJob:
     """`stack` releases the directories. Raises StorageError if a member still runs."""
     stores: dict[int, list[DiskStore]] = {}
@@ -95,5 +109,14 @@ def open_stopped_job(directories: list[Path], stack: ExitStack) -> StoppedJob:
         raise ConfigurationError(f"{names} hold several jobs: {', '.join(sorted(job_ids))}")
     epoch = max(epochs, key=lambda epoch: epoch.order, default=None)
     if epoch is None or (head := _find_head(epoch, memories)) is None:
-        raise ConfigurationError(f"no group-G/rank-0 directory in {names} records a saved step")
+        raise ConfigurationError(
+            f"no group-G/rank-0 directory directly in {names} records a saved step; pass the "
+            "--data-dir of the job's members"
+        )
+    if absent_ranks := sorted(set(range(len(epoch.job.layouts))) - stores.keys()):
+        raise ConfigurationError(
+            f"no group-G/rank-{absent_ranks[0]} directory is in {names}; repeat --data-dir for "
+            "each machine's data directory"
+        )
+    _warn_of_absent_groups(epoch, {group for group, *_ in memories})
     return StoppedJob(epoch, *head, stores)

@@ -6,6 +6,7 @@ import secrets
 import signal
 import time
 from collections.abc import Callable, Coroutine, Iterable
+from pathlib import Path
 from typing import Any
 
 from epochfence.errors import ConfigurationError
@@ -14,7 +15,12 @@ from epochfence.launcher.errors import CommandError, ExitCode
 from epochfence.launcher.group import CHECK_SECONDS, GroupSupervisor, Outcome
 from epochfence.launcher.placement import Assignment, assign_groups, assign_members
 from epochfence.launcher.policy import find_crash_loop
-from epochfence.launcher.service import ServiceSupervisor, run_export, supervise_exports
+from epochfence.launcher.service import (
+    ServiceSupervisor,
+    create_export_directory,
+    export_final_step,
+    supervise_exports,
+)
 from epochfence.launcher.settings import LauncherSettings, RestartScope
 from epochfence.launcher.watcher import StatusWatcher
 from epochfence.protocol.records import Address
@@ -121,12 +127,20 @@ class Launcher:
             raise ConfigurationError(
                 f"--groups={settings.group_count}, but the quorum service has {group_count} groups"
             )
+        status = self._get_status()
+        if status.job_id and status.group_size != settings.group_size:
+            raise ConfigurationError(
+                f"--group-size={settings.group_size}, but job {status.job_id} has "
+                f"--group-size={status.group_size}"
+            )
         assignments = self._assign_members(settings.group_count or group_count)
         member_count = sum(len(assignment.ranks) for assignment in assignments)
-        self._start_groups(assignments, member_count)
         exporter = None
-        if (assignments[0].group, assignments[0].ranks.start) == (0, 0):
-            exporter = self._start_task(self._export_periodically())
+        is_exporter = (assignments[0].group, assignments[0].ranks.start) == (0, 0)
+        if is_exporter and (directory := settings.export_directory):
+            create_export_directory(directory)
+            exporter = self._start_task(self._export_periodically(directory))
+        self._start_groups(assignments, member_count)
         await self._wait_until(self._check_groups)
         await self._wait_until(self._start_task(watcher.refresh_status()).done)
         is_whole_job = member_count == group_count * settings.group_size
@@ -137,7 +151,8 @@ class Launcher:
         if watcher.is_job_finished:
             logger.info("the job finished at saved step %d", watcher.saved_step)
             if is_whole_job:
-                await self._wait_until(self._start_task(self._export_final_step()).done)
+                export = export_final_step(settings, self._get_status())
+                await self._wait_until(self._start_task(export).done)
 
     def _get_status(self) -> Status:
         assert self._watcher.status is not None
@@ -255,22 +270,10 @@ class Launcher:
                 return
             await asyncio.sleep(CHECK_SECONDS)
 
-    async def _export_periodically(self) -> None:
-        if (directory := self._settings.export_directory) is None:
-            return
+    async def _export_periodically(self, directory: Path) -> None:
         while not self._watcher.saved_step:
             await asyncio.sleep(CHECK_SECONDS)
         await supervise_exports(self._settings, ",".join(map(str, self._watcher.quorum)), directory)
-
-    async def _export_final_step(self) -> None:
-        settings = self._settings
-        if settings.export_directory is None or settings.data_directory is None:
-            return
-        output = settings.export_directory / f"final-step-{self._watcher.saved_step}"
-        arguments = [f"--data-dir={settings.data_directory}", f"--output={output}"]
-        if not output.exists() and (exit_code := await run_export(settings, arguments)):
-            message = f"the job finished, but the export to {output} failed"
-            raise CommandError(message, max(exit_code, ExitCode.FAILURE))
 
     async def _stop_groups(self) -> None:
         """Drain the running groups until the timeout or a second signal, then kill them."""

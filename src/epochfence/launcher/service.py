@@ -2,12 +2,15 @@
 
 import asyncio
 import logging
+import os
 import signal
+import tempfile
 import time
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from epochfence.errors import ConfigurationError, StorageError
 from epochfence.launcher.errors import CommandError, ExitCode
 from epochfence.launcher.output import STDERR, create_line_writer
 from epochfence.launcher.policy import FailureHistory
@@ -19,6 +22,7 @@ from epochfence.launcher.process import (
 )
 from epochfence.launcher.settings import LauncherSettings, ServiceSettings
 from epochfence.protocol.records import parse_address
+from epochfence.protocol.status import Status
 
 logger = logging.getLogger(__name__)
 LISTENING_PREFIX = "listening on "
@@ -88,7 +92,16 @@ class ServiceSupervisor:
             await asyncio.sleep(backoff)
 
 
-async def run_export(settings: LauncherSettings, arguments: Sequence[str]) -> int:
+def create_export_directory(directory: Path) -> None:
+    """Fail before the job starts, since the periodic exporter only logs its failures."""
+    try:
+        directory.mkdir(parents=True, exist_ok=True)
+        os.rmdir(tempfile.mkdtemp(prefix=".", dir=directory))
+    except OSError as error:
+        raise StorageError(f"cannot write to --export-dir={directory}: {error}") from error
+
+
+async def _run_export(settings: LauncherSettings, arguments: Sequence[str]) -> int:
     command = [*EPOCHFENCE_COMMAND, "export", f"--log-format={settings.log_format}", *arguments]
     environment = {k: v for k, v in settings.environment.items() if k != "EPOCHFENCE_QUORUM"}
 
@@ -112,10 +125,30 @@ async def supervise_exports(settings: LauncherSettings, quorum: str, directory: 
     failures = FailureHistory()
     while True:
         started_at = time.monotonic()
-        exit_code = await run_export(settings, arguments)
+        exit_code = await _run_export(settings, arguments)
         if exit_code == ExitCode.CONFIGURATION:
             raise CommandError(f"cannot export to --export-dir={directory}", exit_code)
         cause = f"the exporter {describe_exit(exit_code)}"
         backoff = failures.record_failure(cause, time.monotonic() - started_at)
         logger.warning("%s; restarting in %g s", cause, backoff)
         await asyncio.sleep(backoff)
+
+
+async def export_final_step(settings: LauncherSettings, status: Status) -> None:
+    if settings.export_directory is None or settings.data_directory is None:
+        return
+    from epochfence.healing.export_file import read_job_id  # It imports numpy.
+
+    default_output = output = settings.export_directory / f"final-step-{status.saved_step or 0}"
+    if output.exists() and read_job_id(output) != status.job_id:
+        # The scheduler may wipe the data directory, so the result is stored before the error.
+        output = output.with_name(f"{output.name}-{status.job_id}")
+    arguments = [f"--data-dir={settings.data_directory}", f"--output={output}"]
+    if not output.exists() and (exit_code := await _run_export(settings, arguments)):
+        message = f"the job finished, but the export to {output} failed"
+        raise CommandError(message, max(exit_code, ExitCode.FAILURE))
+    if output != default_output:
+        raise ConfigurationError(
+            f"the job finished, but {default_output} is not an export of job {status.job_id}; "
+            f"its final step is in {output}"
+        )
