@@ -20,3 +20,6 @@ first schedule that skips batches.
 
 Not solved: members' disks keep only the last epoch's schedule, so an older checkpoint that
 `--allow-older` exports has no position. `batch_position` then raises an error instead of guessing.
+
+Checked end to end with the PyTorch adapter: three jobs in a chain, the first two ending with
+pending batches (positions `9:5,8` and `20:14,17,20`), saw each of 1,000 samples exactly once.

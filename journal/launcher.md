@@ -78,6 +78,18 @@ and not the supervision.
 A total restart limit is wrong as a default: the reference job fails every 3 minutes for weeks. The
 default counts failures at one saved step, which separates a broken program from a broken machine.
 
+## The duration of an export
+
+An export of a tiny state never took less than about 103 ms: closing the lease joined a thread that
+was in a 0.1 s `recv`. The thread now waits on the cancellation event and then reads without
+blocking, so it sees a new epoch's sources up to 0.1 s later. `export_from_service` against
+`examples/train_numpy.py` with 3 groups, on a shared machine, in three alternating rounds of 20:
+
+| | Medians | Range |
+|---|---|---|
+| Before | 104, 105, 104 ms | 103-112 ms |
+| After | 18, 18, 14 ms | 11-27 ms |
+
 ## A test that was changed after it failed
 
 `test_job_ends_although_a_restarted_group_is_still_starting` told two groups to break through a flag
