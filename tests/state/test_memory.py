@@ -1,5 +1,6 @@
 import sys
 import threading
+import weakref
 
 import pytest
 
@@ -33,3 +34,22 @@ def test_helper_threads_stop_and_restart():
         threads = map_parallel(get_thread, [threading.Barrier(4)] * 4, PARALLEL_BYTES)
         stop_helper_threads()
         assert [thread for thread in threads if thread.is_alive()] == [threading.current_thread()]
+
+
+def test_reserved_buffers_are_reused_and_count_those_in_use(monkeypatch):
+    mappings, map_memory = [], memory._map_memory
+
+    def record_mapping(byte_count):
+        mappings.append(weakref.ref(mapping := map_memory(byte_count)))
+        return mapping
+
+    monkeypatch.setattr(memory, "_map_memory", record_mapping)
+    pool, byte_count = memory.BufferPool(max_free_count=0), memory.MIN_MAPPED_BYTES
+    buffers = [pool.acquire_buffer(byte_count)]
+    pool.reserve_buffers(3, byte_count)
+    buffers += [pool.acquire_buffer(byte_count) for _ in range(2)]
+    assert len({buffer.ctypes.data for buffer in buffers}) == len(mappings) == 3
+    buffers.clear()
+    assert all(reference() is not None for reference in mappings)
+    pool.reserve_buffers(0, byte_count)
+    assert all(reference() is None for reference in mappings)

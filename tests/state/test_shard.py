@@ -147,6 +147,32 @@ def test_pin_keeps_its_stripe_across_saves():
     assert all(pin.manifest.verify_chunk(*entry) for entry in pin.chunks.items())
 
 
+def test_partial_saves_keep_the_saved_copy_and_every_pin_exact():
+    # "a" shifts the strided elements of "b" across the chunk boundaries.
+    state = {"a": np.zeros(3, np.uint8), "b": np.zeros(80_000, np.uint64)[::2]}
+    shard, generator, pins = save_shard(state), np.random.default_rng(0), []
+    chunk_bytes = shard.compute_manifest().chunk_bytes
+    for step in range(1, 100):
+        pins = [*pins[-3:], shard.pin(shard.position[1], Stripe(step % 4, 4))]
+        spanning_index = generator.integers(1, 19) * chunk_bytes // 8 - 1
+        state["b"][spanning_index] += np.uint64(1 << int(generator.choice([0, 56])))
+        shard.save(shard.compute_manifest(), step, "")
+        for chunk_set in (*pins, *shard.find_chunk_sets(shard.position[1])):
+            assert chunk_set.chunks
+            assert all(chunk_set.manifest.verify_chunk(*each) for each in chunk_set.chunks.items())
+
+
+def test_saves_repair_a_flipped_bit_in_an_unchanged_chunk():
+    state = {"frozen": np.arange(500_000.0), "step": np.zeros(1)}
+    shard = save_shard(state)
+    for chunk in shard.find_chunk_sets(shard.position[1])[0].chunks.values():
+        chunk[0] ^= 1
+    for step in range(1, 1 + saved_copy.REFRESH_PERIOD_SAVES):
+        state["step"] += 1
+        shard.save(shard.compute_manifest(), step, "")
+    assert shard.restore()
+
+
 def test_pins_hold_at_most_one_shard(monkeypatch):
     monkeypatch.setattr(saved_copy, "PIN_BUDGET_SLACK_BYTES", 0)
     state = {"a": np.arange(500_000.0)}

@@ -165,6 +165,7 @@ class HealSession:
 
     def _run(self) -> None:
         try:
+            self._shard.reserve_pin_memory(0)  # The spool needs that memory.
             spooled_history = self._history
             while True:
                 with self._changed:

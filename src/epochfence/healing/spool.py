@@ -13,6 +13,8 @@ from epochfence.state.manifest import compute_digests, decode_manifest
 from epochfence.state.memory import BufferPool
 
 MIN_MEMORY_BYTES = 32 << 20
+MAX_PENDING_BYTES = 24 << 20
+"""Fetches of this size fill the link. More only add threads and page faults."""
 ENTRY_OVERHEAD_BYTES = 16 << 10
 RESERVED_DISK_BYTES = 256 << 20
 
@@ -53,7 +55,7 @@ class Spool:
 
     def has_room(self, pending_count: int) -> bool:
         """Whether another update may be fetched while `pending_count` are being fetched."""
-        if not self._entry_bytes:
+        if not self._entry_bytes or pending_count * self._entry_bytes > MAX_PENDING_BYTES:
             return not pending_count
         needed_bytes = (pending_count + 1) * self._entry_bytes
         if self.can_spill:

@@ -8,7 +8,7 @@ import struct
 import time
 import zlib
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import xxhash
@@ -20,6 +20,7 @@ MAX_PAYLOAD_BYTES = 256 << 20
 MAX_VECTOR_LENGTH = 1024
 BLOCK_BYTES = 4096
 """The alignment of the addresses, offsets and lengths of direct writes."""
+TRUNCATE_STEP_BYTES = 8 << 20
 LOCK_TIMEOUT_SECONDS = 3.0
 LOCK_RETRY_SECONDS = 0.02
 _PREAMBLE = struct.Struct("<8sII16s")
@@ -129,6 +130,17 @@ def overwrite_durably(path: Path, views: Sequence[memoryview | bytes], *, is_dir
 
 def read_at(descriptor: int, offset: int, views: Sequence[memoryview]) -> None:
     _transfer_at(os.preadv, descriptor, offset, views)
+
+
+def delete_incrementally(path: Path) -> None:
+    """Delete `path` if it exists. Freeing many blocks at once delays every sync on that disk."""
+    with suppress(FileNotFoundError), open_descriptor(path, os.O_WRONLY) as descriptor:
+        path.unlink()
+        if (status := os.fstat(descriptor)).st_nlink:
+            return  # A hard link, as in a backup, keeps the content.
+        for size in range(status.st_size - TRUNCATE_STEP_BYTES, 0, -TRUNCATE_STEP_BYTES):
+            os.ftruncate(descriptor, size)
+            sync_data(descriptor)
 
 
 def sync_directory(directory: Path) -> None:

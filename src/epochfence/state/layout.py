@@ -105,9 +105,9 @@ class _Tensor:
 
     def copy_strided(self, start: int, stop: int, flat: memoryview, *, to_flat: bool) -> None:
         """Copy between this tensor and `flat`, which starts at the tensor's first byte."""
-        # Rounding both ends down assigns an element that spans two ranges to one of them.
+        # An element that spans two ranges is copied with each of them.
         size = self.dtype.itemsize
-        elements = np.frombuffer(flat[start - start % size : stop - stop % size], self.dtype)
+        elements = np.frombuffer(flat[start - start % size : stop + -stop % size], self.dtype)
         copy_elements(self.array, start // size, elements, to_flat=to_flat)
 
 
@@ -213,6 +213,17 @@ class Layout:
         """Copy all arrays to `flat`, or from it."""
         copy_range = partial(_copy_pieces, flat=flat, to_flat=to_flat)
         map_parallel(copy_range, self._copy_ranges, self._parallel_bytes)
+
+    def store_chunks(self, flat: memoryview, indexes: set[int]) -> None:
+        """Copy the chunks `indexes` of the arrays to `flat`."""
+        if len(indexes) == len(self._chunks):
+            self.copy_bytes(flat, to_flat=True)
+            return
+        chunks = [self._chunks[index] for index in indexes]
+        byte_count = min(self._parallel_bytes, len(chunks) * self.chunk_bytes)
+        if self.chunk_bytes < MIN_UNLOCKED_COPY_BYTES:
+            byte_count = 0
+        map_parallel(partial(_copy_pieces, flat=flat, to_flat=True), chunks, byte_count)
 
     def load_bytes(self, flat: memoryview) -> Manifest:
         """Copy `flat` to the arrays, and return the manifest of what the arrays then hold."""

@@ -1,5 +1,6 @@
 """Large buffers, and the threads that copy and hash them."""
 
+import ctypes
 import mmap
 import os
 import sys
@@ -24,15 +25,17 @@ MIN_BYTES_PER_THREAD = 4 << 20
 MIN_MAPPED_BYTES = 256 << 10
 SWITCH_INTERVAL_SECONDS = 100e-6
 _MADV_WIPEONFORK = 18
+_libc = ctypes.CDLL(None)
 
 
 def _map_memory(byte_count: int) -> mmap.mmap:
     mapping = mmap.mmap(-1, byte_count, flags=mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
     if sys.platform == "linux":
         # Without WIPEONFORK, forking a data loader worker makes every page copy-on-write.
+        # `mapping.madvise` would hold the GIL while it waits for other threads' page faults.
+        address = np.frombuffer(mapping, np.uint8).ctypes.data
         for advice in (mmap.MADV_HUGEPAGE, _MADV_WIPEONFORK):
-            with suppress(OSError):
-                mapping.madvise(advice)
+            _libc.madvise(ctypes.c_void_p(address), ctypes.c_size_t(byte_count), advice)
     return mapping
 
 
@@ -47,7 +50,24 @@ class BufferPool:
     """Reuses a buffer once no array or memoryview references it, which avoids page faults."""
 
     def __init__(self, max_free_count: int) -> None:
-        self._free: deque[mmap.mmap] = deque(maxlen=max_free_count)
+        self._max_free_count = max_free_count
+        self._free: deque[mmap.mmap] = deque()
+        self._mappings: weakref.WeakSet[mmap.mmap] = weakref.WeakSet()
+        """The free mappings and those in use."""
+
+    def _create_mapping(self, byte_count: int) -> mmap.mmap:
+        mapping = _map_memory(byte_count)
+        self._mappings.add(mapping)
+        return mapping
+
+    def _release_mapping(self, mapping: mmap.mmap) -> None:
+        self._free.append(mapping)
+        self._unmap_surplus()
+
+    def _unmap_surplus(self) -> None:
+        with suppress(IndexError):
+            while len(self._free) > self._max_free_count:
+                self._free.popleft()
 
     def acquire_buffer(self, byte_count: int) -> Array:
         """Return `byte_count` uninitialized bytes."""
@@ -56,13 +76,22 @@ class BufferPool:
         try:
             mapping = self._free.pop()
         except IndexError:
-            mapping = _map_memory(byte_count)
+            mapping = self._create_mapping(byte_count)
         if len(mapping) != byte_count:
-            mapping = _map_memory(byte_count)
+            mapping = self._create_mapping(byte_count)
         # numpy makes `buffer` the base of every view that derives from it.
         buffer = np.frombuffer(mapping, np.uint8)
-        weakref.finalize(buffer, self._free.append, mapping)
+        weakref.finalize(buffer, self._release_mapping, mapping)
         return buffer
+
+    def reserve_buffers(self, buffer_count: int, byte_count: int) -> None:
+        """Keep `buffer_count` buffers resident, those in use included. A later call overrides."""
+        self._max_free_count = buffer_count
+        self._unmap_surplus()
+        while byte_count >= MIN_MAPPED_BYTES and len(self._mappings) < self._max_free_count:
+            mapping = self._create_mapping(byte_count)
+            np.frombuffer(mapping, np.uint8).fill(0)
+            self._release_mapping(mapping)
 
 
 @cache

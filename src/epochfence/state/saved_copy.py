@@ -1,16 +1,21 @@
 """The host copy of the saved state, its copy-on-write pins and its use as a staging buffer."""
 
+import math
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from weakref import WeakSet
 
-from epochfence.protocol.records import Stripe
+from epochfence.protocol.records import STRIPE_COPY_COUNT, Stripe
 from epochfence.state.layout import Layout, copy_memory
 from epochfence.state.manifest import ChunkSet, Manifest, get_stripe_chunks, split_chunks
-from epochfence.state.memory import allocate_buffer, map_parallel
+from epochfence.state.memory import BufferPool, allocate_buffer, map_parallel
 
 PIN_BUDGET_SLACK_BYTES = 64 << 20
+REFRESH_PERIOD_SAVES = 16
+"""An unchanged chunk is copied this often, so that flipped bits do not accumulate."""
+MAX_RESERVED_FRACTION = 0.5
+"""Of the shard. Pins that need more allocate it when they are detached."""
 
 
 class PinEvictedError(OSError):
@@ -18,18 +23,20 @@ class PinEvictedError(OSError):
 
 
 class Pin(ChunkSet):
-    """A stripe of a saved state. It shares the saved copy's memory until that is overwritten."""
+    """A stripe of a saved state. It shares each chunk's memory until that is overwritten."""
 
     def __init__(self, content: ChunkSet, stripe: Stripe) -> None:
         indexes = get_stripe_chunks(content.manifest.chunk_count, stripe)
         super().__init__(content.manifest, {index: content.chunks[index] for index in indexes})
         self.stripe = stripe
-        self.is_detached = False
+        self.detached_indexes: set[int] = set()
         self._lock = threading.Lock()
 
-    def replace_chunk(self, index: int, copy: memoryview) -> None:
+    def detach_chunk(self, index: int, copy: memoryview) -> None:
+        """Replace chunk `index` with `copy` if it still shares the saved copy's memory."""
         with self._lock:
-            if index in self.chunks:
+            if index in self.chunks and index not in self.detached_indexes:
+                self.detached_indexes.add(index)
                 self.chunks[index] = copy
 
     def release_chunk(self, index: int) -> None:
@@ -90,7 +97,10 @@ class Staging(ChunkSet):
 
 
 class SavedCopy:
-    """One buffer of the shard's size. The caller serializes all methods but `find_chunk_sets`."""
+    """One buffer of the shard's size.
+
+    The caller serializes all methods but `find_chunk_sets` and `reserve_pin_memory`.
+    """
 
     def __init__(self, layout: Layout) -> None:
         self._layout = layout
@@ -98,6 +108,19 @@ class SavedCopy:
         self.content: ChunkSet | None = None
         self._pins: WeakSet[Pin] = WeakSet()
         self._pins_lock = threading.Lock()
+        self._pin_buffers = BufferPool(max_free_count=0)
+        self._refresh_index = 0
+
+    def reserve_pin_memory(self, group_count: int) -> None:
+        """Keep memory resident for the checkpoint that follows the loss of one of `group_count`.
+
+        The next step waits for a pin to be detached, and page faults can take 20 times as long as
+        the copy. A `group_count` of 0 frees the memory.
+        """
+        fraction = min(MAX_RESERVED_FRACTION, STRIPE_COPY_COUNT / max(1, group_count - 1))
+        chunk_bytes = self._layout.chunk_bytes
+        chunk_count = math.ceil(fraction * len(self.data) / chunk_bytes) if group_count else 0
+        self._pin_buffers.reserve_buffers(chunk_count, chunk_bytes)
 
     def _get_pins(self) -> list[Pin]:
         with self._pins_lock:
@@ -114,47 +137,64 @@ class SavedCopy:
             self._pins.add(pin)
         return pin
 
-    def _detach_pins(self) -> None:
-        pins = self._get_pins()
-        attached = [pin for pin in pins if not pin.is_detached]
-        if not attached:
-            return
-        shared = {index: view for pin in attached for index, view in pin.chunks.copy().items()}
-        needed_bytes = sum(map(len, shared.values()))
-        budget_bytes = len(self.data) + PIN_BUDGET_SLACK_BYTES - needed_bytes
-        for pin in sorted(set(pins).difference(attached), key=lambda pin: len(pin.chunks)):
-            budget_bytes -= len(pin.chunks) * self._layout.chunk_bytes
-            if budget_bytes < 0:
+    def _evict_pins(self, overwritten: set[int]) -> None:
+        """Release the pins that exceed the budget once `overwritten` are detached, oldest first."""
+        kept: dict[tuple[int, int], int] = {}
+        for pin in sorted(self._get_pins(), key=lambda pin: len(pin.detached_indexes)):
+            sizes = kept | {
+                (index, id(view) if index in pin.detached_indexes else 0): len(view)
+                for index, view in pin.chunks.copy().items()
+                if index in overwritten or index in pin.detached_indexes
+            }
+            if sum(sizes.values()) > len(self.data) + PIN_BUDGET_SLACK_BYTES:
                 pin.release()
+            else:
+                kept = sizes
+
+    def _detach_pins(self, overwritten: set[int]) -> None:
+        self._evict_pins(overwritten)
+        pins = self._get_pins()
+        shared = {
+            index: view
+            for pin in pins
+            for index, view in pin.chunks.copy().items()
+            if index in overwritten and index not in pin.detached_indexes
+        }
 
         def detach_chunk(index: int) -> None:
-            copy = allocate_buffer(len(shared[index])).data
+            buffer = self._pin_buffers.acquire_buffer(self._layout.chunk_bytes)
+            copy = buffer.data[: len(shared[index])]
             copy_memory(copy, shared[index])
-            for pin in attached:
-                pin.replace_chunk(index, copy)
+            for pin in pins:
+                pin.detach_chunk(index, copy)
 
         # The disk writer releases chunks in ascending order, so the last ones are copied first.
-        map_parallel(detach_chunk, sorted(shared, reverse=True), needed_bytes)
-        for pin in attached:
-            pin.is_detached = True
+        map_parallel(detach_chunk, sorted(shared, reverse=True), sum(map(len, shared.values())))
 
-    def invalidate(self) -> dict[int, memoryview]:
-        """Make the buffer writable, and return the chunks that were valid."""
+    def _invalidate_content(self, overwritten: set[int]) -> None:
+        """Withdraw `content`, and make the chunks `overwritten` writable."""
         content, self.content = self.content, None
-        if content is None:
-            return {}
-        if isinstance(content, Staging):
-            content.revoke()
-        self._detach_pins()
-        chunks = content.chunks.copy()
-        content.chunks.clear()
-        return chunks
+        self._detach_pins(overwritten)
+        if content is not None:
+            content.chunks.clear()
+
+    def _revoke_staging(self) -> None:
+        if isinstance(self.content, Staging):
+            self.content.revoke()
 
     def store_state(self, manifest: Manifest) -> None:
-        """Copy the live arrays, which `manifest` describes."""
-        self.invalidate()
-        self._layout.copy_bytes(self.data, to_flat=True)
+        """Copy the chunks of the live arrays, which `manifest` describes, that have changed."""
+        self._revoke_staging()
         chunks = split_chunks(self.data, manifest.chunk_bytes)
+        reusable = self.find_reusable_chunks(manifest)
+        self._refresh_index = (self._refresh_index + 1) % REFRESH_PERIOD_SAVES
+        overwritten = {
+            index
+            for index in range(len(chunks))
+            if index not in reusable or index % REFRESH_PERIOD_SAVES == self._refresh_index
+        }
+        self._invalidate_content(overwritten)
+        self._layout.store_chunks(self.data, overwritten)
         self.content = ChunkSet(manifest, dict(enumerate(chunks)))
 
     def find_reusable_chunks(self, manifest: Manifest) -> set[int]:
@@ -166,16 +206,17 @@ class SavedCopy:
         return {i for i in content.chunks.copy() if get_digest(i) == manifest.get_digest(i)}
 
     def begin_staging(self, manifest: Manifest) -> Staging:
-        if isinstance(self.content, Staging):
-            self.content.revoke()
+        self._revoke_staging()
         staging = Staging(manifest, split_chunks(self.data, manifest.chunk_bytes))
         staging.chunks.update({i: staging.targets[i] for i in self.find_reusable_chunks(manifest)})
-        self.invalidate()
+        self._invalidate_content(set(range(manifest.chunk_count)))
         self.content = staging
         return staging
 
     def close(self) -> None:
         for pin in self._get_pins():
             pin.release()
-        self.invalidate()
+        self._revoke_staging()
+        self._invalidate_content(set())
         self.data = memoryview(b"")
+        self.reserve_pin_memory(0)

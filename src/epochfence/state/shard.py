@@ -117,6 +117,10 @@ class Shard:
             self.ensure_saved()
             return self._saved.create_pin(stripe)
 
+    def reserve_pin_memory(self, group_count: int) -> None:
+        """Fault in the memory of later pins, or free it if `group_count` is 0. Takes no lock."""
+        self._saved.reserve_pin_memory(group_count)
+
     def find_chunk_sets(self, checksum: str) -> list[ChunkSet]:
         """Return the pins and the saved or staged chunks of `checksum`. Never blocks."""
         return self._saved.find_chunk_sets(checksum)

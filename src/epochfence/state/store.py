@@ -237,7 +237,7 @@ class DiskStore:
                 self._free_slots = self._free_slots[-SLOT_BATCH_COUNT:] + slots
         for path in deleted:
             try:
-                path.unlink(missing_ok=True)
+                files.delete_incrementally(path)
             except OSError as error:
                 logger.warning("cannot delete %s: %s", path, error)
 
