@@ -62,7 +62,7 @@ class Source:
         self.commits: list[list[tuple[str, str]]] = [[]]
         """The state checksum and update checksum of each step and partition."""
 
-    def _publish(self, chunk_set: ChunkSet) -> str:
+    def _publish_chunks(self, chunk_set: ChunkSet) -> str:
         self._published.append(chunk_set)
         self.member.server.catalog.publish_chunks(chunk_set)
         return chunk_set.manifest.checksum
@@ -72,7 +72,7 @@ class Source:
         self._generator.random(dtype=np.float32, out=update.segments[0])
         update.seal(UpdateLink(len(self.commits), "", "", 1))
         apply_update(weights, update)
-        return compute_checksum(weights), self._publish(update.create_chunk_set())
+        return compute_checksum(weights), self._publish_chunks(update.create_chunk_set())
 
     def run_steps(self, first_delay_seconds: float) -> None:
         deadline = time.monotonic() + first_delay_seconds
@@ -86,7 +86,7 @@ class Source:
             step, weights = len(self.commits) - 1, self._partitions[index].copy()
         manifest = Layout({"weights": weights}).compute_manifest()
         chunks = split_chunks(weights.data.cast("B"), manifest.chunk_bytes)
-        return step, self._publish(ChunkSet(manifest, dict(enumerate(chunks))))
+        return step, self._publish_chunks(ChunkSet(manifest, dict(enumerate(chunks))))
 
 
 @dataclass

@@ -59,7 +59,7 @@ def test_unusable_own_state_falls_back_to_the_snapshot(create_job, cause):
     if cause == "truncated_log":
         for holder in job.holders:
             holder.store.retain([3], 2).result()
-            holder.server.catalog.clear()
+            holder.server.catalog.clear_updates()
     start_heal(job, learner).wait_for_step(job.value)
     assert learner.applied_steps == []
 

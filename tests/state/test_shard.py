@@ -113,7 +113,7 @@ def test_install_refuses_arrays_that_overlap_unlike_the_source():
     source = save_shard({"a": np.full_like(tied, 1), "b": np.full_like(tied, 2)})
     shard = save_shard({"a": tied, "b": tied[:]})
     with pytest.raises(ConfigurationError, match="overlap"):
-        shard.install(stage_state(shard, source), 5, "")
+        shard.install_staging(stage_state(shard, source), 5, "")
     assert shard.position[1] == ""
 
 
@@ -189,7 +189,7 @@ def test_staging_leaves_the_position_valid_and_is_revoked_by_a_save():
     shard = save_shard(state)
     staging = shard.begin_staging(Shard({"a": np.ones(100_000)}).compute_manifest(), lambda: False)
     staging.targets[0][0] = 9
-    assert not shard.install(staging, 5, "")
+    assert not shard.install_staging(staging, 5, "")
     assert shard.restore() and not state["a"].any()
     shard.ensure_saved()
     with pytest.raises(InterruptedError), staging.register_writer(lambda: None):

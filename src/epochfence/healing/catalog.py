@@ -81,7 +81,7 @@ class Catalog:
             copies.append(Copy(entry, entry.get_chunk_offsets(manifest)))
         return copies
 
-    def clear(self) -> None:
+    def clear_updates(self) -> None:
         with self._lock:
             self._recent_updates.clear()
             self._published.clear()

@@ -109,7 +109,7 @@ class Download:
         """Stop all chunk requests. Probes run to their end, which keeps their connections."""
         for exchange in self._exchanges:
             if exchange.request.chunks:
-                exchange.interrupt()
+                exchange.cancel_request()
 
     def _run_until(self, is_done: Callable[[], bool]) -> None:
         while not is_done():
@@ -117,7 +117,7 @@ class Download:
                 raise DownloadCancelledError
             self._adopt_transfer()
             if self._transfer is not None:
-                self._schedule(time.monotonic())
+                self._schedule_requests(time.monotonic())
             with suppress(Empty):
                 self._finish_exchange(self._finished.get(timeout=TICK_SECONDS))
                 while not self._finished.empty():
@@ -137,7 +137,7 @@ class Download:
         self._sources = {address: kept.get(address) or _Source(address) for address in addresses}
         for exchange in self._exchanges:
             if not is_same or exchange.address not in self._sources:
-                exchange.interrupt()
+                exchange.cancel_request()
 
     def _find_overdue(self, now: float) -> list[Exchange]:
         """Each overdue transfer raises the threshold, so a slow link is not flooded."""
@@ -152,7 +152,7 @@ class Download:
                 threshold_seconds *= 1.5 if exchange.request.chunks else 1
         return overdue
 
-    def _schedule(self, now: float) -> None:
+    def _schedule_requests(self, now: float) -> None:
         overdue = self._find_overdue(now)
         stalled = {exchange.address for exchange in overdue}
         offering = [each for each in self._sources.values() if each.available & self._needed]
@@ -247,7 +247,9 @@ class Download:
             is_conditional=bool(least_served),
             copy_index=source.corruption_counts[indexes[0]],
         )
-        self._start(Exchange(source.address, request, self._staging, is_duplicate=is_duplicate))
+        self._start_exchange(
+            Exchange(source.address, request, self._staging, is_duplicate=is_duplicate)
+        )
 
     def _probe_sources(
         self, now: float, overdue: list[Exchange], is_starved: bool, offering_count: int
@@ -270,10 +272,10 @@ class Download:
                 self._last_probe_time = now
             tag, client_id = self._transfer.tag, self._fetcher.client_id
             request = Request(tag, client_id, self._checksum, self._manifest_count)
-            self._start(Exchange(source.address, request))
+            self._start_exchange(Exchange(source.address, request))
             probe_count += 1
 
-    def _start(self, exchange: Exchange) -> None:
+    def _start_exchange(self, exchange: Exchange) -> None:
         self._exchanges.append(exchange)
         self._fetcher.start_exchange(exchange, self._finished.put)
 

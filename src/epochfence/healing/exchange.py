@@ -46,12 +46,12 @@ class ConnectionPool:
                     return connection
         return None
 
-    def connect(self, address: Address) -> socket.socket:
+    def open_connection(self, address: Address) -> socket.socket:
         connection = connect_blocking(address, Channel.CHUNKS, self._token, SILENCE_TIMEOUT_SECONDS)
         set_kernel_timeouts(connection, SILENCE_TIMEOUT_SECONDS, SILENCE_TIMEOUT_SECONDS)
         return connection
 
-    def release(self, address: Address, connection: socket.socket) -> None:
+    def release_connection(self, address: Address, connection: socket.socket) -> None:
         with self._lock:
             self._idle[connection] = address
             if self._is_closed or len(self._idle) > MAX_IDLE_CONNECTION_COUNT:
@@ -99,7 +99,7 @@ class Exchange:
         self._connection_lock = threading.Lock()
         self._write_lock = threading.Lock()
 
-    def interrupt(self) -> None:
+    def cancel_request(self) -> None:
         with self._connection_lock:
             self.is_interrupted = True
             if self._connection is not None:
@@ -113,11 +113,11 @@ class Exchange:
 
     def stop_writing(self) -> None:
         """Return once this exchange no longer writes to the staging buffer."""
-        self.interrupt()
+        self.cancel_request()
         with self._write_lock:
             return
 
-    def run(self, pool: ConnectionPool, on_done: Callable[["Exchange"], None]) -> None:
+    def run_request(self, pool: ConnectionPool, on_done: Callable[["Exchange"], None]) -> None:
         try:
             self.has_failed = True
             if (connection := pool.take_idle(self.address)) is not None:
@@ -128,7 +128,7 @@ class Exchange:
                     if self.response is not None or self.is_interrupted:
                         raise
             if self.response is None:
-                self._use_connection(pool, pool.connect(self.address))
+                self._use_connection(pool, pool.open_connection(self.address))
             self.has_failed = False
         except (OSError, RefusedError) as error:
             self.has_timed_out = isinstance(error, TimeoutError | BlockingIOError)
@@ -158,7 +158,7 @@ class Exchange:
                 is_shut_down = self.is_interrupted and self._connection is not None
                 self._connection = None
             if is_reusable and not is_shut_down:
-                pool.release(self.address, connection)
+                pool.release_connection(self.address, connection)
             else:
                 connection.close()
 
@@ -178,7 +178,7 @@ class Exchange:
 
         with ExitStack() as stack:
             stack.enter_context(self._write_lock)
-            stack.enter_context(staging.register_writer(self.interrupt))
+            stack.enter_context(staging.register_writer(self.cancel_request))
             if self.is_interrupted:
                 raise InterruptedError("the request was cancelled")
             try:

@@ -117,6 +117,6 @@ class UpdateFeed:
                 self._changed.notify_all()
         return update
 
-    def join(self) -> None:
+    def join_threads(self) -> None:
         for thread in self._threads:
             thread.join()

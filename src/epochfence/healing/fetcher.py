@@ -49,7 +49,7 @@ class _Workers:
         self._tasks: Queue[Callable[[], None]] = Queue()
         self._idle = threading.Semaphore(0)
 
-    def submit(self, task: Callable[[], None]) -> None:
+    def submit_task(self, task: Callable[[], None]) -> None:
         self._tasks.put(task)
         if not self._idle.acquire(blocking=False):
             threading.Thread(target=self._run_tasks, name="epochfence-fetch", daemon=True).start()
@@ -110,7 +110,7 @@ class Fetcher:
         self.buffers = BufferPool(max_free_count=2)
 
     def start_exchange(self, exchange: Exchange, on_done: Callable[[Exchange], None]) -> None:
-        self._workers.submit(lambda: exchange.run(self._connections, on_done))
+        self._workers.submit_task(lambda: exchange.run_request(self._connections, on_done))
 
     def count_received(self, manifest: Manifest, byte_count: int, rejected_count: int) -> None:
         with self._lock:

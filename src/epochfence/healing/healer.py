@@ -62,11 +62,11 @@ class Healer:
         if self._session is None:
             self._session = HealSession(self._learner, command)
         else:
-            self._session.resume(command)
+            self._session.adopt_transfer(command)
 
     def follow(self, target: StepValue) -> None:
         if self._session is not None:
-            self._session.follow(target)
+            self._session.follow_target(target)
 
     def abort_transfers(self, ids: Iterable[str]) -> None:
         """Stop fetching if `ids` has the current transfer. Verified data is kept."""
@@ -78,7 +78,7 @@ class Healer:
         """End the heal. A closure that is already running finishes and verifies its updates."""
         session, self._session = self._session, None
         if session is not None:
-            session.stop()
+            session.stop_heal()
 
     def get_progress(self) -> HealProgress | None:
         session = self._session
@@ -108,4 +108,4 @@ class Healer:
         session = self._session
         self.stop()
         if session is not None:
-            session.join(CLOSE_TIMEOUT_SECONDS)
+            session.join_thread(CLOSE_TIMEOUT_SECONDS)

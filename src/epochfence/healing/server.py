@@ -194,7 +194,7 @@ class ChunkServer:
             for connection in self._last_request_times:
                 shut_down(connection)
             self._last_request_times.clear()
-        self.catalog.clear()
+        self.catalog.clear_updates()
 
 
 def _send_file_range(

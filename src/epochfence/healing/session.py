@@ -74,7 +74,9 @@ class HealSession:
         self._replay_seconds = 0.0
         self._start_time = self._target_time = time.monotonic()
         self._adopt_command(command)
-        self._thread = threading.Thread(target=self._run, name="epochfence-heal", daemon=True)
+        self._thread = threading.Thread(
+            target=self._run_attempts, name="epochfence-heal", daemon=True
+        )
         self._thread.start()
         threading.Thread(target=self._monitor_missing, name="epochfence-heal", daemon=True).start()
 
@@ -83,7 +85,7 @@ class HealSession:
         tag = TransferTag(command.job_id, command.epoch, command.transfer_id)
         self._fetcher.transfer = Transfer(tag, tuple(command.sources.values()))
 
-    def resume(self, command: Heal) -> None:
+    def adopt_transfer(self, command: Heal) -> None:
         with self._changed:
             if not self._history.is_continued_by(command.target):
                 self._history = History(self._fetcher, self._learner.rank, command.target)
@@ -91,11 +93,11 @@ class HealSession:
             elif command.snapshot != self._command.snapshot:
                 self._cancel_attempt()
             self._adopt_command(command)
-            self.follow(command.target)
+            self.follow_target(command.target)
             if self._shard.position == self._history.target[:2]:
                 self._report_position(self._shard.position)
 
-    def follow(self, target: StepValue) -> None:
+    def follow_target(self, target: StepValue) -> None:
         with self._changed:
             if self._verified_step >= self._history.target.step:
                 self._target_time = time.monotonic()
@@ -106,7 +108,7 @@ class HealSession:
         if transfer_id == self._command.transfer_id:
             self._fetcher.transfer = None
 
-    def stop(self) -> None:
+    def stop_heal(self) -> None:
         with self._changed:
             self._stopped.set()
             self._cancel_attempt()
@@ -118,7 +120,7 @@ class HealSession:
             self._fetcher.update_bytes,
         )
 
-    def join(self, timeout: float) -> None:
+    def join_thread(self, timeout: float) -> None:
         self._thread.join(timeout)
 
     def get_progress(self) -> HealProgress:
@@ -163,7 +165,7 @@ class HealSession:
             if not self._stopped.is_set():
                 self._learner.reply(RankPosition(*position, None, self._replay_seconds))
 
-    def _run(self) -> None:
+    def _run_attempts(self) -> None:
         try:
             self._shard.reserve_pin_memory(0)  # The spool needs that memory.
             spooled_history = self._history
@@ -260,7 +262,7 @@ class HealSession:
             raise self._feed_error from None
         finally:
             self._cancel_attempt()
-            feed.join()
+            feed.join_threads()
 
     def _copy_state(
         self, manifest: Manifest, step: int, history: History, scope: FetchScope
@@ -272,7 +274,7 @@ class HealSession:
         self._fetcher.fetch_state(staging, step, scope)
         update_checksum = history.resolve_base(step, manifest.checksum, scope).update_checksum
         if not self._mutate_state(
-            lambda: self._shard.install(staging, step, update_checksum), scope
+            lambda: self._shard.install_staging(staging, step, update_checksum), scope
         ):
             raise DownloadCancelledError
         self._staging, self._verified_bytes = None, manifest.byte_count

@@ -14,22 +14,34 @@ MAX_STEADY_CATCH_UP_SECONDS = 10.0
 MAX_HOLD_DOUBLINGS = 3
 
 
+def _is_reservable(state: JobState, group: Group) -> bool:
+    """Return whether `group` is a learner that has finished its copy and may get a hold."""
+    return (
+        is_admissible(state, group)
+        and state.now >= max(group.heal.reserve_at, group.eligible_at)
+        and group.heal.transfer is not None
+        and group.heal.progress_marker[:1] != (0,)
+    )
+
+
+def _get_lag_steps(state: JobState, group: Group) -> int:
+    assert group.position is not None
+    return state.saved_step - group.position.step
+
+
+def _record_lag(state: JobState, group: Group) -> None:
+    lag = _get_lag_steps(state, group)
+    if not 0 <= lag - group.heal.smallest_lag[0] <= STEADY_LAG_STEPS:
+        group.heal.smallest_lag = (lag, state.now)
+
+
 def _estimate_catch_up(state: JobState, group: Group) -> float | None:
     """Return the seconds until a close learner matches the commit that is being announced."""
-    position = group.position
-    if position is None or not is_admissible(state, group):
-        return None
-    if state.now < max(group.heal.reserve_at, group.eligible_at):
-        return None
-    if group.heal.transfer is None or group.heal.progress_marker[:1] == (0,):
-        return None
-    lag = state.saved_step - position.step
-    seconds = lag * position.replay_seconds
-    heal = group.heal
-    if not 0 <= lag - heal.smallest_lag[0] <= STEADY_LAG_STEPS:
-        heal.smallest_lag = (lag, state.now)
+    assert group.position is not None
+    lag = _get_lag_steps(state, group)
+    seconds = lag * group.position.replay_seconds
     # Behind a link with high latency, a learner replays at the job's rate with a constant lag.
-    is_steady = state.now - heal.smallest_lag[1] > STEADY_LAG_SECONDS
+    is_steady = state.now - group.heal.smallest_lag[1] > STEADY_LAG_SECONDS
     limit = MAX_STEADY_CATCH_UP_SECONDS if is_steady else MAX_CATCH_UP_SECONDS
     return seconds if lag <= 1 or 0 < seconds <= limit else None
 
@@ -47,11 +59,12 @@ def _needs_other_holders(state: JobState, members: list[Group]) -> bool:
 def plan_hold(state: JobState) -> Hold | None:
     """Decide whether the commit that is being announced holds the boundary after it."""
     members = state.get_members()
-    estimates = {
-        group: seconds
-        for group in state.groups
-        if group.is_learner and (seconds := _estimate_catch_up(state, group)) is not None
-    }
+    estimates = {}
+    for group in state.groups:
+        if not group.is_member and _is_reservable(state, group):
+            _record_lag(state, group)
+            if (seconds := _estimate_catch_up(state, group)) is not None:
+                estimates[group] = seconds
     is_draining = any(group.is_draining for group in members)
     if state.causes or not (estimates or is_draining or _needs_other_holders(state, members)):
         state.change_due_since = None

@@ -76,7 +76,7 @@ class Staging(ChunkSet):
                 self._interrupts.remove(interrupt)
                 self._condition.notify_all()
 
-    def revoke(self) -> None:
+    def revoke_writers(self) -> None:
         """Return once no thread writes to `targets`, now or later."""
         with self._condition:
             self.is_revoked = True
@@ -180,7 +180,7 @@ class SavedCopy:
 
     def _revoke_staging(self) -> None:
         if isinstance(self.content, Staging):
-            self.content.revoke()
+            self.content.revoke_writers()
 
     def store_state(self, manifest: Manifest) -> None:
         """Copy the chunks of the live arrays, which `manifest` describes, that have changed."""

@@ -145,12 +145,12 @@ class Shard:
             self._is_saved = False
             return self._saved.begin_staging(manifest)
 
-    def install(self, staging: Staging, step: int, update_checksum: str) -> bool:
+    def install_staging(self, staging: Staging, step: int, update_checksum: str) -> bool:
         """Verify `staging` and copy it to the live arrays. Returns False if it is incomplete."""
         with self._lock:
             if self._saved.content is not staging:
                 return False
-            staging.revoke()
+            staging.revoke_writers()
             if staging.discard_corrupt_chunks() or not staging.is_complete:
                 return False
             self.invalidate_position()

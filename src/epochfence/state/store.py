@@ -56,7 +56,7 @@ class DiskStore:
     def _scan_directories(self, is_read_only: bool) -> None:
         for directory in (self._update_directory, self._checkpoint_directory):
             for path in directory.glob("*.stripe"):
-                entry = StripeFile.load(path, is_update=directory is self._update_directory)
+                entry = StripeFile.load_entry(path, is_update=directory is self._update_directory)
                 if entry is not None:
                     self._add_entry(entry)
                 elif not is_read_only:

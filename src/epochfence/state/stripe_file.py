@@ -55,7 +55,7 @@ class StripeFile:
     unreadable: frozenset[int] = field(default=frozenset())
 
     @classmethod
-    def load(cls, path: Path, *, is_update: bool) -> "StripeFile | None":
+    def load_entry(cls, path: Path, *, is_update: bool) -> "StripeFile | None":
         if (result := _read_header(path)) is None:
             return None
         header, data_offset, size = result
