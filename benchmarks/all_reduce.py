@@ -18,6 +18,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import Future
 from itertools import count
 from multiprocessing.queues import SimpleQueue
 from multiprocessing.synchronize import Barrier
@@ -45,20 +46,30 @@ def parse_tuning(variant: str) -> Tuning:
     return Tuning(**fields)
 
 
-def create_epochfence_reducer(group: int, listeners: list[socket.socket], variant: str) -> Reducer:
-    collective = Collective(group, "", parse_tuning(variant))
+class EpochfenceReducer:
+    def __init__(self, group: int, listeners: list[socket.socket], variant: str) -> None:
+        self._group, self._collective = group, Collective(group, "", parse_tuning(variant))
+        self._addresses = [Address(*listener.getsockname()) for listener in listeners]
+        self._counter = count(1)
+        server = accept_clients(listeners[group], "", self._pass_socket)
+        threading.Thread(target=asyncio.run, args=(server,), daemon=True).start()
+        self.enter_epoch(range(len(listeners)))
 
-    async def pass_socket(accepted: socket.socket, _channel: int) -> None:
-        collective.accept(accepted)
+    async def _pass_socket(self, accepted: socket.socket, _channel: int) -> None:
+        self._collective.accept(accepted)
 
-    server = accept_clients(listeners[group], "", pass_socket)
-    threading.Thread(target=asyncio.run, args=(server,), daemon=True).start()
-    peers = {peer: Address(*listener.getsockname()) for peer, listener in enumerate(listeners)}
-    collective.set_epoch("benchmark", 1, peers)
-    steps, contributors = count(), frozenset(peers)
-    return lambda source, output: collective.start_reduce(
-        next(steps), 0, [source], [output], contributors, ""
-    ).result()
+    def enter_epoch(self, groups: range) -> None:
+        """A group that is not in `groups` closes its connections and reduces alone."""
+        self._groups = frozenset(groups if self._group in groups else [self._group])
+        peers = {peer: self._addresses[peer] for peer in self._groups}
+        self._collective.set_epoch("benchmark", next(self._counter), peers)
+
+    def start_reduce(self, source: Vector, output: Vector) -> Future[None]:
+        step = next(self._counter)
+        return self._collective.start_reduce(step, 0, [source], [output], self._groups, "")
+
+    def __call__(self, source: Vector, output: Vector) -> None:
+        self.start_reduce(source, output).result()
 
 
 def create_gloo_reducer(group: int, group_count: int, store_path: str) -> Reducer:
@@ -71,6 +82,35 @@ def create_gloo_reducer(group: int, group_count: int, store_path: str) -> Reduce
         "gloo", f"file://{store_path}", rank=group, world_size=group_count
     )
     return lambda _source, output: distributed.all_reduce(torch.from_numpy(output))
+
+
+def time_reduce(
+    reducer: Reducer, source: Vector, output: Vector, barrier: Barrier
+) -> tuple[float, float]:
+    barrier.wait()
+    start = time.monotonic()
+    reducer(source, output)
+    return start, time.monotonic()
+
+
+def time_repeated_reduce(
+    reducer: EpochfenceReducer,
+    source: Vector,
+    output: Vector,
+    barrier: Barrier,
+    group: int,
+    abort_seconds: float,
+) -> tuple[float, float]:
+    """Remove the last group during an all-reduce. The time starts before the abort."""
+    reducer.enter_epoch(range(barrier.parties))
+    reducer(source, output)
+    barrier.wait()
+    reducer.start_reduce(source, output)
+    time.sleep(abort_seconds)
+    start = time.monotonic()
+    reducer.enter_epoch(range(barrier.parties - 1))
+    reducer(source, output)
+    return start, time.monotonic()
 
 
 def run_member(
@@ -86,21 +126,25 @@ def run_member(
         reducers = {
             variant: create_gloo_reducer(group, arguments.groups, store_path)
             if variant == "gloo"
-            else create_epochfence_reducer(group, listeners[variant], variant)
+            else EpochfenceReducer(group, listeners[variant], variant)
             for variant in arguments.variants
         }
         for kib in arguments.kib:
             pattern = np.resize(np.arange(1021, dtype=np.float32), kib * 256)
             source, output = pattern + np.float32(group), np.empty_like(pattern)
-            pattern += (arguments.groups - 1) / 2
+            summed = range(arguments.groups - (arguments.abort_after_ms is not None))
+            pattern += statistics.fmean(summed) if group in summed else group
             for _ in range(WARM_UP_COUNT + arguments.repeats):
                 for variant, reducer in reducers.items():
                     output[:] = source
                     time.sleep(arguments.pause_ms / 1000)
-                    barrier.wait()
-                    start = time.monotonic()
-                    reducer(source, output)
-                    intervals.setdefault((kib, variant), []).append((start, time.monotonic()))
+                    sample = (reducer, source, output, barrier)
+                    if arguments.abort_after_ms is None:
+                        interval = time_reduce(*sample)
+                    else:
+                        seconds = arguments.abort_after_ms / 1000
+                        interval = time_repeated_reduce(*sample, group, seconds)
+                    intervals.setdefault((kib, variant), []).append(interval)
                     barrier.wait()
                     if variant == "gloo":
                         output /= arguments.groups
@@ -135,7 +179,14 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=15)
     parser.add_argument("--pause-ms", type=float, default=0, help="idle time before a sample")
     parser.add_argument("--variants", nargs="+", default=["gloo", "default"])
+    parser.add_argument(
+        "--abort-after-ms",
+        type=float,
+        help="time the abort and the repetition without one group, which leaves after this delay",
+    )
     arguments = parser.parse_args()
+    if arguments.abort_after_ms is not None and "gloo" in arguments.variants:
+        parser.error("--abort-after-ms needs --variants without gloo")
     os.environ["GLOO_SOCKET_IFNAME"] = "lo"
     if "gloo" in arguments.variants:
         import torch.distributed  # noqa: F401  The forked members share this import.
