@@ -6,11 +6,12 @@ import math
 import numpy as np
 import pytest
 import torch
-from torch import nn, optim
+from torch import Tensor, nn, optim
 from torch.optim import lr_scheduler as schedulers
 from torch_adapter.local_member import LocalMember, assert_plain_equivalence, run_plain_step
 
 from epochfence import ConfigurationError
+from epochfence.torch.optimizer_probe import probe_state
 
 REFUSED_NAMES = {"LBFGS", "SparseAdam"}
 OPTIMIZER_NAMES = sorted(
@@ -197,3 +198,78 @@ def test_assigned_learning_rate_is_refused():
     member.optimizer.param_groups[0]["lr"] = 0.5
     with pytest.raises(ConfigurationError, match="param_groups or the scheduler changed"):
         member.run_step(lambda model: compute_gradients(model, 0))
+
+
+def test_two_parameters_with_one_gradient_tensor_get_their_own_means():
+    members = []
+    for _ in range(2):
+        model = nn.ParameterList(torch.zeros(1 << 15) for _ in range(2))
+        members.append(LocalMember((model, optim.SGD(model.parameters(), lr=1), None)))
+
+    def share_gradient(model):
+        model[0].grad = model[1].grad = torch.ones(1 << 15)
+
+    def assign_gradients(model):
+        model[0].grad, model[1].grad = torch.ones(1 << 15), torch.full((1 << 15,), 3.0)
+
+    first, second = members
+    first.apply_mean(
+        first.compute_gradients(share_gradient), second.compute_gradients(assign_gradients)
+    )
+    assert (first.model[0] == -1).all() and (first.model[1] == -2).all()
+
+
+def test_mean_gradient_reuses_the_memory_of_the_submitted_one():
+    model = Branches()
+    member = LocalMember((model, optim.SGD(model.parameters()), None))
+    applied_addresses, submitted_addresses = [], []
+    member.optimizer.register_step_pre_hook(
+        lambda *_: applied_addresses.append(model.large.weight.grad.data_ptr())
+    )
+
+    def run_backward(model):
+        compute_gradients(model, 0)
+        submitted_addresses.append(model.large.weight.grad.data_ptr())
+
+    for _ in range(3):
+        member.run_step(run_backward)
+    assert applied_addresses == submitted_addresses
+
+
+@pytest.mark.parametrize(
+    "create_alias",
+    [lambda g: g, lambda g: g[1:], Tensor.detach, Tensor.numpy, lambda g: g.data, "external"],
+    ids=["reference", "view", "detached", "numpy", "data", "external"],
+)
+def test_gradient_that_the_program_references_is_not_overwritten(create_alias):
+    model, aliases = Branches(), []
+    member = LocalMember((model, optim.SGD(model.parameters()), None), max_grad_norm=1.0)
+
+    def assign_gradient(model):
+        weight = model.large.weight
+        if create_alias == "external":
+            aliases.append(np.ones(weight.shape, np.float32))
+            weight.grad = torch.from_numpy(aliases[0])
+        else:
+            weight.grad = torch.ones_like(weight)
+            aliases.append(create_alias(weight.grad))
+
+    member.run_step(assign_gradient)
+    assert member.state.gradient_norm > 1 and (aliases[0] == 1).all()
+
+
+@pytest.mark.parametrize(("name", "options"), OPTIMIZER_CASES, ids=str)
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16], ids=str)
+@pytest.mark.parametrize("is_transposed", [False, True])
+def test_probed_layout_equals_that_of_a_real_step(name, options, dtype, is_transposed):
+    values = torch.ones(5, 3, dtype=dtype)
+    parameter = nn.Parameter(values.T if is_transposed else values)
+    optimizer = getattr(optim, name)([parameter], **options)
+    probed = probe_state(optimizer, optimizer.param_groups[0], parameter)
+    parameter.grad = torch.ones_like(parameter)
+    optimizer.step()
+
+    def describe_layout(state):
+        return {key: (value.shape, value.stride(), value.dtype) for key, value in state.items()}
+
+    assert describe_layout(probed) == describe_layout(optimizer.state[parameter])

@@ -26,10 +26,15 @@ def seed_generators(seed: int) -> None:
     np.random.seed(seed)
 
 
+def is_elementwise(optimizer: optim.Optimizer) -> bool:
+    """Return whether `optimizer` is known to treat each element of a parameter by itself."""
+    return type(optimizer) in _ELEMENTWISE_OPTIMIZERS
+
+
 def is_thread_invariant(optimizer: optim.Optimizer) -> bool:
     """Return whether the result of a step is known not to depend on the thread count."""
     return (
-        type(optimizer) in _ELEMENTWISE_OPTIMIZERS
+        is_elementwise(optimizer)
         and not (optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks)
         and all(
             parameter.dtype in (torch.float32, torch.float64)

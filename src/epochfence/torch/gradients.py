@@ -1,8 +1,10 @@
 """Moves gradients between the parameters and the core's flat arrays."""
 
 import math
+import weakref
 from collections.abc import Mapping
 from itertools import accumulate
+from typing import NamedTuple
 
 import numpy as np
 import torch
@@ -13,6 +15,7 @@ from epochfence.state.memory import Array, map_parallel
 from epochfence.torch.tensors import (
     count_shards,
     get_local_tensor,
+    has_exclusive_storage,
     is_distributed,
     view_as_array,
     wrap_local_tensor,
@@ -26,6 +29,13 @@ NORM_ROW_ELEMENT_COUNT = 1 << 10
 NORM_TASK_ELEMENT_COUNT = 1 << 21
 
 
+class _Flat(NamedTuple):
+    tensor: Tensor
+    views: list[Tensor]
+    gradients: list[Tensor]
+    """The views, as DTensors where the parameters are."""
+
+
 class _Bucket:
     """One flat array for the gradients of `parameters`, each in its parameter's memory order."""
 
@@ -33,37 +43,68 @@ class _Bucket:
         self.key = f"gradient.{next(iter(parameters))}"
         self.parameters = list(parameters.values())
         self.norm_weight = norm_weight
-        shards = [get_local_tensor(parameter).detach() for parameter in self.parameters]
+        shards = [get_local_tensor(parameter) for parameter in self.parameters]
         alignment = ALIGNMENT_ELEMENT_COUNT if len(shards) > 1 else 1
         offsets = [0, *accumulate(-(-shard.numel() // alignment) * alignment for shard in shards)]
-        allocate = torch.zeros if len(shards) > 1 else torch.empty
-        self._flat = allocate(offsets[-1], dtype=shards[0].dtype, device="cpu")
-        self._array = view_as_array(self._flat)
-        self._views = [
-            self._flat.as_strided(shard.shape, _get_dense_strides(shard), offset)
-            for shard, offset in zip(shards, offsets, strict=False)
+        self._element_count, self._dtype = offsets.pop(), shards[0].dtype
+        self._geometries = [
+            (shard.shape, _get_dense_strides(shard), offset)
+            for shard, offset in zip(shards, offsets, strict=True)
         ]
-        self.gradients = list(map(wrap_local_tensor, self._views, self.parameters))
+        self._flat: _Flat | None = None
+        self._submitted: tuple[weakref.ref[Tensor], Tensor] | None = None
+        """A gradient that was submitted in place and shares its memory with no other tensor."""
 
-    def pack_gradients(self, gradients: list[Tensor | None]) -> Array:
-        first = gradients[0]
-        if len(gradients) == 1 and first is not None and first.stride() == self._views[0].stride():
-            return view_as_array(first.as_strided((first.numel(),), (1,)))
-        views = [view for view, g in zip(self._views, gradients, strict=True) if g is not None]
+    def _create_views(self, tensor: Tensor) -> _Flat:
+        views = [tensor.as_strided(*geometry) for geometry in self._geometries]
+        return _Flat(tensor, views, list(map(wrap_local_tensor, views, self.parameters)))
+
+    def _ensure_flat(self) -> _Flat:
+        if self._flat is None:
+            allocate = torch.zeros if len(self.parameters) > 1 else torch.empty
+            self._flat = self._create_views(
+                allocate(self._element_count, dtype=self._dtype, device="cpu")
+            )
+        return self._flat
+
+    def pack_gradients(self, gradients: list[Tensor | None], reused_addresses: set[int]) -> Array:
+        """`reused_addresses` detects a tensor that is the gradient of two parameters."""
+        first, self._submitted = gradients[0], None
+        if len(gradients) == 1 and first is not None and first.stride() == self._geometries[0][1]:
+            is_reusable = first.dtype == self._dtype and has_exclusive_storage(first)
+            tensor = first.data.as_strided((first.numel(),), (1,))
+            if is_reusable and first.data_ptr() not in reused_addresses:
+                reused_addresses.add(first.data_ptr())
+                self._submitted = (weakref.ref(first), tensor)
+            return view_as_array(tensor)
+        flat = self._ensure_flat()
+        views = [view for view, g in zip(flat.views, gradients, strict=True) if g is not None]
         if len(views) < len(gradients):
-            self._flat.zero_()
+            flat.tensor.zero_()
         if views:
             torch._foreach_copy_(views, [g for g in gradients if g is not None])
-        return self._array
+        return view_as_array(flat.tensor)
 
-    def unpack_gradients(self, mean: Array, scale: float) -> None:
-        """Copy `mean`, since optimizers may write gradients while the core hashes the update."""
+    def unpack_gradients(self, mean: Array, scale: float) -> list[Tensor]:
+        """Copy `mean`, since optimizers may write gradients while the core hashes the update.
+
+        The copy overwrites the submitted gradient, unless the program still references that.
+        """
+        submitted, self._submitted = self._submitted, None
+        if submitted is not None and submitted[0]() is None:
+            flat, self._flat = self._create_views(submitted[1]), None
+        else:
+            flat = self._ensure_flat()
         source = mean.view()
         source.flags.writeable = True  # torch has no read-only tensors.
         if scale == 1:
-            self._flat.copy_(torch.from_numpy(source))
+            flat.tensor.copy_(torch.from_numpy(source))
         else:
-            torch.mul(torch.from_numpy(source), scale, out=self._flat)
+            torch.mul(torch.from_numpy(source), scale, out=flat.tensor)
+        return flat.gradients
+
+    def release_submitted(self) -> None:
+        self._submitted = None
 
 
 def _get_dense_strides(tensor: Tensor) -> tuple[int, ...]:
@@ -107,28 +148,34 @@ class GradientBuckets:
             for named in members.values()
         ]
         self._parameters = [p for bucket in self._buckets for p in bucket.parameters]
-        self._gradients = [g for bucket in self._buckets for g in bucket.gradients]
 
     @torch.no_grad()
     def collect_gradients(self) -> dict[str, Array]:
         """The result is valid until `assign_gradients`. A gradient of None is sent as zero."""
         arrays, presence = {}, []
+        reused_addresses: set[int] = set()
         for bucket in self._buckets:
             gradients = [_get_local_gradient(parameter) for parameter in bucket.parameters]
-            arrays[bucket.key] = bucket.pack_gradients(gradients)
+            arrays[bucket.key] = bucket.pack_gradients(gradients, reused_addresses)
             presence += [gradient is not None for gradient in gradients]
         arrays[PRESENCE_KEY] = np.array(presence, np.float32)
         return arrays
 
     def assign_gradients(self, update: Mapping[str, Array], scale: float) -> None:
         """Set `grad` of every parameter for which at least one contributor had a gradient."""
+        gradients = []
         for bucket in self._buckets:
-            bucket.unpack_gradients(update[bucket.key], scale)
+            gradients += bucket.unpack_gradients(update[bucket.key], scale)
         presence = update[PRESENCE_KEY].tolist()
         for parameter, gradient, fraction in zip(
-            self._parameters, self._gradients, presence, strict=True
+            self._parameters, gradients, presence, strict=True
         ):
             parameter.grad = gradient if fraction else None
+
+    def release_submitted(self) -> None:
+        """Free the gradients of a step that was not applied, before the next backward pass."""
+        for bucket in self._buckets:
+            bucket.release_submitted()
 
     def compute_squared_norm(self, update: Mapping[str, Array]) -> float:
         """Return this rank's share of the squared norm. Safe on any thread."""

@@ -12,6 +12,7 @@ from torch.optim import Optimizer
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from epochfence.errors import ConfigurationError
+from epochfence.torch.determinism import is_elementwise
 from epochfence.torch.tensors import get_local_tensor, is_distributed
 
 _COLLECTIVE_NAMESPACES = ("c10d", "_c10d_functional", "_dtensor")
@@ -43,7 +44,33 @@ def validate_optimizer(optimizer: Optimizer) -> None:
 
 
 def probe_state(optimizer: Optimizer, group: dict[str, Any], parameter: Tensor) -> dict[str, Any]:
-    """Return the state of `parameter` after a step. Neither it nor `optimizer` changes."""
+    """Return zeros in the layout that the state of `parameter` has after a step.
+
+    Neither `parameter` nor `optimizer` changes.
+    """
+    existing = optimizer.state.get(parameter, {})
+    if not is_elementwise(optimizer) or is_distributed(parameter) or parameter.numel() < 2:
+        state = _run_trial_step(optimizer, group, parameter, existing)
+        return {k: v.zero_() if isinstance(v, Tensor) else v for k, v in state.items()}
+    # A trial step at full size would take the time of a step, and six times the parameter's memory.
+    small = parameter.new_ones(2)
+    state = _run_trial_step(optimizer, group, small, _resize_state(existing, parameter, small))
+    return _resize_state(state, small, parameter)
+
+
+def _resize_state(state: dict[str, Any], source: Tensor, target: Tensor) -> dict[str, Any]:
+    """Replace tensors by zeros, which have the layout of `target` if they had that of `source`."""
+    return {
+        key: torch.zeros_like(target if value.shape == source.shape else value, dtype=value.dtype)
+        if isinstance(value, Tensor)
+        else value
+        for key, value in state.items()
+    }
+
+
+def _run_trial_step(
+    optimizer: Optimizer, group: dict[str, Any], parameter: Tensor, existing: dict[str, Any]
+) -> dict[str, Any]:
     stand_in = torch.ones_like(parameter).requires_grad_()
     stand_in.grad = torch.ones_like(parameter)
     probe = object.__new__(type(optimizer))
@@ -54,9 +81,7 @@ def probe_state(optimizer: Optimizer, group: dict[str, Any], parameter: Tensor) 
     }
     options = {key: value for key, value in group.items() if key != "params"}
     attributes["param_groups"] = [{**options, "params": [stand_in]}]
-    attributes["state"] = defaultdict(
-        dict, {stand_in: copy.deepcopy(optimizer.state.get(parameter, {}))}
-    )
+    attributes["state"] = defaultdict(dict, {stand_in: copy.deepcopy(existing)})
     vars(probe).update(attributes)
     address = get_local_tensor(stand_in).data_ptr()
     guard: AbstractContextManager[object] = nullcontext()

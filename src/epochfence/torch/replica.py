@@ -117,6 +117,7 @@ class Replica:
         step = next(steps, None)
         self._state.load_objects()
         self._state.parameters.clear_gradients()
+        self._state.gradients.release_submitted()
         if step is not None:
             self._seed_step(step)
         return step

@@ -2,7 +2,8 @@
 
 import math
 import sys
-from typing import TYPE_CHECKING, TypeGuard
+from functools import cache
+from typing import TYPE_CHECKING, Any, TypeGuard
 
 import ml_dtypes
 import torch
@@ -49,11 +50,22 @@ def wrap_local_tensor(local: Tensor, template: Tensor) -> Tensor:
     )
 
 
+def has_exclusive_storage(tensor: Tensor) -> bool:
+    """Return whether `tensor` is all of a private allocation that no other tensor views."""
+    storage = tensor.untyped_storage()
+    return (
+        storage.resizable()  # False for the memory of a numpy array or a file.
+        and not storage.is_shared()
+        and storage.nbytes() == tensor.nbytes
+        and torch._C._storage_Use_Count(storage._cdata) == 2  # `tensor` and `storage`
+    )
+
+
 def validate_tensor(name: str, tensor: Tensor) -> None:
     local = get_local_tensor(tensor)
     if torch.nn.parameter.is_lazy(tensor):
         problem = "is uninitialized; run one forward pass before creating the Replica"
-    elif local.device.type != "cpu":
+    elif not local.is_cpu:
         problem = f"is on device {local.device}; epochfence.torch supports CPU tensors only"
     elif local.layout != torch.strided or local.is_quantized:
         problem = f"has layout {local.layout} and dtype {local.dtype}, expected a dense tensor"
@@ -62,10 +74,16 @@ def validate_tensor(name: str, tensor: Tensor) -> None:
     raise ConfigurationError(f"tensor {name!r} {problem}")
 
 
+@cache
+def _find_extension_dtype(dtype: torch.dtype) -> Any:
+    """Return the ml_dtypes type of `dtype`, or None if numpy has the type itself."""
+    return getattr(ml_dtypes, str(dtype).removeprefix("torch."), None)
+
+
 def view_as_array(tensor: Tensor) -> Array:
     """Return an array on the memory of this rank's part of `tensor`, with the same strides."""
     local = get_local_tensor(tensor).detach()
-    dtype = getattr(ml_dtypes, str(local.dtype).removeprefix("torch."), None)
+    dtype = _find_extension_dtype(local.dtype)
     if dtype is None:
         return local.numpy()
     array: Array = local.view(_INTEGER_DTYPES[local.element_size()]).numpy().view(dtype)
