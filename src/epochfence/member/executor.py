@@ -210,7 +210,11 @@ class RankExecutor:
             self.threads.read_state(partial(self._verify_state, command.request_id))
         if self._gradients is None:
             self._gradients = GradientBuffer(gradients)
-        is_finite, layout = self._gradients.store(gradients), self._gradients.layout_digest
+        is_finite, layout = True, self._gradients.layout_digest
+        if command.is_warmup:  # It is never reduced, and a learner needs the memory for updates.
+            self._gradients.validate_gradients(gradients)
+        else:
+            is_finite = self._gradients.store(gradients)
         self._send_reply(ranks.Computed(command.request_id, is_finite, seconds, layout))
 
     def _verify_state(self, request_id: int) -> None:
@@ -376,6 +380,11 @@ class RankExecutor:
         self.queue.put_item(announce_step)
 
     def _start_heal(self, command: ranks.Heal) -> None:
+        # The fetched updates take the memory of this rank's own gradient and update.
+        self._update = self._fetched = self._update_write = None
+        self._server.catalog.release_updates()
+        if self._gradients is not None:
+            self.queue.put_item(self._gradients.release_memory)
         if command.checkpoint is None:  # Step 0 is not saved yet.
             target_checksum = command.target.checksums[self._rank]
             self.threads.read_state(partial(self._initial_state.create_copy, target_checksum))
