@@ -233,6 +233,7 @@ class RankExecutor:
             self.shard.ensure_saved()
 
         self.threads.read_state(save_healed_state)
+        self.threads.run_in_pool(partial(self.shard.reserve_pin_memory, len(command.peers)))
 
     def _cancel_reduce(self) -> None:
         self._request_id = None
