@@ -17,8 +17,8 @@ from epochfence.protocol.framing import (
     HEADER,
     MAX_FRAME_BYTES,
     FrameParser,
+    create_frame,
     encode_frame,
-    number_frame,
 )
 from epochfence.protocol.rank_messages import RankCommand, RankReply
 from epochfence.protocol.service_messages import FromService, GetStatus, ToService
@@ -73,7 +73,9 @@ def test_flipped_bit_raises_after_the_intact_prefix(messages, data):
 def test_duplicated_frame_is_dropped_and_lost_frame_raises(sequences):
     parser, last_sequence = FrameParser(ToService), 0
     for sequence in sequences:
-        messages = parser.parse_messages(number_frame(encode_frame(GetStatus()), sequence))
+        messages = parser.parse_messages(
+            create_frame(msgspec.msgpack.encode(GetStatus()), sequence)
+        )
         if sequence > last_sequence + 1:
             with pytest.raises(ProtocolError, match=f"{sequence} follows frame {last_sequence}"):
                 list(messages)

@@ -24,6 +24,7 @@ from epochfence.protocol.sockets import connect_async, create_listener
 logger = logging.getLogger(__name__)
 LEADER_SILENCE_SECONDS = 2.0
 REDIRECT_TIMEOUT_SECONDS = 3.0
+_SESSION_COMMANDS = frozenset((Refusal, Release, ranks.Rollback, ranks.EnterEpoch))
 
 
 class Executor(Protocol):
@@ -90,6 +91,8 @@ class MemberClient:
 
     async def run(self) -> None:
         """Serve until cancelled."""
+        self._loop = asyncio.get_running_loop()
+        self._heartbeat_timer: asyncio.Handle = self._loop.call_soon(self._send_heartbeat)
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(
@@ -98,8 +101,8 @@ class MemberClient:
                 if self._leader:
                     self._leader.start(self._create_join())
                 tasks.create_task(self._leader.run() if self._leader else self._maintain_link())
-                tasks.create_task(self._send_heartbeats())
         finally:
+            self._heartbeat_timer.cancel()
             self._is_released = True
             # The port closes first, so that the service's probe finds the member gone.
             self._listener.close()
@@ -111,7 +114,7 @@ class MemberClient:
     def send_reply(self, reply: ranks.RankReply) -> None:
         if self.history and not isinstance(reply, ranks.RankHeartbeat):
             self.history.write_event("reply", reply)
-        if isinstance(reply, Leave):
+        if type(reply) is Leave:
             self._leave = reply
         if self._leader:
             self._leader.handle_reply(0, reply)
@@ -123,13 +126,16 @@ class MemberClient:
     def _handle_command(self, command: ranks.RankCommand) -> None:
         if self.history and not isinstance(command, Ping):
             self.history.write_event("command", command)
-        if isinstance(command, Refusal):
-            self._link_failure = f"refused: {command.reason}"
-            self._refusals.handle_refusal(command)
-            return
-        if isinstance(command, ranks.Rollback | ranks.EnterEpoch):
-            self._refusals.record_acceptance()
-        self._is_released |= isinstance(command, Release)
+        self._leader_heard_at = time.monotonic()
+        if type(command) in _SESSION_COMMANDS:
+            if isinstance(command, Refusal):
+                self._link_failure = f"refused: {command.reason}"
+                self._refusals.handle_refusal(command)
+                return
+            if isinstance(command, Release):
+                self._is_released = True
+            else:
+                self._refusals.record_acceptance()
         self._executor.execute_command(command)
 
     def _create_join(self) -> ranks.Join:
@@ -143,21 +149,18 @@ class MemberClient:
         else:
             self._executor.accept_socket(client, channel)
 
-    async def _send_heartbeats(self) -> None:
-        while True:
-            self.send_reply(self._executor.create_heartbeat())
-            if self._leader:
-                self._on_heartbeat(self._leader.service_address)
-                self._leader.advance()
-            else:
-                self._on_heartbeat(self._redirect.leader if self._link and self._redirect else None)
-            if (
-                self.history
-                and (counts := self._executor.count_stale_messages()) != self._stale_counts
-            ):
-                self._stale_counts = counts
-                self.history.write_event("counters", counts)
-            await asyncio.sleep(HEARTBEAT_SECONDS)
+    def _send_heartbeat(self) -> None:
+        # A timer callback costs half as much as a task that sleeps.
+        self._heartbeat_timer = self._loop.call_later(HEARTBEAT_SECONDS, self._send_heartbeat)
+        self.send_reply(self._executor.create_heartbeat())
+        if self._leader:
+            self._on_heartbeat(self._leader.service_address)
+            self._leader.advance()
+        else:
+            self._on_heartbeat(self._redirect.leader if self._link and self._redirect else None)
+        if self.history and (counts := self._executor.count_stale_messages()) != self._stale_counts:
+            self._stale_counts = counts
+            self.history.write_event("counters", counts)
 
     # The link of a rank above 0 to its leader.
 
@@ -222,12 +225,8 @@ class MemberClient:
             old_link.close()
             self._handle_link_closed(old_link)
 
-        def handle_command(command: ranks.RankCommand) -> None:
-            self._leader_heard_at = time.monotonic()
-            self._handle_command(command)
-
         link: Connection[ranks.RankCommand] = Connection(
-            ranks.RankCommand, handle_command, lambda: self._handle_link_closed(link)
+            ranks.RankCommand, self._handle_command, lambda: self._handle_link_closed(link)
         )
         await link.attach_socket(connected)
         if link.is_open:

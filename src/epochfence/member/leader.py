@@ -5,6 +5,8 @@ import itertools
 import socket
 import time
 from collections.abc import Callable
+from functools import partial
+from operator import attrgetter
 from typing import Protocol
 
 from epochfence.member.dialer import Dialer, RefusalPolicy, sleep_with_jitter
@@ -14,11 +16,9 @@ from epochfence.member.group_context import (
     GroupEffect,
     Persist,
     SendToRanks,
-    SendToService,
 )
 from epochfence.member.settings import MemberSettings
 from epochfence.protocol.connection import Connection
-from epochfence.protocol.framing import encode_frame
 from epochfence.protocol.history import HistoryWriter
 from epochfence.protocol.rank_messages import Join, RankCommand, RankReply
 from epochfence.protocol.records import Address, MembershipMemory, ProgressMemory
@@ -28,6 +28,7 @@ WELCOME_TIMEOUT_SECONDS = 10.0
 JOIN_TIMEOUT_SECONDS = 10.0
 PROBE_SECONDS = 1.0
 STORAGE_RETRY_SECONDS = 1.0
+_get_ranks, _get_command = attrgetter("ranks"), attrgetter("command")
 
 
 class MemoryStore(Protocol):
@@ -52,6 +53,7 @@ class Leader:
         self._addresses, self._memory, self._history = settings.quorum, memory, history
         self._execute_locally, self._refusals = execute_locally, refusals
         self._machine = GroupMachine(identity, *memory.load_memory(), time.monotonic())
+        self._context = self._machine.context
         self._dialer = Dialer(settings, refusals)
         self._session_ids = itertools.count()
         self._sessions: dict[int, tuple[Connection[FromService], Address]] = {}
@@ -82,7 +84,8 @@ class Leader:
 
     def handle_reply(self, rank: int, reply: RankReply) -> None:
         self._machine.handle_rank_message(rank, reply, time.monotonic())
-        self._execute_effects()
+        if self._context.effects:
+            self._execute_effects()
 
     def _execute_effects(self) -> None:
         # Rank 0 may reply from within a command. Other ranks must still see commands in order.
@@ -90,35 +93,35 @@ class Leader:
             return
         self._is_executing = True
         try:
-            while effects := self._machine.take_effects():
-                self._send_commands([e for e in effects if isinstance(e, SendToRanks)])
+            while self._context.effects:
+                effects = self._machine.take_effects()
+                if self._ranks:
+                    self._send_commands(effects)
                 for effect in effects:
                     self._execute_effect(effect)
         finally:
             self._is_executing = False
 
-    def _send_commands(self, effects: list[SendToRanks]) -> None:
-        frames: dict[int, list[bytes]] = {rank: [] for rank in self._ranks}
-        for effect in effects if frames else ():
-            frame = encode_frame(effect.command)
-            for rank in frames.keys() & effect.ranks:
-                frames[rank].append(frame)
-        for rank, rank_frames in frames.items():
-            if rank_frames:
-                self._ranks[rank].send_frames(*rank_frames)
+    def _send_commands(self, effects: list[GroupEffect]) -> None:
+        """Send consecutive commands for the same ranks with one system call per rank."""
+        sends = [effect for effect in effects if type(effect) is SendToRanks]
+        for ranks, batch in itertools.groupby(sends, _get_ranks):
+            connections = filter(None, map(self._ranks.get, ranks))
+            Connection.broadcast_messages(connections, list(map(_get_command, batch)))
 
     def _execute_effect(self, effect: GroupEffect) -> None:
-        match effect:
-            case SendToRanks() if 0 in effect.ranks:
+        if isinstance(effect, SendToRanks):
+            if 0 in effect.ranks:
                 self._execute_locally(effect.command)
-            case SendToService() if effect.session in self._sessions:
-                if self._history and not isinstance(effect.message, Heartbeat):
-                    self._history.write_event("sent", effect.message)
-                self._sessions[effect.session][0].send_message(effect.message)
-            case CloseSession() if effect.session in self._sessions:
-                self._sessions[effect.session][0].close()
-            case Persist():
-                self._memory.write_memory(effect.memory, self._handle_persisted)
+        elif isinstance(effect, Persist):
+            self._memory.write_memory(effect.memory, self._handle_persisted)
+        elif session := self._sessions.get(effect.session):
+            if isinstance(effect, CloseSession):
+                session[0].close()
+                return
+            if self._history and not isinstance(effect.message, Heartbeat):
+                self._history.write_event("sent", effect.message)
+            session[0].send_message(effect.message)
 
     def _handle_persisted(self, error: str | None) -> None:
         if error is not None:
@@ -134,12 +137,11 @@ class Leader:
         def handle_message(message: RankReply) -> None:
             nonlocal rank
             timer.cancel()
-            if rank is not None:
-                self.handle_reply(rank, message)
-            elif isinstance(message, KeepAlive):
+            if isinstance(message, KeepAlive):
                 self.handle_reply(message.rank, message)
             elif isinstance(message, Join) and self._admit_rank(message, connection):
                 rank = message.rank
+                connection.on_message = partial(self.handle_reply, rank)
             else:
                 connection.close()
 

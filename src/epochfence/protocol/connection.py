@@ -4,24 +4,38 @@ import asyncio
 import itertools
 import logging
 import socket
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import Any, Generic, cast
 
 from epochfence.errors import ProtocolError, RefusedError
-from epochfence.protocol.framing import FrameParser, MessageT, encode_frame, number_frame
+from epochfence.protocol.framing import FrameParser, MessageT, create_frame, encode_payload
 from epochfence.protocol.records import Address
 from epochfence.protocol.service_messages import FromService, ToService
 from epochfence.protocol.sockets import authenticate_client, get_route, register_socket
 
 logger = logging.getLogger(__name__)
 MAX_WRITE_BUFFER_BYTES = 64 << 20
+MAX_COALESCED_BYTES = 16 << 10
 ACCEPT_RETRY_SECONDS = 0.1
 MAX_ACCEPT_BATCH = 256
 PROBE_TIMEOUT_SECONDS = 1.0
 
 
 class Connection(asyncio.Protocol, Generic[MessageT]):
-    """A framed connection. `on_close` is called once, whichever side closes it."""
+    """A framed connection. `on_close` is called once, whichever side closes it.
+
+    The answers to the messages of one read are sent with one system call.
+    """
+
+    __slots__ = (
+        "_coalesced",
+        "_on_close",
+        "_parser",
+        "_sequence",
+        "_socket",
+        "_transport",
+        "on_message",
+    )
 
     def __init__(
         self,
@@ -30,9 +44,11 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
         on_close: Callable[[], None],
     ) -> None:
         self._parser: FrameParser[MessageT] = FrameParser(message_type)
-        self._on_message = on_message
+        self.on_message = on_message
         self._on_close = on_close
-        self._sequence = itertools.count(1)
+        self._sequence = 1
+        self._coalesced: bytes | None = None
+        """The unsent frames while a read is handled, and None at other times."""
         self._transport: asyncio.Transport | None = None
         self._socket: socket.socket | None = None
 
@@ -50,14 +66,19 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
         self._transport.set_write_buffer_limits(MAX_WRITE_BUFFER_BYTES)
 
     def data_received(self, data: bytes) -> None:
+        self._coalesced = b""
         try:
             for message in self._parser.parse_messages(data):
                 if self._transport is None:
                     return
-                self._on_message(message)
+                self.on_message(message)
         except ProtocolError as error:
             logger.warning("closing a control connection: %s", error)
             self.close()
+        finally:
+            frames, self._coalesced = self._coalesced, None
+            if frames:
+                self._write_frames(frames)
 
     def pause_writing(self) -> None:
         if self._transport is not None:
@@ -67,16 +88,41 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
         self._transport = None
         self._on_close()
 
-    def send_frames(self, *frames: bytes) -> None:
-        """Send with one system call."""
-        if self._transport is not None and not self._transport.is_closing():
-            self._transport.write(b"".join(map(number_frame, frames, self._sequence)))
+    def _write_frames(self, frames: bytes) -> None:
+        if (coalesced := self._coalesced) is not None:
+            frames = coalesced + frames
+            if len(frames) < MAX_COALESCED_BYTES:
+                self._coalesced = frames
+                return
+            self._coalesced = b""
+        if (transport := self._transport) is not None and not transport.is_closing():
+            transport.write(frames)
 
     def send_message(self, message: object) -> None:
-        self.send_frames(encode_frame(message))
+        frame = create_frame(encode_payload(message), self._sequence)
+        self._sequence += 1
+        self._write_frames(frame)
+
+    @staticmethod
+    def broadcast_messages(
+        connections: Iterable["Connection[Any]"], messages: Sequence[object]
+    ) -> None:
+        """Encode `messages` once, and send them with one system call per connection."""
+        payloads = list(map(encode_payload, messages))
+        sequence, frames = 0, b""
+        for connection in connections:
+            # The connections of a broadcast mostly have equal sequence numbers.
+            if connection._sequence != sequence:
+                sequence = connection._sequence
+                frames = b"".join(map(create_frame, payloads, itertools.count(sequence)))
+            connection._sequence = sequence + len(payloads)
+            connection._write_frames(frames)
 
     def close(self) -> None:
         """Close after the buffered frames are written."""
+        frames, self._coalesced = self._coalesced, None
+        if frames:
+            self._write_frames(frames)
         transport, self._transport = self._transport, None
         if transport is not None:
             transport.close()

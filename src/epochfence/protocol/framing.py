@@ -6,10 +6,10 @@ repetition is harmless.
 """
 
 import struct
-import zlib
 from collections.abc import Iterator
-from functools import cache, lru_cache
+from functools import cache
 from typing import Any, Generic, TypeVar
+from zlib import crc32
 
 import msgspec
 
@@ -19,25 +19,19 @@ MAX_FRAME_BYTES = 16 << 20
 HEADER = struct.Struct("<IIQI")
 _FIELDS = struct.Struct("<IIQ")
 
+_FIELD_BYTES, _HEADER_BYTES = _FIELDS.size, HEADER.size
+
 MessageT = TypeVar("MessageT")
-_encoder = msgspec.msgpack.Encoder()
+encode_payload = msgspec.msgpack.Encoder().encode
 
 
-def _encode_header(length: int, crc: int, sequence: int) -> bytes:
-    fields = _FIELDS.pack(length, crc, sequence)
-    return fields + zlib.crc32(fields).to_bytes(4, "little")
-
-
-@lru_cache(maxsize=4)  # The connections of a broadcast mostly have equal sequence numbers.
-def number_frame(frame: bytes, sequence: int) -> bytes:
-    """Return `frame` with a sequence number, so that a broadcast is encoded only once."""
-    length, crc, _ = _FIELDS.unpack_from(frame)
-    return _encode_header(length, crc, sequence) + frame[HEADER.size :]
+def create_frame(payload: bytes, sequence: int) -> bytes:
+    fields = _FIELDS.pack(len(payload), crc32(payload), sequence)
+    return fields + crc32(fields).to_bytes(4, "little") + payload
 
 
 def encode_frame(message: object) -> bytes:
-    payload = _encoder.encode(message)
-    return _encode_header(len(payload), zlib.crc32(payload), 0) + payload
+    return create_frame(encode_payload(message), 0)
 
 
 @cache
@@ -48,33 +42,49 @@ def _get_decoder(message_type: Any) -> msgspec.msgpack.Decoder[Any]:
 class FrameParser(Generic[MessageT]):
     """Splits a byte stream into messages of `message_type`."""
 
+    __slots__ = ("_buffer", "_decoder", "_required_bytes", "_sequence")
+
     def __init__(self, message_type: Any) -> None:
         self._decoder: msgspec.msgpack.Decoder[MessageT] = _get_decoder(message_type)
-        self._buffer = bytearray()
+        self._buffer: bytearray | None = None
+        """The start of an incomplete frame."""
+        self._required_bytes = 0
         self._sequence = 0
 
     def parse_messages(self, data: bytes) -> Iterator[MessageT]:
-        """Yield the messages that `data` completes. Raises ProtocolError on an invalid frame."""
-        buffer = self._buffer
-        buffer += data
-        while len(buffer) >= HEADER.size:
-            length, crc, sequence, header_crc = HEADER.unpack_from(buffer)
-            if header_crc != zlib.crc32(buffer[: _FIELDS.size]):
-                raise ProtocolError("frame header has an incorrect CRC-32")
-            if length > MAX_FRAME_BYTES:
-                raise ProtocolError(f"frame length {length} exceeds the limit {MAX_FRAME_BYTES}")
-            end = HEADER.size + length
-            if len(buffer) < end:
+        """Yield the messages that `data` completes. Raises ProtocolError on an invalid frame.
+
+        A caller that passes further data must first exhaust the iterator.
+        """
+        if self._buffer is not None:
+            self._buffer += data
+            if len(self._buffer) < self._required_bytes:
                 return
-            payload = buffer[HEADER.size : end]
-            del buffer[:end]
-            if zlib.crc32(payload) != crc:
+            data, self._buffer = bytes(self._buffer), None
+        start, byte_count = 0, len(data)
+        while start < byte_count:
+            end = payload_start = start + _HEADER_BYTES
+            if end <= byte_count:
+                length, crc, sequence, header_crc = HEADER.unpack_from(data, start)
+                if header_crc != crc32(data[start : start + _FIELD_BYTES]):
+                    raise ProtocolError("frame header has an incorrect CRC-32")
+                if length > MAX_FRAME_BYTES:
+                    raise ProtocolError(
+                        f"frame length {length} exceeds the limit {MAX_FRAME_BYTES}"
+                    )
+                end += length
+            if end > byte_count:
+                self._buffer, self._required_bytes = bytearray(data[start:]), end - start
+                return
+            payload, start = data[payload_start:end], end
+            if crc32(payload) != crc:
                 raise ProtocolError(f"frame of {length} bytes has an incorrect CRC-32")
-            if sequence > self._sequence + 1:
+            if sequence == self._sequence + 1:
+                self._sequence = sequence
+            elif sequence > self._sequence:
                 raise ProtocolError(f"frame {sequence} follows frame {self._sequence}")
-            if 0 < sequence <= self._sequence:
+            elif sequence:
                 continue
-            self._sequence = sequence or self._sequence
             try:
                 message = self._decoder.decode(payload)
             except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

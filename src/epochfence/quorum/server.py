@@ -12,7 +12,6 @@ from pathlib import Path
 
 from epochfence.errors import EpochfenceError, ProtocolError
 from epochfence.protocol.connection import Connection, accept_clients, is_process_dead
-from epochfence.protocol.framing import encode_frame
 from epochfence.protocol.handshake import Channel
 from epochfence.protocol.history import HistoryWriter
 from epochfence.protocol.records import Address
@@ -167,10 +166,8 @@ class QuorumServer:
         for effect in effects:
             match effect:
                 case Send():
-                    frame = encode_frame(effect.message)
-                    for connection_id in effect.connections:
-                        if connection := self._connections.get(connection_id):
-                            connection.send_frames(frame)
+                    connections = filter(None, map(self._connections.get, effect.connections))
+                    Connection.broadcast_messages(connections, (effect.message,))
                 case Close() if effect.connection in self._connections:
                     self._connections[effect.connection].close()
                 case Probe():
