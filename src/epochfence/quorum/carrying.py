@@ -30,6 +30,8 @@ def resolve_applied_step(state: JobState, members: list[Group]) -> bool:
     is_loss = state.commit is not None and state.hold is None and not state.failure_streak
     if state.settings.applied_steps == AppliedSteps.ABORT or not is_loss or state.carried:
         return True
+    if state.epoch is None or state.epoch.job != state.job:
+        return True  # A forced recovery may have changed the number of groups.
     unverified = _find_unverified_contributors(state)
     if not all(group.is_member or _is_compared(state, group) for group in unverified):
         return True

@@ -67,7 +67,8 @@ def answer_drains(state: JobState, group: Group, result: CommandResult) -> None:
 
 def release_group(state: JobState, group: Group) -> None:
     group.has_left, group.position = True, None
-    text = f"group {group.id} {group.removal_cause} at saved step {state.saved_step}"
+    position = f"at saved step {state.saved_step}" if state.commit else "before step 0"
+    text = f"group {group.id} {group.removal_cause} {position}"
     state.send_message([group], Release(text))
     answer_drains(state, group, CommandResult(True, text))
 
