@@ -39,6 +39,7 @@ SERVICE_SILENCE_SECONDS = 2.0
 SPARSE_HEARTBEAT_SECONDS = 0.5
 DRAIN_WITHOUT_SERVICE_SECONDS = 2.0
 LEAVE_WITHOUT_SERVICE_SECONDS = 15.0
+_STEP_REPLIES = frozenset((ranks.Computed, ranks.Reduced, ranks.Applied))
 
 
 @dataclass(frozen=True)
@@ -347,8 +348,13 @@ class GroupMachine:
 
     def handle_rank_message(self, rank: int, reply: ranks.RankReply, now: float) -> None:
         self._set_time(now)
-        context = self.context
+        context, role = self.context, self.role
         self.ranks.record_message(rank, reply, now)
+        # These are nearly all replies, and only the last rank's can advance the step.
+        if type(reply) in _STEP_REPLIES and type(role) is StepDriver and not self._is_broken:
+            if role.gather_reply(rank, reply):
+                self._advance_role()
+            return
         match reply:
             case ranks.RankHeartbeat() | messages.KeepAlive():
                 return

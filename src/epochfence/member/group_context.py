@@ -5,31 +5,27 @@ from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
 from epochfence.protocol.rank_messages import Finish, RankCommand, RankReply
-from epochfence.protocol.records import NO_STEP, MembershipMemory, ProgressMemory
+from epochfence.protocol.records import NO_STEP, MembershipMemory, ProgressMemory, Record
 from epochfence.protocol.service_messages import ToService
 
 ReplyT = TypeVar("ReplyT", bound=RankReply)
 
 
-@dataclass(frozen=True, slots=True)
-class SendToService:
+class SendToService(Record, frozen=True):
     session: int
     message: ToService
 
 
-@dataclass(frozen=True, slots=True)
-class CloseSession:
+class CloseSession(Record, frozen=True):
     session: int
 
 
-@dataclass(frozen=True, slots=True)
-class SendToRanks:
+class SendToRanks(Record, frozen=True):
     ranks: tuple[int, ...]
     command: RankCommand
 
 
-@dataclass(frozen=True, slots=True)
-class Persist:
+class Persist(Record, frozen=True):
     """Writes happen in order, and each is answered with `handle_persisted`."""
 
     memory: MembershipMemory | ProgressMemory
@@ -55,7 +51,7 @@ class Gather(Generic[ReplyT]):
         if request_id != self.request_id or rank in self.replies:
             return False
         self.replies[rank] = reply
-        return self.is_complete
+        return len(self.replies) == self.rank_count
 
     def get_replies(self) -> list[ReplyT]:
         return [self.replies[rank] for rank in range(self.rank_count)]

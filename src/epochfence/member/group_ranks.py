@@ -109,15 +109,15 @@ class RankTable:
         entry = self._ranks.get(rank)
         if entry is None:
             return
-        if isinstance(message, KeepAlive) and message.process_id != entry.join.process_id:
+        if type(message) is KeepAlive and message.process_id != entry.join.process_id:
             return
         entry.heard_at = now
-        if isinstance(message, RankHeartbeat):
+        if type(message) is RankHeartbeat:
             entry.heartbeat = message
             entry.extended_until = now + message.extension_seconds
-        elif isinstance(message, Computed):
+        elif type(message) is Computed:
             entry.gradient_layout = message.gradient_layout
-        elif isinstance(message, SetFinalStep):
+        elif type(message) is SetFinalStep:
             entry.final_step = message.final_step
 
     def summarize_heartbeats(self, now: float, silence_seconds: float) -> HeartbeatSummary:

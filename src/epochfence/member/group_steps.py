@@ -255,17 +255,29 @@ class StepDriver:
             sources = {g: peers[rank] for g, peers in self._directory.items() if g != context.group}
             context.send_command(rank, ranks.FetchUpdate(self._reduced.request_id, value, sources))
 
+    def gather_reply(self, rank: int, reply: ranks.RankReply) -> bool:
+        """Record a Computed, Reduced or Applied. Return whether it completes its command."""
+        if type(reply) is ranks.Computed:
+            for gradient in (self._next_gradient, self._gradient):
+                if gradient and gradient.computed.add_reply(rank, reply.request_id, reply):
+                    self._context.has_computed = True
+                    return True
+        elif type(reply) is ranks.Reduced and self._reduced and self.is_reducing:
+            return self._reduced.add_reply(rank, reply.request_id, reply)
+        elif (
+            type(reply) is ranks.Applied
+            and self._applied
+            and self._applied.add_reply(rank, reply.request_id, reply)
+        ):
+            self._acknowledge_step(self._applied.get_replies())
+            return True
+        return False
+
     def handle_reply(self, rank: int, reply: ranks.RankReply) -> None:
         match reply:
-            case ranks.Computed():
-                for gradient in filter(None, (self._gradient, self._next_gradient)):
-                    if gradient.computed.add_reply(rank, reply.request_id, reply):
-                        self._context.has_computed = True
             case ranks.StateVerified() if self._gradient:
                 if self._gradient.verified.add_reply(rank, reply.request_id, reply):
                     self._report_verification()
-            case ranks.Reduced() if self._reduced and self.is_reducing:
-                self._reduced.add_reply(rank, reply.request_id, reply)
             case ranks.ReduceError() if self._reduced and self.is_reducing:
                 if reply.request_id == self._reduced.request_id:
                     self._context.broadcast_command(ranks.CancelReduce())
@@ -277,9 +289,8 @@ class StepDriver:
             case ranks.RankPosition():
                 for rollback in self._rollbacks.values():
                     rollback.add_reply(rank, reply.request_id, reply)
-            case ranks.Applied() if self._applied:
-                if self._applied.add_reply(rank, reply.request_id, reply):
-                    self._acknowledge_step(self._applied.get_replies())
+            case _:
+                self.gather_reply(rank, reply)
 
     def _start_apply(self, replies: list[ranks.Reduced]) -> None:
         context, step = self._context, self.step
