@@ -214,3 +214,24 @@ def test_learner_on_the_carried_step_gets_no_snapshot_beyond_its_target():
     openings = [message for message in sent if isinstance(message, messages.OpenTransfer)]
     assert openings
     assert all(opening.transfer.snapshot.step <= opening.target.step for opening in openings)
+
+
+def test_commit_stands_for_a_ping_only_to_members_that_know_the_stall_reason():
+    job = ScriptedJob()
+
+    def get_next_ping_receivers(*, is_step_saved: bool) -> tuple[int, ...]:
+        job.run_until(lambda: job.now - job.machine._ping[0] > 0.35, lambda: None)
+        if is_step_saved:
+            job.state.commit_times.append(job.now)
+        job.machine.take_effects()
+        job.run_until(lambda: job.machine._ping[0] == job.now, lambda: None)
+        sends = [effect for effect in job.machine.take_effects() if isinstance(effect, Send)]
+        return next(s.connections for s in sends if isinstance(s.message, messages.Ping))
+
+    assert get_next_ping_receivers(is_step_saved=True) == GROUPS
+    assert get_next_ping_receivers(is_step_saved=True) == ()
+    assert get_next_ping_receivers(is_step_saved=False) == GROUPS
+    job.disconnect_group(3)
+    job.connected.add(3)
+    job.report_group(3)
+    assert 3 in get_next_ping_receivers(is_step_saved=True)

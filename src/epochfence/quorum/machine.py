@@ -56,6 +56,8 @@ class QuorumMachine:
         self._parked: dict[int, dict[int, Hello]] = {}
         """Ranks that wait for their leader, by group and connection."""
         self._ping: tuple[float, str | None] = (now, None)
+        self._announcement: tuple[str | None, Term, int] | None = None
+        """The last ping's reason, and the term and directory version of its receivers."""
         self._status: tuple[float, Status] | None = None
         self._start_term(settings, list(log), Term(0, service_id), now)
 
@@ -144,7 +146,17 @@ class QuorumMachine:
         if reason != self._ping[1]:
             state.add_notice(f"stalled: {reason}" if reason else "no longer stalled")
         self._ping = (state.now, reason)
-        connections = tuple(g.connection for g in state.groups if g.connection is not None)
+        # A recent commit's directive stands for the ping of a member that knows the reason.
+        announcement = (reason, state.term, state.directory_version)
+        is_implied = announcement == self._announcement and bool(
+            state.commit_times and state.now - state.commit_times[-1] < PING_SECONDS / 2
+        )
+        self._announcement = announcement
+        connections = tuple(
+            g.connection
+            for g in state.groups
+            if g.connection is not None and not (is_implied and g.is_member and g.report)
+        )
         state.effects.append(Send(connections, messages.Ping(reason)))
 
     def handle_disconnect(self, connection: int, now: float) -> None:
