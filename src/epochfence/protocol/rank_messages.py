@@ -24,6 +24,7 @@ from epochfence.protocol.service_messages import (
     Leave,
     Ping,
     PrepareSource,
+    ProcessExited,
     Refusal,
     Release,
     Retain,
@@ -240,5 +241,6 @@ RankCommand = (
 RankReply = (
     Join | RankHeartbeat | KeepAlive | SetFinalStep | Computed | Reduced | ReduceError | Applied
     | RankPosition | StorageFailed | CheckpointWritten | TensorDigests | TransferFailed | Leave
+    | ProcessExited
     | StateVerified
 )  # fmt: skip

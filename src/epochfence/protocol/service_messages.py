@@ -85,6 +85,14 @@ class KeepAlive(Message, frozen=True):
     process_id: int
 
 
+class ProcessExited(Message, frozen=True):
+    """From a member's watchdog process: the member has died, but its sockets may still be open."""
+
+    group: int
+    rank: int
+    process_id: int
+
+
 class ProposalSynced(Message, frozen=True):
     epoch: int
 
@@ -356,7 +364,7 @@ ToService = (
     Hello | Report | Heartbeat | KeepAlive | ProposalSynced | Acknowledge | ReduceFailed
     | GradientRejected | StorageFailed | CheckpointWritten | TensorDigests | Position
     | GradientLayouts | TransferFailed | Leave | GroupBroken | Superseded | GetStatus | Drain
-    | Recover | RequestSnapshot | StageReport | GradientVerified
+    | ProcessExited | Recover | RequestSnapshot | StageReport | GradientVerified
 )  # fmt: skip
 FromService = (
     Welcome | Redirect | Refusal | Ping | Propose | Directive | Exclude | OpenTransfer | Follow

@@ -312,6 +312,13 @@ class QuorumMachine:
                 is_awaited = group.connection is None and (state.causes or state.hold)
                 if group.hello and group.hello.process_id == message.process_id and not is_awaited:
                     group.heard_at = max(group.heard_at, state.now)
+            case messages.ProcessExited() if 0 <= message.group < len(state.groups):
+                group = state.groups[message.group]
+                if group.hello and group.hello.process_id == message.process_id:
+                    if group.connection is not None:
+                        state.effects.append(Close(group.connection))
+                        sessions.close_session(state, group)
+                    self.handle_death(group.id, message.process_id, state.now)
             case messages.GetStatus():
                 state.send_reply(connection, self.get_status(), is_last=False)
             case messages.Drain():
