@@ -22,7 +22,14 @@ from epochfence.protocol.connection import Connection
 from epochfence.protocol.history import HistoryWriter
 from epochfence.protocol.rank_messages import Join, RankCommand, RankReply
 from epochfence.protocol.records import Address, MembershipMemory, ProgressMemory
-from epochfence.protocol.service_messages import FromService, Heartbeat, KeepAlive, Ping, Refusal
+from epochfence.protocol.service_messages import (
+    FromService,
+    Heartbeat,
+    KeepAlive,
+    Ping,
+    ProcessExited,
+    Refusal,
+)
 
 WELCOME_TIMEOUT_SECONDS = 10.0
 JOIN_TIMEOUT_SECONDS = 10.0
@@ -139,6 +146,9 @@ class Leader:
             timer.cancel()
             if isinstance(message, KeepAlive):
                 self.handle_reply(message.rank, message)
+            elif isinstance(message, ProcessExited):
+                self._close_exited_rank(message)
+                connection.close()
             elif isinstance(message, Join) and self._admit_rank(message, connection):
                 rank = message.rank
                 connection.on_message = partial(self.handle_reply, rank)
@@ -154,6 +164,11 @@ class Leader:
         connection: Connection[RankReply] = Connection(RankReply, handle_message, handle_close)
         timer = asyncio.get_running_loop().call_later(JOIN_TIMEOUT_SECONDS, connection.close)
         await connection.attach_socket(client)
+
+    def _close_exited_rank(self, exited: ProcessExited) -> None:
+        identities = {(join.rank, join.process_id) for join in self._machine.ranks.get_joins()}
+        if (exited.rank, exited.process_id) in identities and exited.rank in self._ranks:
+            self._ranks[exited.rank].close()
 
     def _admit_rank(self, join: Join, connection: Connection[RankReply]) -> bool:
         if refusal := self._machine.handle_join(join, time.monotonic()):

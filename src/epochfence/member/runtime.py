@@ -66,7 +66,8 @@ class MemberRuntime:
 
     def _run_loop(self) -> None:
         try:
-            self._loop.run_until_complete(self._task)
+            with self._watchdog.exit_lock.hold():
+                self._loop.run_until_complete(self._task)
         except asyncio.CancelledError:
             # Transports close in the next iteration.
             self._loop.run_until_complete(asyncio.sleep(0))

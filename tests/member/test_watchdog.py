@@ -1,0 +1,32 @@
+"""The watchdog reports its member's death without waiting for the member's sockets to close."""
+
+import ctypes
+import os
+
+import pytest
+from jobs.trainer import Trainer
+
+
+class SocketKeepingTrainer(Trainer):
+    """Its sockets outlive it, as they do while the kernel frees a large address space."""
+
+    def compute_gradients(self, step):
+        if self.consume_flag("fork"):
+            libc = ctypes.PyDLL(None)
+            if libc.fork() == 0:  # Runs none of Python's fork handlers.
+                libc.sleep(300)
+                os._exit(0)
+            self.record_event("forked")
+        return super().compute_gradients(step)
+
+
+@pytest.mark.parametrize("rank", [0, 1])
+def test_dead_member_is_removed_while_its_sockets_are_open(start_job, rank):
+    timeouts = dict.fromkeys(["heartbeat_timeout", "progress_timeout", "link_timeout"], 600)
+    job = start_job(SocketKeepingTrainer, group_size=2, service_options=timeouts)
+    node = job.get_members(2)[rank]
+    job.set_flag("fork", node)
+    job.wait_for_event("forked")
+    job.wait_for_more_steps(20)  # Spans a heartbeat, which names the receiver to the watchdog.
+    job.kill(node)
+    assert f"lost rank {rank}" in job.wait_for_groups([0, 1]).group_details[2].detail
