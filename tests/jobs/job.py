@@ -129,15 +129,18 @@ class Job(Cluster):
     def wait_for_success(self, nodes: Iterable[Node] | None = None) -> None:
         assert set(self.wait_for_exit(*(nodes or self.get_all_members()))) == {0}
 
-    def get_member_address(self, node: Node) -> Address:
-        pattern = f"group-{node.group}-rank-{node.rank}-*.jsonl"
-        entries = [
-            (event["time"], event["body"]["peers"][str(node.group)])
-            for path in self.history_directory.glob(pattern)
+    def get_commands(self, node: Node, kind: str, start_time: float = 0) -> list[dict[str, Any]]:
+        """Return the commands of type `kind` that `node` got from its leader, oldest first."""
+        events = [
+            event
+            for path in self.history_directory.glob(f"group-{node.group}-rank-{node.rank}-*.jsonl")
             for event in read_json_lines(path)[1:]
-            if event["body"].get("type") == "EnterEpoch"
+            if event["body"].get("type") == kind and event["time"] >= start_time
         ]
-        return Address(*max(entries)[1])
+        return [event["body"] for event in sorted(events, key=lambda event: event["time"])]
+
+    def get_member_address(self, node: Node) -> Address:
+        return Address(*self.get_commands(node, "EnterEpoch")[-1]["peers"][str(node.group)])
 
     def get_saved_batches(self) -> list[int]:
         rows = {event.index: event.batch_indexes for event in self.get_events("saved")}

@@ -67,6 +67,28 @@ def test_abort_repeats_only_the_speculative_step_with_the_same_batch(start_job):
         assert first.batch_index == second.batch_index
 
 
+@pytest.mark.parametrize(("group_size", "compute_count"), [(1, 1), (2, 2)])
+def test_only_a_single_rank_skips_the_speculative_step_of_an_abort_during_its_apply(
+    start_job, group_size, compute_count
+):
+    job = start_job(group_size=group_size, service_options={"applied_steps": "abort"})
+    gate, nodes = job.get_members(2)[0], job.get_all_members()
+    step_index = job.block_trainer("compute", gate)
+    job.wait_for_step(step_index - 1)
+    start_time = time.time()
+    job.set_flag("apply", *nodes)
+    job.clear_flag("compute", gate)
+    for node in nodes:
+        job.wait_for_event("blocked", start_time, group=node.group, rank=node.rank)
+    job.kill(*job.get_members(2))
+    for node in job.get_members(0, 1):
+        wait_for_result(lambda node=node: job.get_commands(node, "Rollback", start_time))
+    job.clear_flag("apply", *nodes)
+    job.wait_for_more_steps()
+    events = job.get_events("compute", group=0, index=step_index + 1)
+    assert len(events) == group_size * compute_count
+
+
 def test_admitted_group_warms_up_once_and_starts_with_weight_zero(start_job):
     job = start_job(padding_bytes=1 << 20)
     job.remove_group(2)

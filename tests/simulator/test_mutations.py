@@ -57,8 +57,8 @@ MUTATIONS = {
         carrying._find_unverified_contributors, "== AppliedSteps.CARRY", "", ("P1",)
     ),
     "skip the rollback": Mutation(
-        group_steps.StepDriver.handle_directive,
-        "self._context.broadcast_command(ranks.Rollback(gather.request_id))",
+        group_steps.StepDriver._start_rollback,
+        "self._context.broadcast_command(command)",
         "pass",
         ("P1", "P5"),
     ),

@@ -175,6 +175,7 @@ class RankExecutor:
                 self._reaffirm_step(command)
             case ranks.Rollback():
                 self._healer.stop()
+                self.queue.remove_step(command.skipped_request_id)
                 self.threads.run_on_trainer(partial(self._roll_back, command))
             case ranks.Heal():
                 self._start_heal(command)

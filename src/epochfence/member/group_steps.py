@@ -148,15 +148,22 @@ class StepDriver:
         if self._is_applied and (
             directive.discards_gradients or self._value != carried or not carried
         ):
-            gather: Gather[ranks.RankPosition] = self._context.create_gather()
-            self._rollbacks[aborted] = gather
-            self._context.broadcast_command(ranks.Rollback(gather.request_id))
-            self._is_applied, self._value, self._next_gradient = False, None, None
+            self._start_rollback(aborted)
         if directive.discards_gradients:
             self._gradient = None
             self._rollbacks.clear()
         if epoch.number != self.epoch.number:
             self._enter_epoch(epoch, directive.addresses or {})
+
+    def _start_rollback(self, aborted: tuple[int, int]) -> None:
+        gather: Gather[ranks.RankPosition] = self._context.create_gather()
+        self._rollbacks[aborted] = gather
+        # Of several ranks, one may have started the step and wait for the others in a collective.
+        skipped = self._next_gradient if self._context.group_size == 1 else None
+        skipped_id = skipped.computed.request_id if skipped else None
+        command = ranks.Rollback(gather.request_id, skipped_request_id=skipped_id)
+        self._context.broadcast_command(command)
+        self._is_applied, self._value, self._next_gradient = False, None, None
 
     def report_stage(self) -> None:
         self._context.send_message(StageReport(*self.attempt_order, self._is_applied))

@@ -40,6 +40,14 @@ class TrainerQueue:
             self._items.append(item)
             self._condition.notify()
 
+    def remove_step(self, request_id: int | None) -> None:
+        with self._condition:
+            self._items = deque(
+                item
+                for item in self._items
+                if not (isinstance(item, Compute) and item.request_id == request_id)
+            )
+
     def submit_task(self, function: Callable[[], ResultT]) -> Future[ResultT]:
         """Queue `function`. Its exception reaches the caller of the library too."""
         future: Future[ResultT] = Future()

@@ -115,6 +115,8 @@ class Rollback(Message, frozen=True):
     """Answer only once the last update write and `compute_summand` call have ended."""
     restores_initial_state: bool = False
     """Also undo the copy of a step 0 that is not known to be saved."""
+    skipped_request_id: int | None = None
+    """A speculative Compute that is dropped unless it has started."""
 
 
 class Heal(Message, frozen=True):
@@ -241,6 +243,5 @@ RankCommand = (
 RankReply = (
     Join | RankHeartbeat | KeepAlive | SetFinalStep | Computed | Reduced | ReduceError | Applied
     | RankPosition | StorageFailed | CheckpointWritten | TensorDigests | TransferFailed | Leave
-    | ProcessExited
-    | StateVerified
+    | ProcessExited | StateVerified
 )  # fmt: skip

@@ -121,6 +121,12 @@ class MemberProcess(Process):
                 self._promote_step(command)
             case ranks.Rollback():
                 self._healer.stop()
+                for item in list(self._queue):
+                    if (
+                        isinstance(item, ranks.Compute)
+                        and item.request_id == command.skipped_request_id
+                    ):
+                        self._queue.remove(item)
                 self._queue.append(partial(self._roll_back, command))
             case ranks.Heal():
                 self._is_step_zero_saved |= command.checkpoint is not None
