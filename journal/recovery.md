@@ -76,3 +76,24 @@ numbers instead and the state machines never see a duplicate.
 
 After that review, the limit and the stall reason were restated to include whole copies of an
 abandoned initial state. The stall itself, 1 seed in 200,000, is not fixed.
+
+## The stall before step 0
+
+I first planned to tag copies with their origin, so that a whole copy of an abandoned state stays
+eligible. That fixes seed 170120 and leaves the other seeds, in which the ranks really differ. A
+two-phase install does not help either: a rank can restart after it.
+
+The cause is that a rank overwrites the only copy of its own initial state for a state that is not
+saved yet. It now keeps a copy until it learns that step 0 is saved, and returns to it when the
+service finds no whole state. That costs one shard of memory at start-up, only on groups whose
+initial state differs from the chosen one. All eight stalling seeds then passed unchanged, and the
+exemption is deleted.
+
+The contributor check now takes a carried step's batches from the epoch that reduced it, so there is
+one candidate. Seeds 60328, 22436 and 178829 passed.
+
+## Regression seeds
+
+Fifteen failing seeds were kept as tests. One new fault kind changed every random draw, after which
+they were fifteen arbitrary seeds with misleading names. Each defect is now a reverted fix that a
+seed search or a scripted message sequence must catch. Five had no such test before.

@@ -68,6 +68,11 @@ step in 19 restarts, so the wipes exceeded three copies. Its restart at step 0 w
 whose regression test passes. The repeat is valid but less strict: it interrupted one recovery, not
 19 in a row. No hidden defect was found; the short gaps still need a run with at most two wiped groups.
 
+That run followed, on the same layout, at d40fbcd. It had 27 power losses 3.5 to 10.5 s apart, then
+18 more 1.4 to 3.6 s apart, so that no step was saved for 59 s. The service's disk was wiped at every
+third restart, and two neighboring groups' disks at the third. It passed: 2,230 steps recomputed,
+35,634 `on_saved` calls, 46 services and 36 epochs.
+
 ## Full and slow disks
 
 The same job, with each fault for 25 s on another machine, then a power loss of all members.

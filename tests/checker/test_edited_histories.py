@@ -168,6 +168,12 @@ def reuse_epoch_number(history: History) -> None:
     append_epoch(history, number=get_last_epoch(history)["number"])
 
 
+@breaks_promise("P3", "share this history directory")
+def add_epoch_of_another_job(history: History) -> None:
+    epoch = get_last_epoch(history)
+    append_epoch(history, number=epoch["number"], job=epoch["job"] | {"job_id": "other"})
+
+
 @breaks_promise("P3", "logged epoch 1 after")
 def log_old_epoch(history: History) -> None:
     history.get_events(SERVICE).append(get_event(history, SERVICE, "log", "EpochRecord", 0))

@@ -151,9 +151,6 @@ MUTATIONS = {
     "keep the parts of an abandoned initial state": Mutation(
         initial_state.choose_initial_state, "elif mixed and", "elif False and", ("P5",), 170120
     ),
-    "never repeat a storage failure": Mutation(
-        group_steps.StepDriver.handle_reply, "self._outcome = reply", "pass", ("P5",), 1590
-    ),
 }
 
 

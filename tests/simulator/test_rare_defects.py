@@ -6,7 +6,7 @@ import pytest
 from simulator.mutation import replace_source
 
 from epochfence.member.group import GroupMachine, LeaderIdentity
-from epochfence.member.group_context import GroupContext
+from epochfence.member.group_context import GroupContext, SendToService
 from epochfence.member.group_steps import StepDriver
 from epochfence.protocol import carry
 from epochfence.protocol import rank_messages as ranks
@@ -29,6 +29,7 @@ from epochfence.protocol.service_messages import (
     Directive,
     Hello,
     Report,
+    StorageFailed,
     TransferFailed,
     WriteCheckpoint,
 )
@@ -78,8 +79,8 @@ def is_log_retained_for_a_learner() -> bool:
     return 100 in checkpoint_steps and log_floor <= 100
 
 
-def is_commit_of_another_epoch_ignored() -> bool:
-    """That epoch reached the same bytes, but with other contributors."""
+def start_apply() -> tuple[GroupContext, StepDriver]:
+    """Return a group without a session whose only rank is applying step 301."""
     context = GroupContext(0, 1, MembershipMemory(), ProgressMemory(), 0)
     context.joined_ranks, context.final_step = (0,), 1000
     directive = Directive(EPOCH.number, 0, COMMIT)
@@ -89,6 +90,20 @@ def is_commit_of_another_epoch_ignored() -> bool:
     driver.advance()
     driver.handle_reply(0, ranks.Reduced(2))
     driver.advance()
+    return context, driver
+
+
+def is_storage_failure_repeated_in_the_next_session() -> bool:
+    context, driver = start_apply()
+    driver.handle_reply(0, failure := StorageFailed("no space left"))
+    context.session = 1
+    driver.repeat_outcome()
+    return SendToService(1, failure) in context.effects
+
+
+def is_commit_of_another_epoch_ignored() -> bool:
+    """That epoch reached the same bytes, but with other contributors."""
+    context, driver = start_apply()
     driver.handle_reply(0, ranks.Applied(3, "next state", "next update"))
     value = context.progress.acknowledgement.value
     driver.promote_step(CommitRecord(value, EPOCH.number + 1, 0, CHECKPOINT))
@@ -146,6 +161,11 @@ def is_claim_kept_against_a_disk_that_is_newer_than_it() -> bool:
 
 
 REVERTED_FIXES = {
+    is_storage_failure_repeated_in_the_next_session: (
+        StepDriver.handle_reply,
+        "self._outcome = reply",
+        "pass",
+    ),
     is_job_of_a_higher_term_accepted_before_the_first_epoch: (
         sessions.check_hello,
         "if state.epoch else None",

@@ -162,6 +162,12 @@ class Evidence:
             self.epochs[record["number"]] = Epoch(record, time)
         elif known.record == record:
             known.time = min(known.time, time)
+        elif known.job_id != (job_id := record["job"]["job_id"]):
+            text = (
+                f"jobs {known.job_id} and {job_id} both have epoch {known.number}; either they "
+                "share this history directory, or a job was restarted from step 0"
+            )
+            self.add_violation("P3", text)
         else:
             self.add_violation("P3", f"two different epochs have the number {known.number}")
         if base := record.get("base_commit"):
