@@ -6,12 +6,12 @@ from contextlib import ExitStack, closing
 import pytest
 from healing.healing_cluster import JOB_ID, TOKEN, wait_until
 
-from epochfence.healing import download, exchange, pacing, uploads
+from epochfence.healing import download, exchange, pacing, server, uploads
 from epochfence.healing.messages import Request, Response, TransferTag, receive_frame
 from epochfence.healing.uploads import MAX_CLIENT_COUNT, UploadScheduler
 from epochfence.protocol.framing import HEADER, MAX_FRAME_BYTES, encode_frame
 from epochfence.protocol.handshake import Channel
-from epochfence.protocol.sockets import connect_blocking
+from epochfence.protocol.sockets import connect_blocking, receive_exactly
 
 
 class FaultySocket(socket.socket):
@@ -50,6 +50,27 @@ def test_faulty_source_costs_only_its_chunks(create_job, fault):
     released.set()
     assert learner.healer.get_progress().received_bytes < 2 * learner.shard.byte_count
     assert learner.shard.restore()
+
+
+def test_save_does_not_spoil_the_chunks_of_a_slow_request(create_job, monkeypatch):
+    job = create_job(1, row_count=512)
+    (source,), is_copied, send_or_copy = job.holders, threading.Event(), server._send_or_copy
+
+    def record_copies(connection, views):
+        if copies := send_or_copy(connection, views):
+            is_copied.set()
+        return copies
+
+    monkeypatch.setattr(server, "_send_or_copy", record_copies)
+    manifest, expected = source.shard.compute_manifest(), source.state["weights"].copy()
+    indexes = tuple(range(manifest.chunk_count))
+    with closing(connect_blocking(source.address, Channel.CHUNKS, TOKEN)) as connection:
+        request = Request(TransferTag(JOB_ID, 1, "t"), 1, manifest.checksum, chunks=indexes)
+        connection.sendall(encode_frame(request))
+        assert receive_frame(connection, Response, MAX_FRAME_BYTES).chunks == indexes
+        assert is_copied.wait(60)
+        job.run_steps(1)
+        assert receive_exactly(connection, manifest.byte_count)[8:] == expected.tobytes()
 
 
 def test_dead_source_is_skipped(create_job):

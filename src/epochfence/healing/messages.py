@@ -66,14 +66,16 @@ def expand_ranges(ranges: Ranges, chunk_count: int) -> set[int]:
     return indexes
 
 
+def set_kernel_timeout(connection: socket.socket, option: int, seconds: float) -> None:
+    timeval = struct.pack("ll", *divmod(round(seconds * 1e6), 1_000_000))
+    connection.setsockopt(socket.SOL_SOCKET, option, timeval)
+
+
 def set_kernel_timeouts(connection: socket.socket, receive_seconds: int, send_seconds: int) -> None:
     """Make `connection` blocking, so that a whole chunk takes one call and one GIL release."""
     connection.settimeout(None)
-    for option, seconds in (
-        (socket.SO_RCVTIMEO, receive_seconds),
-        (socket.SO_SNDTIMEO, send_seconds),
-    ):
-        connection.setsockopt(socket.SOL_SOCKET, option, struct.pack("ll", seconds, 0))
+    set_kernel_timeout(connection, socket.SO_RCVTIMEO, receive_seconds)
+    set_kernel_timeout(connection, socket.SO_SNDTIMEO, send_seconds)
 
 
 def receive_frame(connection: socket.socket, record_type: type[RecordT], limit: int) -> RecordT:

@@ -18,13 +18,16 @@ from epochfence.healing.messages import (
     Response,
     TransferTag,
     receive_frame,
+    set_kernel_timeout,
     set_kernel_timeouts,
     shut_down,
 )
 from epochfence.healing.uploads import UploadScheduler
 from epochfence.protocol.framing import encode_frame
-from epochfence.state import ChunkSet, DiskStore, Manifest, Shard, Update, files
+from epochfence.state import ChunkSet, DiskStore, Manifest, Pin, Shard, Update, files
+from epochfence.state.layout import copy_memory
 from epochfence.state.manifest import group_ranges
+from epochfence.state.memory import allocate_buffer
 from epochfence.state.saved_copy import Staging
 from epochfence.state.stripe_file import StripeFile
 
@@ -34,6 +37,8 @@ MAX_ABORTED_TRANSFER_COUNT = 4096
 MAX_ANCESTOR_BYTES = 1 << 20
 IDLE_TIMEOUT_SECONDS = 30
 SEND_TIMEOUT_SECONDS = 10
+SHARED_SEND_SECONDS = 0.05
+"""A longer send continues from a private copy, since a save would spoil every chunk in flight."""
 UNSENT_LIMIT_BYTES = 256 << 10
 """Bounds what the kernel still sends for a request that the learner has cancelled."""
 
@@ -178,8 +183,7 @@ class ChunkServer:
             holder, locations = copies[number]
             if isinstance(holder, ChunkSet):
                 views = {index: cast(memoryview, locations[index]) for index in run}
-                files.transfer_vector(connection.sendmsg, list(views.values()))
-                is_overwritten |= any(holder.chunks.get(i) is not views[i] for i in views)
+                is_overwritten |= _send_from_memory(connection, holder, views)
             else:
                 for start, stop in group_ranges(run):
                     offset = cast(int, locations[start])
@@ -195,6 +199,37 @@ class ChunkServer:
                 shut_down(connection)
             self._last_request_times.clear()
         self.catalog.clear_updates()
+
+
+def _send_or_copy(connection: socket.socket, views: list[memoryview]) -> list[memoryview]:
+    """Send `views` for at most SHARED_SEND_SECONDS, and return copies of the unsent bytes."""
+    sent_bytes = 0
+    set_kernel_timeout(connection, socket.SO_SNDTIMEO, SHARED_SEND_SECONDS)
+    with suppress(BlockingIOError):
+        sent_bytes = connection.sendmsg(views)
+    set_kernel_timeout(connection, socket.SO_SNDTIMEO, SEND_TIMEOUT_SECONDS)
+    copies = []
+    for view in views:
+        if unsent := view[sent_bytes:]:
+            copies.append(allocate_buffer(len(unsent)).data)
+            copy_memory(copies[-1], unsent)
+        sent_bytes = max(0, sent_bytes - len(view))
+    return copies
+
+
+def _send_from_memory(
+    connection: socket.socket, holder: ChunkSet, views: dict[int, memoryview]
+) -> bool:
+    """Send `views`, and return whether `holder` may have overwritten them meanwhile."""
+    is_detached = isinstance(holder, Pin) and holder.detached_indexes.issuperset(views)
+    unsent = []
+    if holder.manifest.link is None and not is_detached:
+        unsent = _send_or_copy(connection, list(views.values()))
+    else:
+        files.transfer_vector(connection.sendmsg, list(views.values()))
+    is_overwritten = any(holder.chunks.get(index) is not view for index, view in views.items())
+    files.transfer_vector(connection.sendmsg, unsent)
+    return is_overwritten
 
 
 def _send_file_range(

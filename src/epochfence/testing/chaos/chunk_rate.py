@@ -44,6 +44,7 @@ class _LimitedSocket:
     def __init__(self, connection: socket.socket, link: _Link) -> None:
         self._connection, self._link = connection, link
         self.fileno, self.sendall = connection.fileno, connection.sendall
+        self.setsockopt = connection.setsockopt
 
     def sendmsg(self, views: list[memoryview]) -> int:
         return self._link.transfer_slice(
