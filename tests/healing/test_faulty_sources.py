@@ -53,7 +53,7 @@ def test_faulty_source_costs_only_its_chunks(create_job, fault):
 
 
 def test_save_does_not_spoil_the_chunks_of_a_slow_request(create_job, monkeypatch):
-    job = create_job(1, row_count=512)
+    job = create_job(1, row_count=120)
     (source,), is_copied, send_or_copy = job.holders, threading.Event(), server._send_or_copy
 
     def record_copies(connection, views):

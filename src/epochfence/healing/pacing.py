@@ -8,7 +8,9 @@ from collections import deque
 MIN_STREAM_COUNT, SHARED_STREAM_COUNT, MAX_STREAM_COUNT = 2, 3, 12
 MAX_QUEUE_SECONDS = 0.15
 """Heartbeats and the all-reduce wait in the same queues as the chunks."""
-MIN_BATCH_BYTES, MAX_BATCH_BYTES = 64 << 10, 8 << 20
+MIN_BATCH_BYTES, MAX_BATCH_BYTES = 64 << 10, 32 << 20
+LARGE_BATCH_BYTES, MIN_LARGE_BATCH_COUNT = 8 << 20, 32
+"""A larger batch needs an object of this many, so that the last ones leave few streams idle."""
 FAST_REQUEST_SECONDS, SLOW_REQUEST_SECONDS = 0.04, 0.2
 FAST_PART_COUNT = 4
 """On a fast link, further requests for a small object cost more CPU time than they save."""
@@ -81,4 +83,5 @@ class LinkEstimate:
     def count_batch_chunks(self, chunk_bytes: int, object_bytes: int) -> int:
         part_count = FAST_PART_COUNT if self._is_fast else self.stream_count
         share_bytes = max(4 * MIN_BATCH_BYTES, math.ceil(object_bytes / part_count))
-        return max(1, min(self.batch_bytes, share_bytes) // chunk_bytes)
+        limit_bytes = max(LARGE_BATCH_BYTES, math.ceil(object_bytes / MIN_LARGE_BATCH_COUNT))
+        return max(1, min(self.batch_bytes, share_bytes, limit_bytes) // chunk_bytes)

@@ -26,7 +26,7 @@ from epochfence.healing.uploads import UploadScheduler
 from epochfence.protocol.framing import encode_frame
 from epochfence.state import ChunkSet, DiskStore, Manifest, Pin, Shard, Update, files
 from epochfence.state.layout import copy_memory
-from epochfence.state.manifest import group_ranges
+from epochfence.state.manifest import MAX_CHUNK_BYTES, group_ranges
 from epochfence.state.memory import allocate_buffer
 from epochfence.state.saved_copy import Staging
 from epochfence.state.stripe_file import StripeFile
@@ -223,7 +223,9 @@ def _send_from_memory(
     """Send `views`, and return whether `holder` may have overwritten them meanwhile."""
     is_detached = isinstance(holder, Pin) and holder.detached_indexes.issuperset(views)
     unsent = []
-    if holder.manifest.link is None and not is_detached:
+    # Only a fast link gets larger requests.
+    is_small = sum(map(len, views.values())) <= MAX_CHUNK_BYTES
+    if holder.manifest.link is None and is_small and not is_detached:
         unsent = _send_or_copy(connection, list(views.values()))
     else:
         files.transfer_vector(connection.sendmsg, list(views.values()))
