@@ -72,7 +72,8 @@ class Source:
         self._generator.random(dtype=np.float32, out=update.segments[0])
         update.seal(UpdateLink(len(self.commits), "", "", 1))
         apply_update(weights, update)
-        return compute_checksum(weights), self._publish_chunks(update.create_chunk_set())
+        chunk_set = ChunkSet(update.manifest, dict(enumerate(update.chunks)))
+        return compute_checksum(weights), self._publish_chunks(chunk_set)
 
     def run_steps(self, first_delay_seconds: float) -> None:
         deadline = time.monotonic() + first_delay_seconds

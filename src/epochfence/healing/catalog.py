@@ -60,7 +60,7 @@ class Catalog:
 
     def _find_chunk_sets(self, checksum: str) -> list[ChunkSet]:
         if (update := self.find_update(checksum)) is not None:
-            return [update.create_chunk_set()]
+            return [update.chunk_set]
         with self._lock:
             published = self._published.get(checksum)
         return [published] if published else self._shard.find_chunk_sets(checksum)

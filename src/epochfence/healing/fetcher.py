@@ -201,3 +201,4 @@ class Fetcher:
     def close(self) -> None:
         self.transfer = None
         self._connections.close()
+        self.buffers.reserve_buffers(0, 0)

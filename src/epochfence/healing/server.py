@@ -38,7 +38,7 @@ MAX_ANCESTOR_BYTES = 1 << 20
 IDLE_TIMEOUT_SECONDS = 30
 SEND_TIMEOUT_SECONDS = 10
 SHARED_SEND_SECONDS = 0.05
-"""A longer send continues from a private copy, since a save would spoil every chunk in flight."""
+"""A longer send continues from a private copy, since the next step overwrites shared memory."""
 UNSENT_LIMIT_BYTES = 256 << 10
 """Bounds what the kernel still sends for a request that the learner has cancelled."""
 
@@ -225,7 +225,7 @@ def _send_from_memory(
     unsent = []
     # Only a fast link gets larger requests.
     is_small = sum(map(len, views.values())) <= MAX_CHUNK_BYTES
-    if holder.manifest.link is None and is_small and not is_detached:
+    if is_small and not is_detached:
         unsent = _send_or_copy(connection, list(views.values()))
     else:
         files.transfer_vector(connection.sendmsg, list(views.values()))

@@ -136,9 +136,6 @@ class Update:
             return dict(self.gradients)
         return {**self.gradients, GROUP_SUM_KEY: np.array(link.group_sum)}
 
-    def create_chunk_set(self) -> ChunkSet:
-        return ChunkSet(self.manifest, dict(enumerate(self.chunks)))
-
     def seal(self, link: UpdateLink) -> Manifest:
         """Hash the segments and set `manifest`."""
         if link.group_sum is not None:

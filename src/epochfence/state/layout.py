@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 from collections.abc import Iterator, Mapping
-from functools import partial
+from functools import cache, partial
 from itertools import accumulate, pairwise
 from typing import Any, NamedTuple
 
@@ -76,6 +76,11 @@ def _validate_tensor(name: object, array: object) -> None:
     raise ConfigurationError(f"state tensor {name!r} {problem}")
 
 
+@cache
+def _format_dtype(dtype: np.dtype[Any]) -> str:
+    return str(dtype)
+
+
 class _Tensor:
     """A live array. `data` is its memory, or None if it has gaps or padded fields."""
 
@@ -88,7 +93,9 @@ class _Tensor:
             by_stride = sorted(range(array.ndim), key=lambda axis: -array.strides[axis])
             if array.transpose(by_stride).flags.c_contiguous:
                 axes = tuple(by_stride)
-        self.spec = TensorSpec(name, str(self.dtype), array.shape, self.dtype.itemsize, axes)
+        self.spec = TensorSpec(
+            name, _format_dtype(self.dtype), array.shape, self.dtype.itemsize, axes
+        )
         self.array = array.transpose(axes) if axes else array.view()
         self.byte_count = array.size * self.dtype.itemsize
         self.data: memoryview | None = None
