@@ -11,7 +11,7 @@ from functools import partial
 from itertools import pairwise
 
 import numpy as np
-from all_reduce import Vector, create_epochfence_reducer
+from all_reduce import EpochfenceReducer, Vector
 
 from epochfence import Replica
 from epochfence.protocol.sockets import create_listener
@@ -85,7 +85,7 @@ def _run_bare_member(
     workload: Workload, listeners: list[socket.socket], step_count: int, group: int
 ) -> list[float]:
     state, source = create_state(workload), GradientSource(workload, group)
-    reduce = create_epochfence_reducer(group, listeners, "default")
+    reduce = EpochfenceReducer(group, listeners, "default")
     mean, end_times = np.empty_like(source.gradient), []
     for step in range(1, step_count + 1):
         reduce(source.compute_gradient(step), mean)
