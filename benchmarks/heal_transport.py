@@ -53,7 +53,8 @@ class Worker:
     def __init__(self, directory: Path, seed: int, options: argparse.Namespace, host: str) -> None:
         self.member = Member(directory, create_state(seed, count_rows(options.size_mib)), host=host)
         self.buffer = create_gradient_buffer(options.update_kib << 10)
-        self.member.shard.save(self.member.shard.compute_manifest(), 0, "")
+        self.member.shard.save(self.member.shard.compute_manifest(), 0)
+        self.update_checksum = ""
         self.replied = threading.Condition()
         self.member.on_reply = self.notify_reply
 
@@ -72,13 +73,14 @@ class Worker:
     def run_step(self, stripe: Stripe) -> StepValue:
         shard = self.member.shard
         step = shard.position[0] + 1
-        link = UpdateLink(step, shard.position[1], shard.update_checksum, 1)
+        link = UpdateLink(step, shard.position[1], self.update_checksum, 1)
         update = create_update(self.buffer, link)
+        self.update_checksum = update.manifest.checksum
         self.member.server.add_update(update)
         self.member.store.write_update(update, stripe)
         apply_gradients(self.member.state, update.gradients, step)
-        shard.save(shard.compute_manifest(), step, update.manifest.checksum)
-        return StepValue(step, (shard.position[1],), (shard.update_checksum,))
+        shard.save(shard.compute_manifest(), step)
+        return StepValue(step, (shard.position[1],), (self.update_checksum,))
 
     def reach_target(self, command: Heal | StepValue) -> float:
         start_time, healer = time.perf_counter(), self.member.healer
@@ -191,7 +193,7 @@ def measure_state(options: argparse.Namespace) -> dict[str, Any]:
     update = create_update(buffer, link := UpdateLink(1, "", "", 1))
     result = {
         "hash_ms": time_calls(shard.compute_manifest),
-        "save_ms": time_calls(lambda: shard.save(manifest, 0, "")),
+        "save_ms": time_calls(lambda: shard.save(manifest, 0)),
         "restore_ms": time_calls(shard.restore),
         "store_gradients_ms": time_calls(lambda: buffer.store(state)),
         "seal_ms": time_calls(lambda: update.seal(link)),
@@ -211,7 +213,7 @@ def measure_state(options: argparse.Namespace) -> dict[str, Any]:
 def measure_disk(options: argparse.Namespace) -> dict[str, Any]:
     buffer, stripe = create_gradient_buffer(options.update_kib << 10), Stripe(0, options.sources)
     shard = Shard(create_state(0, count_rows(options.size_mib)))
-    shard.save(shard.compute_manifest(), 0, "")
+    shard.save(shard.compute_manifest(), 0)
     steps = iter(range(1, 1 << 30))
     with tempfile.TemporaryDirectory() as directory:
         store = DiskStore(Path(directory))

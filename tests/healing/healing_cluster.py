@@ -97,7 +97,6 @@ class Member:
         wait_until(lambda: self.has_reported(value))
         assert self.shard.compute_manifest().checksum == value.checksums[0]
         assert self.shard.position == (value.step, value.checksums[0])
-        assert self.shard.update_checksum == value.update_checksums[0]
 
     def close(self) -> None:
         if self._loop.is_closed():
@@ -122,7 +121,7 @@ class Job:
         self.members: list[Member] = []
         self.holders = [self.add_member(group, seed=0) for group in range(holder_count)]
         for holder in self.holders:
-            holder.shard.save(holder.shard.compute_manifest(), 0, "")
+            holder.shard.save(holder.shard.compute_manifest(), 0)
         self.value = StepValue(0, (self.holders[0].shard.position[1],), ("",))
         self.snapshot = Snapshot(0, self.value.checksums)
 
@@ -144,7 +143,7 @@ class Job:
                 holder.store.write_update(update, Stripe(index, len(self.holders)))
             for member in (*self.holders, *others):
                 apply_gradients(member.state, update.gradients, step)
-                member.shard.save(member.shard.compute_manifest(), step, update_checksum)
+                member.shard.save(member.shard.compute_manifest(), step)
             self.value = StepValue(step, (self.holders[0].shard.position[1],), (update_checksum,))
         return self.value
 

@@ -53,7 +53,7 @@ def test_recent_state_is_only_replayed(create_job, missed_count):
 def test_unusable_own_state_falls_back_to_the_snapshot(create_job, cause):
     job = create_job(3)
     learner = job.add_member(9, seed=int(cause == "foreign_state"))
-    learner.shard.save(learner.shard.compute_manifest(), 0, "")
+    learner.shard.save(learner.shard.compute_manifest(), 0)
     job.run_steps(3)
     job.write_checkpoint()
     if cause == "truncated_log":
@@ -99,7 +99,7 @@ def test_equal_chunks_of_the_saved_copy_are_reused(create_job):
     job.write_checkpoint()
     learner = job.add_member(9, seed=0)
     learner.state["weights"][0, 0] = -1
-    learner.shard.save(learner.shard.compute_manifest(), 0, "")
+    learner.shard.save(learner.shard.compute_manifest(), 0)
     start_heal(job, learner).wait_for_step(job.value)
     assert 0 < learner.healer.get_progress().received_bytes < learner.shard.byte_count / 10
 
@@ -126,7 +126,7 @@ def test_stop_cancels_a_queued_install(create_job):
     job = create_job(1)
     learner, warmed_up = job.add_member(9), threading.Event()
     manifest = learner.shard.compute_manifest()
-    learner.shard.save(manifest, 0, "")
+    learner.shard.save(manifest, 0)
     learner.trainer.submit(warmed_up.wait, 60)
     start_heal(job, learner)
     wait_until(lambda: learner.healer.get_progress().verified_bytes == manifest.byte_count)

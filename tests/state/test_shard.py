@@ -30,7 +30,7 @@ def create_mixed_state():
 
 def save_shard(state, step=0):
     shard = Shard(state)
-    shard.save(shard.compute_manifest(), step, "")
+    shard.save(shard.compute_manifest(), step)
     return shard
 
 
@@ -113,7 +113,7 @@ def test_install_refuses_arrays_that_overlap_unlike_the_source():
     source = save_shard({"a": np.full_like(tied, 1), "b": np.full_like(tied, 2)})
     shard = save_shard({"a": tied, "b": tied[:]})
     with pytest.raises(ConfigurationError, match="overlap"):
-        shard.install_staging(stage_state(shard, source), 5, "")
+        shard.install_staging(stage_state(shard, source), 5)
     assert shard.position[1] == ""
 
 
@@ -142,7 +142,7 @@ def test_pin_keeps_its_stripe_across_saves():
     assert shard.pin("0" * 32, Stripe(0, 1)) is None
     pin = shard.pin(shard.position[1], Stripe(1, 8))
     state["a"] += 1
-    shard.save(shard.compute_manifest(), 1, "")
+    shard.save(shard.compute_manifest(), 1)
     assert sorted(pin.chunks) == get_stripe_chunks(pin.manifest.chunk_count, Stripe(1, 8))
     assert all(pin.manifest.verify_chunk(*entry) for entry in pin.chunks.items())
 
@@ -156,7 +156,7 @@ def test_partial_saves_keep_the_saved_copy_and_every_pin_exact():
         pins = [*pins[-3:], shard.pin(shard.position[1], Stripe(step % 4, 4))]
         spanning_index = generator.integers(1, 19) * chunk_bytes // 8 - 1
         state["b"][spanning_index] += np.uint64(1 << int(generator.choice([0, 56])))
-        shard.save(shard.compute_manifest(), step, "")
+        shard.save(shard.compute_manifest(), step)
         for chunk_set in (*pins, *shard.find_chunk_sets(shard.position[1])):
             assert chunk_set.chunks
             assert all(chunk_set.manifest.verify_chunk(*each) for each in chunk_set.chunks.items())
@@ -169,7 +169,7 @@ def test_saves_repair_a_flipped_bit_in_an_unchanged_chunk():
         chunk[0] ^= 1
     for step in range(1, 1 + saved_copy.REFRESH_PERIOD_SAVES):
         state["step"] += 1
-        shard.save(shard.compute_manifest(), step, "")
+        shard.save(shard.compute_manifest(), step)
     assert shard.restore()
 
 
@@ -180,7 +180,7 @@ def test_pins_hold_at_most_one_shard(monkeypatch):
     for step in (1, 2):
         pins.append(shard.pin(shard.position[1], Stripe(0, 1)))
         state["a"] += 1
-        shard.save(shard.compute_manifest(), step, "")
+        shard.save(shard.compute_manifest(), step)
     assert [bool(pin.chunks) for pin in pins] == [False, True]
 
 
@@ -189,7 +189,7 @@ def test_staging_leaves_the_position_valid_and_is_revoked_by_a_save():
     shard = save_shard(state)
     staging = shard.begin_staging(Shard({"a": np.ones(100_000)}).compute_manifest(), lambda: False)
     staging.targets[0][0] = 9
-    assert not shard.install_staging(staging, 5, "")
+    assert not shard.install_staging(staging, 5)
     assert shard.restore() and not state["a"].any()
     shard.ensure_saved()
     with pytest.raises(InterruptedError), staging.register_writer(lambda: None):

@@ -32,7 +32,7 @@ def read_valid_chunks(store, checksum):
 
 def create_saved_shard(state):
     shard = Shard(state)
-    shard.save(shard.compute_manifest(), 0, "")
+    shard.save(shard.compute_manifest(), 0)
     return shard
 
 
@@ -105,7 +105,7 @@ def test_retain_bounds_disk_use_and_keeps_newer_data(store):
         store.write_update(update, Stripe(0, 1))
         if step % 10 == 0:
             state["a"] += 1
-            shard.save(shard.compute_manifest(), step, "")
+            shard.save(shard.compute_manifest(), step)
             checksums[step] = shard.position[1]
             store.write_checkpoint(shard.pin(shard.position[1], Stripe(0, 1)), step)
             store.retain((10, step - 10), step - 10).result()
@@ -169,7 +169,7 @@ def test_checkpoint_is_intact_when_a_save_interrupts_a_write(store, monkeypatch)
     def save_then_write(descriptor, offset, views):
         if offset:
             state["a"] += 1
-            shard.save(shard.compute_manifest(), 1, "")
+            shard.save(shard.compute_manifest(), 1)
         write_at(descriptor, offset, views)
 
     monkeypatch.setattr(files, "write_at", save_then_write)

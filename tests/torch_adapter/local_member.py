@@ -27,7 +27,7 @@ class LocalMember:
         return self.shard.compute_manifest().checksum
 
     def save_step(self) -> None:
-        self.shard.save(self.shard.compute_manifest(), 0, "")
+        self.shard.save(self.shard.compute_manifest(), 0)
 
     def roll_back(self) -> None:
         assert self.shard.restore()

@@ -49,12 +49,11 @@ class History:
         """Return the entry of a step that is resolved."""
         return self._entries[step]
 
-    def resolve_base(self, step: int, checksum: str, scope: FetchScope) -> HistoryEntry:
-        """Return the entry of `step`. Raises ForeignBaseError unless it has `checksum`."""
+    def resolve_base(self, step: int, checksum: str, scope: FetchScope) -> None:
+        """Resolve `step`. Raises ForeignBaseError unless it has `checksum`."""
         entry = self.resolve_step(step, scope)
         if entry.checksum != checksum:
             raise ForeignBaseError(f"step {step} has checksum {entry.checksum}, not {checksum}")
-        return entry
 
     def forget_step(self, step: int) -> None:
         """Bound memory during a long replay. A later lookup walks the chain again."""

@@ -46,5 +46,5 @@ def replay_batch(
             f"replaying steps {base_step + 1} to {reached.step} gave checksum "
             f"{manifest.checksum}, but the job saved {reached.checksum}"
         )
-    shard.set_position(manifest, reached.step, reached.update_checksum)
+    shard.set_position(manifest, reached.step)
     return reached.step - base_step

@@ -272,10 +272,8 @@ class HealSession:
             raise DownloadCancelledError
         self._staging, self._total_bytes = staging, manifest.byte_count
         self._fetcher.fetch_state(staging, step, scope)
-        update_checksum = history.resolve_base(step, manifest.checksum, scope).update_checksum
-        if not self._mutate_state(
-            lambda: self._shard.install_staging(staging, step, update_checksum), scope
-        ):
+        history.resolve_base(step, manifest.checksum, scope)
+        if not self._mutate_state(lambda: self._shard.install_staging(staging, step), scope):
             raise DownloadCancelledError
         self._staging, self._verified_bytes = None, manifest.byte_count
         self._report_position((step, manifest.checksum))

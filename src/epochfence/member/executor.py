@@ -370,8 +370,7 @@ class RankExecutor:
             return
         assert self.epoch is not None
         schedule, self._applied = self.epoch.schedule, None
-        update_checksum = value.update_checksums[self._rank]
-        self.threads.read_state(partial(self.shard.save, manifest, value.step, update_checksum))
+        self.threads.read_state(partial(self.shard.save, manifest, value.step))
 
         def announce_step() -> None:
             self.has_unsaved_step = False

@@ -30,7 +30,6 @@ class Shard:
         self.layout_digest = self._layout.digest
         self.byte_count = self._layout.byte_count
         self.position: tuple[int, str] = (NO_STEP, "")
-        self.update_checksum = ""
 
     def compute_manifest(self) -> Manifest:
         """Hash the live arrays."""
@@ -39,11 +38,10 @@ class Shard:
     def compute_tensor_digests(self) -> dict[str, str]:
         return self._layout.compute_tensor_digests()
 
-    def set_position(self, manifest: Manifest, step: int, update_checksum: str) -> None:
+    def set_position(self, manifest: Manifest, step: int) -> None:
         """Record that the live arrays, which `manifest` describes, equal saved step `step`."""
         with self._lock:
             self._manifest, self._is_saved = manifest, False
-            self.update_checksum = update_checksum
             self.position = (step, manifest.checksum)
 
     def invalidate_position(self) -> None:
@@ -51,10 +49,10 @@ class Shard:
             self._manifest, self._is_saved = None, False
             self.position = (self.position[0], "")
 
-    def save(self, manifest: Manifest, step: int, update_checksum: str) -> None:
+    def save(self, manifest: Manifest, step: int) -> None:
         """Set the position and copy the live arrays to the saved copy."""
         with self._lock:
-            self.set_position(manifest, step, update_checksum)
+            self.set_position(manifest, step)
             self.ensure_saved()
 
     def ensure_saved(self) -> None:
@@ -145,7 +143,7 @@ class Shard:
             self._is_saved = False
             return self._saved.begin_staging(manifest)
 
-    def install_staging(self, staging: Staging, step: int, update_checksum: str) -> bool:
+    def install_staging(self, staging: Staging, step: int) -> bool:
         """Verify `staging` and copy it to the live arrays. Returns False if it is incomplete."""
         with self._lock:
             if self._saved.content is not staging:
@@ -159,7 +157,7 @@ class Shard:
                     f"the state arrays differ from state {staging.manifest.checksum} after a copy "
                     "of it; they overlap differently than its source's, or a thread writes them"
                 )
-            self.set_position(staging.manifest, step, update_checksum)
+            self.set_position(staging.manifest, step)
             self._is_saved = True
             return True
 
