@@ -227,7 +227,6 @@ class Leader:
             if isinstance(message, Refusal):
                 machine.connection_failure = f"{address} refuses this group: {message.reason}"
             machine.handle_service_message(session, message, time.monotonic())
-            self._execute_effects()
 
         def handle_close() -> None:
             answered.set()
@@ -237,7 +236,10 @@ class Leader:
                 for changed in self._session_changed.values():
                     changed.set()
 
-        connection: Connection[FromService] = Connection(FromService, handle_message, handle_close)
+        # The commands that follow from one read reach each rank in one write.
+        connection: Connection[FromService] = Connection(
+            FromService, handle_message, handle_close, self._execute_effects
+        )
         self._sessions[session] = (connection, address)
         await connection.attach_socket(connected)
         hello = machine.create_hello()

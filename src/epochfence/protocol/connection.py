@@ -30,6 +30,7 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
     __slots__ = (
         "_coalesced",
         "_on_close",
+        "_on_read_end",
         "_parser",
         "_sequence",
         "_socket",
@@ -42,10 +43,12 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
         message_type: Any,
         on_message: Callable[[MessageT], None],
         on_close: Callable[[], None],
+        on_read_end: Callable[[], None] | None = None,
     ) -> None:
+        """`on_read_end` is called after the messages of each read."""
         self._parser: FrameParser[MessageT] = FrameParser(message_type)
         self.on_message = on_message
-        self._on_close = on_close
+        self._on_close, self._on_read_end = on_close, on_read_end
         self._sequence = 1
         self._coalesced: bytes | None = None
         """The unsent frames while a read is handled, and None at other times."""
@@ -79,6 +82,8 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
             frames, self._coalesced = self._coalesced, None
             if frames:
                 self._write_frames(frames)
+            if self._on_read_end is not None:
+                self._on_read_end()
 
     def pause_writing(self) -> None:
         if self._transport is not None:

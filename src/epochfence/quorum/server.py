@@ -15,10 +15,10 @@ from epochfence.protocol.connection import Connection, accept_clients, is_proces
 from epochfence.protocol.handshake import Channel
 from epochfence.protocol.history import HistoryWriter
 from epochfence.protocol.records import Address
-from epochfence.protocol.service_messages import ToService
+from epochfence.protocol.service_messages import FromService, ToService
 from epochfence.protocol.sockets import create_listener, raise_file_limit
 from epochfence.protocol.status import Status
-from epochfence.quorum.effects import Append, Close, Exit, Notice, Probe, Send
+from epochfence.quorum.effects import Append, Close, Effect, Exit, Notice, Probe, Send
 from epochfence.quorum.log import ServiceLog
 from epochfence.quorum.machine import QuorumMachine
 from epochfence.quorum.settings import QuorumSettings
@@ -29,6 +29,10 @@ FIRST_MESSAGE_TIMEOUT_SECONDS = 10.0
 
 class ServiceFencedError(EpochfenceError):
     """A live service with a higher term has taken over the job."""
+
+
+def _has_same_receivers(send: Send, effect: Effect) -> bool:
+    return isinstance(effect, Send) and effect.connections == send.connections
 
 
 class QuorumServer:
@@ -163,11 +167,15 @@ class QuorumServer:
             if self._history:
                 for record in records:
                     self._history.write_event("log", record)
-        for effect in effects:
+        messages: list[FromService] = []
+        for index, effect in enumerate(effects):
             match effect:
                 case Send():
-                    connections = filter(None, map(self._connections.get, effect.connections))
-                    Connection.broadcast_messages(connections, (effect.message,))
+                    messages.append(effect.message)
+                    following = effects[index + 1 : index + 2]
+                    if not (following and _has_same_receivers(effect, following[0])):
+                        self._send_messages(effect.connections, messages)
+                        messages = []
                 case Close() if effect.connection in self._connections:
                     self._connections[effect.connection].close()
                 case Probe():
@@ -179,6 +187,12 @@ class QuorumServer:
                 case Exit():
                     self._stop_serving(ServiceFencedError(effect.reason))
                     return
+
+    def _send_messages(self, connection_ids: tuple[int, ...], messages: list[FromService]) -> None:
+        # Consecutive groups often share a host. In order of connection time the hosts alternate,
+        # so none has to wait for the end of a long broadcast before it can start.
+        connections = filter(None, map(self._connections.get, sorted(connection_ids)))
+        Connection.broadcast_messages(connections, messages)
 
     def _log_notice(self, notice: Notice) -> None:
         state = self._machine.state
