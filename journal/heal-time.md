@@ -47,6 +47,37 @@ their full uplinks, which falls with the number of sources. The rest does not fa
 held while the learner fetches the last update (1.5 s), and compute hides only 0.25 s of it. To
 remove it, a learner must receive the update during the all-gather. That has not been built.
 
+## Chunks that a save overwrote
+
+A trace with 8 sources showed the learner's link at least 97% busy during the copy, but 6% of the
+state was received twice. The guess was duplicates of overdue requests; those were 3 chunks. Another 7
+were in flight when the sources saved their next step, which overwrote the memory that the blocked
+`sendmsg` was reading. A send that takes more than 50 ms now continues from a private copy.
+`single --gradient-mib 18.3 --sources 8`, 9 runs each, old and new at the same time, load 60 to 190:
+
+| | State bytes received / shard | Heal seconds | Ratio | Stall, s |
+|---|---|---|---|---|
+| Before | 1.06 (1.04 to 1.07) | 25.7 (21.2 to 26.4) | 1.31 (1.10 to 1.47) | 1.6 (0.9 to 2.1) |
+| After | 1.01 (1.00 to 1.02) | 23.2 (22.2 to 25.3) | 1.27 (1.14 to 1.36) | 1.6 (1.1 to 3.2) |
+
+The ratio is noisier than the seconds, since its ideal depends on four steps before the heal. In four
+earlier runs of each, beside benchmarks that wrote 1 GiB files to the same disk, the new code had
+stalls of 5.5 and 8.8 s and the old code none above 2.7 s. They were not traced and did not recur.
+
+## Why admission still costs an update's transfer
+
+With update size U, link rate L and step time T, the ideal counts updates as a fluid. A real learner
+fetches whole ones, from a snapshot that is on average half a step old, and the last one only after its
+commit. In the trace that was 7 updates where the ideal has 5.6. The last takes U/L (1.54 s; 1.73 s
+measured), for which the boundary is held.
+
+| Option | Verdict |
+|---|---|
+| Hold an earlier boundary, while the learner is two steps behind | Shortens one group's heal by T - U/L and stalls every group for up to another U/L. |
+| Admit in mid-step, when the learner matches the last commit | Aborts an all-reduce that has run for at least as long as the hold. |
+| Admit a learner that is one step behind, with weight zero | Its link then carries 3 U in that step instead of 2 U, so the stall remains. |
+| Prefetch the running all-reduce's finished ranges, and verify them against the manifest after the commit | Sound, and the only option that improves both figures: by up to U/L. It needs the collective to publish its progress and a fetch without a manifest. Not built. |
+
 ## One group heals 31
 
 | Configuration | Seconds | Over one copy |

@@ -1,0 +1,50 @@
+# An unthrottled heal inside a running job
+
+## Problem
+
+`peer_workload.py --cases first_heal` copied 1 GiB at 0.5 GB/s and stalled the survivors for 0.4 s or
+more, while the transport alone reached 4.9 GB/s. Every member's calls were traced with timestamps.
+
+## What the figure measures
+
+It runs from the transfer's record to the learner's report of the verified, installed snapshot, beside
+7 members that hash 1 GiB and write a checkpoint to one shared disk. It includes the plan and the
+200 ms warm-up step, which occupies the thread that installs: with a 50 ms install, 4.3 GB/s is its
+limit. It excludes the first touch of the staging buffer, 0.1 to 0.7 s before the transfer opens.
+
+torchft's 2.9 GB/s is `recv_checkpoint` between two otherwise idle processes, into new tensors, with
+no verification and no `load_state_dict`. Only `heal_transport.py heal` is comparable with it. Inside a
+job, whose survivors stop meanwhile, torchft receives 256 MiB in 0.27 to 0.32 s: 0.8 to 1.0 GB/s.
+
+## Causes
+
+Durations are from traces on a shared machine.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| The first save after a pin copied 3/7 of the shard to new pages, and the next apply waited | That memory stays resident | 0.3 to 1.1 s | 0.05 to 0.12 s |
+| 7 saves of 1 GiB per step saturated the memory bus, although a step changes 5% of the state | A save copies changed chunks and 1/16 of the rest; only those are detached | 80 to 220 ms | 18 to 25 ms |
+| Unlinking a 440 MB checkpoint on a `discard` mount blocked every sync, also without any fault | Truncate it 8 MiB at a time | Update writes of 190 to 320 ms | See below |
+| `mmap.madvise` held the GIL while it waited for another thread's page faults | Call it through ctypes | Up to 67 ms per buffer | Not measured alone |
+| 8 fetches of 16 MiB updates, with 12 streams each, competed with the copy | At most 24 MiB of further fetches | | Not measured alone |
+| The install read the shard from memory three times | Copy and hash in one pass | 44 ms | 36 ms |
+
+The incremental save gains nothing when every byte changes, as with dense Adam. The first and third
+changes are for that case.
+
+## What failed
+
+The checkpoint's writes were the first suspect. With only the first change, 6 heals each, on an idle
+machine whose memory bus the saves still saturated:
+
+| Checkpoint write | GB/s | Stall, s |
+|---|---|---|
+| Page cache, a sync per chunk (kept) | 0.4 to 1.2 | 0.13 to 0.46 |
+| `O_DIRECT` in 1 MiB pieces, preallocated | 0.4 to 1.1 | 0.20 to 0.45 |
+| Page cache, a sync per MiB | 0.2 to 0.4 | 0.16 to 0.29 |
+
+With `O_DIRECT` a learner reads the snapshot from the disks. With more syncs the previous checkpoint
+is still being written when the learner arrives, so it gets an older snapshot.
+
+Reusing checkpoint files, as update slots are reused, would avoid the deletion too. It was not built:
+after a crash such a file offers stale chunks instead of none.
