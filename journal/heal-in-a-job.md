@@ -24,9 +24,10 @@ Durations are from traces on a shared machine.
 |---|---|---|---|
 | The first save after a pin copied 3/7 of the shard to new pages, and the next apply waited | That memory stays resident | 0.3 to 1.1 s | 0.05 to 0.12 s |
 | 7 saves of 1 GiB per step saturated the memory bus, although a step changes 5% of the state | A save copies changed chunks and 1/16 of the rest; only those are detached | 80 to 220 ms | 18 to 25 ms |
-| Unlinking a 440 MB checkpoint on a `discard` mount blocked every sync, also without any fault | Truncate it 8 MiB at a time | Update writes of 190 to 320 ms | See below |
+| Unlinking a 440 MB checkpoint on a `discard` mount blocked every sync, also without any fault | Truncate it 8 MiB at a time | Update writes of 190 to 320 ms | At most 110 ms |
 | `mmap.madvise` held the GIL while it waited for another thread's page faults | Call it through ctypes | Up to 67 ms per buffer | Not measured alone |
 | 8 fetches of 16 MiB updates, with 12 streams each, competed with the copy | At most 24 MiB of further fetches | | Not measured alone |
+| In a young job the learner tests its own step 0 first, and the sources read 34 manifests from disk behind the checkpoint's writes | Cache the manifests that bypassed the page cache | 70 to 370 ms | WALK |
 | The install read the shard from memory three times | Copy and hash in one pass | 44 ms | 36 ms |
 
 The incremental save gains nothing when every byte changes, as with dense Adam. The first and third

@@ -115,6 +115,31 @@ def test_retain_bounds_disk_use_and_keeps_newer_data(store):
     assert count_file_bytes(store.directory) < 22 * update.byte_count
 
 
+def test_recent_manifests_need_no_disk_read_and_end_with_their_files(store, monkeypatch):
+    updates = [create_update(step, size=300_000) for step in (1, 2, 3)]
+    cache_bytes = 2 * len(updates[0].manifest.encoding)
+    monkeypatch.setattr("epochfence.state.store.MANIFEST_CACHE_BYTES", cache_bytes)
+    for update in updates:
+        store.write_update(update, Stripe(0, 1))
+        flip_bit(store.find_stripe_files(update.manifest.checksum)[0].path, 0)
+    manifests = [update.manifest for update in updates]
+    assert [store.read_manifest(each.checksum) for each in manifests] == [None, *manifests[1:]]
+    store.retain([], 2).result()
+    assert store.read_manifest(manifests[1].checksum) is None
+
+
+def test_incremental_deletion_spares_the_content_of_a_hard_link(tmp_path, monkeypatch):
+    monkeypatch.setattr(files, "TRUNCATE_STEP_BYTES", 10)
+    path, backup = tmp_path / "checkpoint", tmp_path / "backup"
+    path.write_bytes(bytes(100))
+    backup.hardlink_to(path)
+    files.delete_incrementally(path)
+    assert not path.exists() and backup.read_bytes() == bytes(100)
+    for _ in range(2):
+        files.delete_incrementally(backup)
+    assert not backup.exists()
+
+
 def test_damage_loses_only_the_affected_chunks(store):
     updates = [create_update(step) for step in (1, 2)]
     for update in updates:

@@ -23,6 +23,8 @@ logger = logging.getLogger(__name__)
 SLOT_BATCH_COUNT = 32
 MIN_DIRECT_WRITE_BYTES = 1 << 20
 """Allocating page cache for a new slot can take longer than the write and the sync."""
+MANIFEST_CACHE_BYTES = 1 << 20
+"""A learner walks the chain of manifests, and those written directly are not in the page cache."""
 CHECKPOINT_SYNC_BYTES = 4 << 20
 """Bounds the dirty checkpoint data that a concurrent sync of an update can wait for."""
 
@@ -36,6 +38,7 @@ class DiskStore:
         self._checkpoint_directory = self.directory / "checkpoints"
         self._lock = threading.Lock()
         self._stripe_files: dict[str, list[StripeFile]] = {}
+        self._cached_manifests: dict[str, Manifest] = {}
         self._free_slots: list[Path] = []
         self._is_closed = False
         self._cleaner = ThreadPoolExecutor(1, "epochfence-retain")
@@ -96,8 +99,17 @@ class DiskStore:
             return [entry for entries in self._stripe_files.values() for entry in entries]
 
     def read_manifest(self, checksum: str) -> Manifest | None:
-        manifests = (entry.read_manifest() for entry in self.find_stripe_files(checksum))
-        return next((manifest for manifest in manifests if manifest is not None), None)
+        entries = self.find_stripe_files(checksum)
+        if entries and (cached := self._cached_manifests.get(checksum)) is not None:
+            return cached
+        return next(filter(None, (entry.read_manifest() for entry in entries)), None)
+
+    def _cache_manifest(self, manifest: Manifest) -> None:
+        with self._lock:
+            cached = self._cached_manifests
+            cached[manifest.checksum] = manifest
+            while len(cached) * len(manifest.encoding) > MANIFEST_CACHE_BYTES:
+                del cached[next(iter(cached))]
 
     def _prepare_write(self, checksum: str, step: int, stripe: Stripe) -> bool:
         """Return False if this process has already synced that stripe."""
@@ -155,6 +167,8 @@ class DiskStore:
             path.unlink(missing_ok=True)
             self._delete_free_slots()
             raise
+        if is_direct:
+            self._cache_manifest(manifest)
         self._add_entry(
             StripeFile(path, manifest.checksum, step, stripe, len(header), end, True, True)
         )
