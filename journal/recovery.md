@@ -97,3 +97,13 @@ one candidate. Seeds 60328, 22436 and 178829 passed.
 Fifteen failing seeds were kept as tests. One new fault kind changed every random draw, after which
 they were fifteen arbitrary seeds with misleading names. Each defect is now a reverted fix that a
 seed search or a scripted message sequence must catch. Five had no such test before.
+
+## A failed heal is no evidence
+
+With the new random draws, seed 652 **replaced a saved step 0**. The fix for seed 1464 had dropped
+the claim on step 0 whenever a heal reported missing data and fewer than three holders were absent.
+Here the report came from a learner that had been cut off while the holders were down, and arrived
+just after they returned. Checking that the transfer is current would have hidden the seed, but a
+partition between the learner and the holders gives the same report. The claim is now dropped only
+by the groups' own reports: when three of them lack the acknowledgement, which two lost disks cannot
+explain. Absent groups no longer count as lost.

@@ -139,6 +139,20 @@ def test_most_common_batch_position_starts_a_job_and_none_changes_a_resumed_one(
     assert batches == [7, 500, *range(1002, 1000 + len(batches))]
 
 
+def test_batch_position_of_a_saved_step_zero_survives_the_loss_of_the_service_disk(create_job):
+    job = create_job(PositionedTrainer, batch_position="30", final_step=1)
+    job.set_flag("compute", *job.get_all_members())
+    job.start_all()
+    job.wait_for_event("blocked", index=1)
+    job.kill(*job.nodes)
+    job.clear_flag("compute", *job.get_all_members())
+    job.set_trainer(*job.get_all_members(), batch_position="0")
+    job.restart(job.services[0], wipe=True)
+    job.start(*job.get_all_members())
+    job.wait_for_success()
+    assert min(job.get_saved_batches()) == 30
+
+
 def test_export_continues_across_an_epoch_change(start_job, tmp_path, monkeypatch):
     job = start_job(group_count=4, group_size=2, padding_bytes=PADDING_BYTES)
     write_rank_file, written_steps = export.write_rank_file, []

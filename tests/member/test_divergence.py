@@ -4,7 +4,7 @@ import time
 
 import numpy as np
 from jobs.support import wait_for_result
-from jobs.trainer import Trainer
+from jobs.trainer import Trainer, compute_gradient
 
 
 def test_non_finite_gradient_is_left_out_and_its_batch_is_issued_again(start_job):
@@ -97,3 +97,33 @@ def test_replay_mismatch_names_the_environment_entries_that_differ(start_job):
     job.start_slow_heal(2, 0.5)
     error = job.run_until_error(node).splitlines()[-1]
     assert error.endswith("Differences: optimizer is rate-0.25 here and rate-0.125 on the source.")
+
+
+class MixedPrecisionTrainer(Trainer):
+    """The computation reads a copy of the weights that each update overwrites."""
+
+    def create_state(self):
+        state = super().create_state()
+        return {**state, "working_copy": state["weights"].copy()}
+
+    def compute_gradients(self, step):
+        if self.consume_flag("corrupt_copy_once"):
+            with self.replica.use_saved_state():  # The last step's checksum has been compared.
+                self.state["working_copy"] += 1000
+        super().compute_gradients(step)
+        return {"gradient": compute_gradient(self.state["working_copy"], step.batch_index)}
+
+    def apply_update(self, state, gradients, step_index):
+        super().apply_update(state, gradients, step_index)
+        state["working_copy"][:] = state["weights"]
+
+
+def test_verification_discards_the_gradient_of_a_tensor_that_the_update_repairs(start_job):
+    options = {"applied_steps": "always-verified"}
+    job = start_job(MixedPrecisionTrainer, group_size=2, service_options=options)
+    epoch = job.require_status().epoch
+    job.set_flag("corrupt_copy_once", job.get_members(2)[1])
+    job.wait_until(lambda status: status.epoch > epoch)
+    status = job.wait_for_groups(job.all_groups)
+    assert "computed on a corrupt state on rank 1" in status.group_details[2].detail
+    job.check_saved_steps()

@@ -3,6 +3,7 @@
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 from simulator.mutation import replace_source
 
 from epochfence.member.group import GroupMachine, LeaderIdentity
@@ -11,6 +12,7 @@ from epochfence.member.group_steps import StepDriver
 from epochfence.protocol import carry
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol.records import (
+    Acknowledgement,
     Address,
     CarriedStep,
     Claim,
@@ -123,12 +125,37 @@ def is_write_of_an_earlier_term_ignored() -> bool:
     return not machine.take_effects()
 
 
+def recover_step_zero(blank_count: int) -> QuorumMachine:
+    """Return a service to which four groups of epoch 1 have reported, the last ones blank."""
+    groups, value = (0, 1, 2, 3), StepValue(0, ("state",), ("",))
+    job = JobRecord("job", len(groups), 2, JOB.layouts)
+    epoch = EpochRecord(
+        job, 1, EPOCH.term, groups, groups, Schedule(), "", None, CarriedStep(value)
+    )
+    machine = QuorumMachine(QuorumSettings(job.group_count, job.min_replicas), [], 2, 0.0)
+    for group in groups:
+        report = Report(
+            MembershipMemory(), ProgressMemory(), 0, None, ADDRESSES, job.layouts, 1, {}, True, 1000
+        )
+        if group < len(groups) - blank_count:
+            membership = MembershipMemory(epoch.term, epoch, has_participated=True, first_epoch=1)
+            progress = ProgressMemory(None, Acknowledgement(value, 1, 0, None))
+            report = replace(report, membership=membership, progress=progress, epoch_number=1)
+        machine.handle_message(group, Hello(group, 0, 1, group, *ADDRESSES), 0.0)
+        machine.handle_message(group, report, 0.0)
+    machine.advance(0.0)
+    return machine
+
+
 def is_claim_on_an_incomplete_step_zero_dropped() -> bool:
-    machine = recover_machine()
-    state, claim = machine.state, Claim(EPOCH.number, 0, GROUPS, is_first_step=True)
-    state.commit, state.carried = None, CarriedStep(StepValue(0, ("state",), ("",)), (claim,))
-    machine.handle_message(0, TransferFailed("transfer", "no source has the chunks"), 0.0)
-    return not state.carried.claims
+    return not recover_step_zero(blank_count=3).state.is_carried_step_claimed
+
+
+def is_claim_on_step_zero_kept_after_a_failed_heal() -> bool:
+    """The learner may only have been unable to reach the holders."""
+    machine = recover_step_zero(blank_count=2)
+    machine.handle_message(3, TransferFailed("transfer", "no source has the chunks"), 0.0)
+    return machine.state.is_carried_step_claimed
 
 
 def start_new_job(proposals: tuple[EpochRecord, ...]) -> QuorumMachine:
@@ -178,9 +205,14 @@ REVERTED_FIXES = {
         "last_order[0]",
     ),
     is_claim_on_an_incomplete_step_zero_dropped: (
-        QuorumMachine._handle_transfer_failure,
+        sessions.synchronize_group,
         "recovery.review_initial_state(state)",
         "pass",
+    ),
+    is_claim_on_step_zero_kept_after_a_failed_heal: (
+        QuorumMachine._handle_transfer_failure,
+        "transfers.handle_failure(state, group, message)",
+        "state.carried = type(state.carried)(state.carried.value)",
     ),
     is_write_of_an_earlier_term_ignored: (
         GroupMachine._dispatch_service_message,

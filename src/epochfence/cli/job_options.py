@@ -24,8 +24,8 @@ _DESCRIPTIONS = {
     "checkpoint_interval": "The most steps between checkpoints.",
     "applied_steps": (
         "For a step that survivors have applied when a group fails: `abort` repeats it, `verified` "
-        "keeps it if that group had checksummed its state again after computing its gradient, and "
-        "`carry` keeps it without that check."
+        "keeps it if that group had checksummed its state again after computing its gradient, "
+        "`always-verified` takes that checksum in every step, and `carry` needs none."
     ),
 }
 

@@ -219,8 +219,8 @@ class RankExecutor:
         self._send_reply(ranks.Computed(command.request_id, is_finite, seconds, layout))
 
     def _verify_state(self, request_id: int) -> None:
-        if self.shard.compute_manifest().checksum == self.shard.position[1]:
-            self._send_reply(ranks.StateVerified(request_id))
+        is_intact = self.shard.compute_manifest().checksum == self.shard.position[1]
+        self._send_reply(ranks.StateVerified(request_id, is_intact))
 
     def _enter_epoch(self, command: ranks.EnterEpoch) -> None:
         self._healer.stop()

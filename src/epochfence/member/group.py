@@ -132,7 +132,7 @@ class GroupMachine:
             return
         self._close_session(messages.Superseded(welcome.term))
         context.session, self._welcome, self._service_heard_at = session, welcome, self._now
-        context.is_verification_accepted = welcome.accepts_verification
+        context.verification = welcome.verification
         if welcome.term != context.membership.term or self._is_memory_dirty:
             context.persist_memory(replace(context.membership, term=welcome.term))
         if self._is_memory_dirty:
@@ -376,6 +376,9 @@ class GroupMachine:
                 self._collect_digests(rank, reply)
             case ranks.RankPosition(checksum="") if isinstance(self.role, StepDriver):
                 self._break_group(f"has a corrupt saved copy on rank {rank}")
+            case ranks.StateVerified(is_intact=False) if isinstance(self.role, StepDriver):
+                # The update may overwrite the corrupt bytes, and then no checksum would differ.
+                self._break_group(f"computed on a corrupt state on rank {rank}")
             case _ if self.role and not self._is_broken:
                 self.role.handle_reply(rank, reply)
         self._advance_role()

@@ -183,6 +183,7 @@ class StepDriver:
         schedule = self.epoch.schedule
         computed: Gather[ranks.Computed] = self._context.create_gather()
         verified: Gather[ranks.StateVerified] = Gather(computed.request_id, computed.rank_count)
+        should_verify = self._should_verify or self._context.verification == "always"
         command = ranks.Compute(
             computed.request_id,
             step,
@@ -191,7 +192,7 @@ class StepDriver:
             is_speculative=self._is_applied,
             contributor_count=count_contributors(schedule, step),
             consumed_batch_count=count_batches_before(schedule, step),
-            verifies_state=self._should_verify and batch_index is not None,
+            verifies_state=should_verify and batch_index is not None,
         )
         self._context.broadcast_command(command)
         return Gradient(step, batch_index, computed, verified)
@@ -200,7 +201,7 @@ class StepDriver:
         """Verify the next gradient if, in this step, that would have been cheap and useful."""
         computed = self._gradient.computed.replies.values() if self._gradient else ()
         self._should_verify = (
-            self._context.is_verification_accepted
+            self._context.verification == "if_cheap"
             and any(reply.compute_seconds > MIN_VERIFIED_COMPUTE_SECONDS for reply in computed)
             and self._checksum_seconds
             < MAX_VERIFICATION_SHARE * max(reply.reduce_seconds for reply in replies)

@@ -58,7 +58,7 @@ class Compute(Message, frozen=True):
     contributor_count: int = 0
     consumed_batch_count: int = 0
     verifies_state: bool = False
-    """Checksum the state again afterwards, and send StateVerified if it is the saved step."""
+    """Checksum the state again afterwards, and send StateVerified."""
 
 
 class Reduce(Message, frozen=True):
@@ -193,9 +193,10 @@ class Computed(Message, frozen=True):
 
 
 class StateVerified(Message, frozen=True):
-    """The gradient of this Compute comes from an intact state."""
+    """Whether the gradient of this Compute comes from an intact state. It precedes Applied."""
 
     request_id: int
+    is_intact: bool
 
 
 class Reduced(Message, frozen=True):

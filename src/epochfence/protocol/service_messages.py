@@ -4,6 +4,8 @@ A leader's session is Hello, Welcome, Report and then any other message. The ses
 the term in its Welcome and to one formation of the group; it ends when either changes.
 """
 
+from typing import Literal
+
 from epochfence.protocol.records import (
     NO_STEP,
     Acknowledgement,
@@ -24,6 +26,9 @@ from epochfence.protocol.records import (
 )
 from epochfence.protocol.schedule import BatchPosition
 from epochfence.protocol.status import Status
+
+Verification = Literal["never", "if_cheap", "always"]
+"""When a group checksums its state again after a computation, and sends GradientVerified."""
 
 # Member to service.
 
@@ -208,8 +213,7 @@ class Welcome(Message, frozen=True):
     known_epoch: tuple[int, Term, int] | None
     """The `order` of an epoch record that the report may omit."""
     heartbeat_timeout: float
-    accepts_verification: bool = False
-    """The service makes use of GradientVerified."""
+    verification: Verification = "never"
 
 
 class Redirect(Message, frozen=True):

@@ -293,7 +293,6 @@ class QuorumMachine:
         state: JobState, group: Group, message: messages.TransferFailed
     ) -> None:
         transfers.handle_failure(state, group, message)
-        recovery.review_initial_state(state)
         if 0 <= group.final_step <= state.saved_step and not checkpoints.get_head_holders(state):
             departures.start_leaving(state, group, "arrived after the job had finished")
 

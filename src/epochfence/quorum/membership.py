@@ -116,7 +116,7 @@ def _get_earliest_change(state: JobState, members: list[Group]) -> float:
 
 
 def _get_previous_schedule(state: JobState) -> Schedule:
-    if state.epoch and state.commit:
+    if state.epoch and (state.commit or state.is_carried_step_claimed):
         return state.epoch.schedule
     # As with the initial state, the most common position wins, and then the lowest group's.
     positions = collections.Counter(g.hello.batch_position for g in state.groups if g.hello)

@@ -9,7 +9,7 @@ from collections import Counter
 from msgspec.structs import replace
 
 from epochfence.protocol.carry import find_carried_step, refute_claims
-from epochfence.protocol.records import STRIPE_COPY_COUNT, EpochRecord, JobRecord
+from epochfence.protocol.records import STRIPE_COPY_COUNT, Claim, EpochRecord, JobRecord
 from epochfence.protocol.service_messages import Report
 from epochfence.quorum.model import JobState, format_groups
 
@@ -141,16 +141,27 @@ def apply_evidence(state: JobState, group: int, report: Report) -> None:
     state.carried = carried
 
 
-def review_initial_state(state: JobState) -> None:
-    """Drop the claims on step 0 after a heal has found parts of it missing.
+def _is_step_zero_refuted(state: JobState, claim: Claim) -> bool:
+    """Return whether more groups lack the acknowledgement than can have lost their disks.
 
-    Groups that missed the first epoch are blank and refute nothing. But a saved step 0 would be
-    complete, unless more groups are lost than its copies tolerate.
+    One blank group refutes nothing, and all groups are blank until their first epoch.
     """
-    if state.commit is None and state.carried and state.epoch:
-        absent = [g for g in state.epoch.holders if not state.is_responsive(state.groups[g])]
-        if len(absent) < min(STRIPE_COPY_COUNT, len(state.epoch.holders)):
-            state.carried = replace(state.carried, claims=())
+    lacking = {
+        group
+        for group in claim.groups
+        if (report := state.reports.get(group))
+        and (report.progress.acknowledgement is None or report.membership.first_epoch > claim.epoch)
+    }
+    assert state.epoch is not None
+    holders = state.epoch.holders if claim.epoch == state.epoch.number else claim.groups
+    return len(lacking) >= STRIPE_COPY_COUNT or lacking.issuperset(holders)
+
+
+def review_initial_state(state: JobState) -> None:
+    """Drop the claims on step 0 that the reports refute together."""
+    if state.commit is None and state.carried and state.carried.claims:
+        claims = tuple(c for c in state.carried.claims if not _is_step_zero_refuted(state, c))
+        state.carried = replace(state.carried, claims=claims)
 
 
 def try_recover(state: JobState) -> bool:

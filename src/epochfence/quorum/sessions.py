@@ -10,6 +10,7 @@ from epochfence.protocol.service_messages import (
     Hello,
     Refusal,
     Report,
+    Verification,
     Welcome,
 )
 from epochfence.quorum import checkpoints, commit, departures, recovery, transfers
@@ -17,6 +18,11 @@ from epochfence.quorum.effects import Close
 from epochfence.quorum.model import Counter, Group, JobState
 from epochfence.quorum.removal import remove_member, send_exclusion
 from epochfence.quorum.settings import AppliedSteps
+
+VERIFICATIONS: dict[AppliedSteps, Verification] = {
+    AppliedSteps.VERIFIED: "if_cheap",
+    AppliedSteps.ALWAYS_VERIFIED: "always",
+}
 
 
 def refuse_connection(state: JobState, connection: int, refusal: Refusal) -> None:
@@ -72,7 +78,7 @@ def open_session(state: JobState, group: Group, connection: int, hello: Hello) -
         state.term,
         known.order if known else None,
         state.settings.heartbeat_timeout,
-        accepts_verification=state.settings.applied_steps == AppliedSteps.VERIFIED,
+        VERIFICATIONS.get(state.settings.applied_steps, "never"),
     )
     state.send_reply(connection, welcome, is_last=False)
 
@@ -182,6 +188,7 @@ def synchronize_group(state: JobState, group: Group) -> None:
         close_session(state, group)
         return
     recovery.apply_evidence(state, group.id, report)
+    recovery.review_initial_state(state)
     state.shard_bytes = report.shard_bytes
     if report.attempt is None or report.epoch_number != state.epoch_number or not group.is_member:
         state.counters[Counter.STALE_MESSAGES] += report.attempt is not None

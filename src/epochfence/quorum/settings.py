@@ -15,6 +15,7 @@ def get_majority(group_count: int) -> int:
 class AppliedSteps(StrEnum):
     ABORT = "abort"
     VERIFIED = "verified"
+    ALWAYS_VERIFIED = "always-verified"
     CARRY = "carry"
 
 
@@ -41,9 +42,12 @@ class QuorumSettings:
 
     Keeping the step saves one gradient computation, which is the longest stall after a crash.
     VERIFIED keeps it if the group checksummed its state again during the all-reduce, which groups
-    do if the all-reduce takes far longer. ABORT saves the CPU time of those checksums. CARRY
-    always keeps it, and is off because the step may then include the gradient of corrupt weights.
-    Turn it on if crashes are frequent and corrupt weights are not; see journal/applied-steps.md.
+    do if the all-reduce takes far longer. ABORT saves the CPU time of those checksums.
+
+    ALWAYS_VERIFIED bounds every such stall, and detects corrupt tensors that an update overwrites.
+    It is off because it can lengthen every step by a checksum; turn it on if that matters less.
+    CARRY always keeps the step, and is off because that may include the gradient of corrupt
+    weights; turn it on if crashes are frequent and those are not. See journal/applied-steps.md.
     """
 
     def __post_init__(self) -> None:

@@ -13,7 +13,11 @@ from epochfence.testing.simulator.service import ServiceProcess
 from epochfence.testing.simulator.world import World
 
 ENDLESS_STEP = 1 << 30
-APPLIED_STEPS_BY_SEED = {5: AppliedSteps.CARRY, 6: AppliedSteps.ABORT}
+APPLIED_STEPS_BY_SEED = {
+    4: AppliedSteps.ALWAYS_VERIFIED,
+    5: AppliedSteps.CARRY,
+    6: AppliedSteps.ABORT,
+}
 """By the seed modulo 8. The other seeds use the default."""
 
 

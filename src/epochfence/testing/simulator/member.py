@@ -43,6 +43,7 @@ class MemberProcess(Process):
         self._has_unsaved_step = self._is_speculation_valid = self._is_computing = False
         self._speculation: Callable[[], None] | None = None
         self._queue: deque[ranks.Compute | Callable[[], None]] = deque()
+        self._verification: ranks.StateVerified | None = None
         self._leave: messages.Leave | None = None
         self._reducer, self._healer = ReduceModel(self), HealModel(self)
         self._link: Endpoint | None = None
@@ -175,11 +176,10 @@ class MemberProcess(Process):
                 self.gradient = (command.batch_index, state)
                 is_finite, self.has_non_finite_gradient = not self.has_non_finite_gradient, False
                 self.send_reply(ranks.Computed(command.request_id, is_finite, seconds))
-                if command.verifies_state and self.state == self.saved_state:
-                    verified = ranks.StateVerified(command.request_id)
-                    self.schedule_action(
-                        self.world.draw_delay(), partial(self.send_reply, verified)
-                    )
+                if command.verifies_state:
+                    is_intact = self.state == self.saved_state
+                    self._verification = ranks.StateVerified(command.request_id, is_intact)
+                    self.schedule_action(self.world.draw_delay(), self._finish_verification)
 
         def finish_compute() -> None:
             self._is_computing, self._speculation = False, submit_gradient
@@ -188,7 +188,13 @@ class MemberProcess(Process):
         seconds = self.job.compute_seconds * self.world.random.uniform(0.8, 1.2)
         self.schedule_action(seconds, finish_compute)
 
+    def _finish_verification(self) -> None:
+        if verification := self._verification:
+            self._verification = None
+            self.send_reply(verification)
+
     def _apply_update(self, command: ranks.Apply, update: str) -> None:
+        self._finish_verification()
         self._has_unsaved_step = self._is_speculation_valid = True
         self.state = self._applied = data_model.apply_update(self.state, update)
         self.recent_updates.append(update)
