@@ -6,8 +6,6 @@ initial values are exact, and a rollback removes entries that did not exist in t
 """
 
 from dataclasses import dataclass
-from itertools import chain
-from operator import is_, methodcaller
 from typing import Any
 
 import numpy as np
@@ -59,8 +57,7 @@ class OptimizerState:
             for key, template in sorted(templates[signature].items()):
                 tensor = None
                 if isinstance(template, Tensor):
-                    if is_first:
-                        validate_tensor(f"optimizer.{name}.{key}", template)
+                    validate_tensor(f"optimizer.{name}.{key}", template)
                     tensor = template if is_first else torch.zeros_like(template)
                     self.arrays[f"optimizer.{name}.{key}"] = view_as_array(tensor)
                 elif type(template) not in _SCALAR_KINDS:
@@ -73,17 +70,10 @@ class OptimizerState:
             self._move_tensors(name, parameter, slots)
         self._kinds = self.arrays["optimizer_state_kinds"] = np.zeros(slot_count, np.uint8)
         self._scalars = self.arrays["optimizer_state_scalars"] = np.zeros(slot_count)
-        self._stored_objects: list[object] | None = None
         self.store_state()
 
     def _encode_entries(self) -> bytes:
         return self._kinds.tobytes() + self._scalars.tobytes()
-
-    def _list_objects(self) -> list[object]:
-        """Return the parameters, keys and values of `optimizer.state`, with no loop in Python."""
-        states = self._optimizer.state
-        values = chain.from_iterable(map(methodcaller("values"), states.values()))
-        return [*states, *map(len, states.values()), *chain.from_iterable(states.values()), *values]
 
     def _move_tensors(self, name: str, parameter: Tensor, slots: dict[str, _Slot]) -> None:
         state = self._optimizer.state.get(parameter, {})
@@ -101,8 +91,6 @@ class OptimizerState:
 
     def store_state(self) -> None:
         """Record which entries exist, and move new tensors into their slots."""
-        if _are_identical(self._list_objects(), self._stored_objects):
-            return
         kinds = bytearray(len(self._kinds))
         states = self._optimizer.state
         for name, parameter, slots in self._slots:
@@ -115,7 +103,7 @@ class OptimizerState:
                 if kind != _TENSOR:
                     self._scalars[slot.index] = value
         self._kinds[:] = np.frombuffer(kinds, np.uint8)
-        self._loaded_entries, self._stored_objects = self._encode_entries(), self._list_objects()
+        self._loaded_entries = self._encode_entries()
 
     def load_state(self) -> None:
         """Rebuild `optimizer.state` if a rollback or a heal has changed which entries exist."""
@@ -129,8 +117,4 @@ class OptimizerState:
                 elif kind != _ABSENT:
                     scalar = _SCALAR_TYPES[kind](self._scalars[slot.index])
                     self._optimizer.state[parameter][key] = scalar
-        self._loaded_entries, self._stored_objects = entries, None
-
-
-def _are_identical(objects: list[object], others: list[object] | None) -> bool:
-    return others is not None and len(objects) == len(others) and all(map(is_, objects, others))
+        self._loaded_entries = entries
