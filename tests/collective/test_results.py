@@ -9,6 +9,7 @@ from collective.cluster import Cluster, Round
 from jobs.support import TIMEOUT_SECONDS
 
 from epochfence.collective import CollectiveError, Topology, Tuning
+from epochfence.collective.topology import MIN_THREE_LANE_BYTES
 
 SIZES = [(), (0,), (1,), (3, 2), (0, 7), (1000,), (20_011, 5003)]
 
@@ -88,3 +89,12 @@ def test_invalid_arguments_are_refused() -> None:
         cluster.start_round(Round([0], (4,)), 0).check_results()
         with pytest.raises(CollectiveError, match="do not follow"):
             cluster.start_round(Round([0], (4,)), 0).check_results()
+
+
+def test_default_tuning_across_payloads_that_use_one_to_three_lanes() -> None:
+    sizes = [1000, MIN_THREE_LANE_BYTES // 4 + 5, 1 << 21, MIN_THREE_LANE_BYTES // 4]
+    assert [Tuning().count_active_lanes(3, 4 * size) for size in sizes] == [1, 3, 2, 3]
+    with closing(Cluster(range(3))) as cluster:
+        cluster.set_epoch(1)
+        for step, size in enumerate(sizes):
+            cluster.start_round(Round(range(3), (size, 3), seed=step), step).check_results()

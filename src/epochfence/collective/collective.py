@@ -83,8 +83,8 @@ class Collective:
         self._key = key
         tuning, byte_count = self._tuning, sum(output.nbytes for output in outputs)
         topology = tuning.select_topology(len(self._groups), byte_count)
-        lane_limit = tuning.get_lane_count(len(self._groups))
-        lane_count = max(1, min(lane_limit, byte_count // tuning.min_lane_bytes))
+        lane_count = tuning.count_active_lanes(len(self._groups), byte_count)
+        window_blocks = tuning.get_window_blocks(lane_count)
         blocks = self._split_blocks(topology, lane_count, inputs, outputs, contributors)
         shapes = [(output.itemsize, output.size) for output in outputs]
         layout = hash_text(f"{layout_digest} {shapes} {sorted(contributors)} {tuning}")
@@ -92,7 +92,7 @@ class Collective:
         self._reduction = reduction
         for index, lane in enumerate(self._lanes[:lane_count]):
             share = blocks[index::lane_count]
-            call = partial(lane.start_operation, reduction, share, tuning.window_blocks)
+            call = partial(lane.start_operation, reduction, share, window_blocks)
             if not lane.poller.post_call(call):
                 reduction.release_lane(False)
         return reduction.future

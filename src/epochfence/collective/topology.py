@@ -11,7 +11,12 @@ from epochfence.collective.plans import Stage, build_grid_plan, build_ring_plan,
 
 MAX_SINGLE_LEVEL_GROUPS = 16
 MAX_TWO_LANE_GROUPS = 32
+MAX_THREE_LANE_GROUPS = 8
+MIN_THREE_LANE_BYTES = 64 << 20
 MAX_UNSLICED_BYTES = 32 << 10
+MAX_BLOCK_BYTES = 8 << 20
+MAX_CONCURRENT_BLOCKS = 4
+"""Of all lanes. With MAX_BLOCK_BYTES, this bounds the scratch memory."""
 
 
 class Topology(StrEnum):
@@ -42,9 +47,9 @@ class Tuning:
 
     topology: Topology | None = None
     lane_count: int | None = None
-    frame_bytes: int = 512 << 10
+    frame_bytes: int = 1 << 20
     """The largest payload of a frame."""
-    window_blocks: int = 4
+    window_blocks: int | None = None
     """The blocks that a lane reduces concurrently."""
     min_lane_bytes: int = 2 << 20
     """An operation uses at most one lane per this many bytes."""
@@ -52,7 +57,7 @@ class Tuning:
     def __post_init__(self) -> None:
         if not 8 <= self.frame_bytes <= MAX_PAYLOAD_BYTES // 2:
             raise ValueError(f"frame_bytes {self.frame_bytes} must be from 8 bytes to 8 MiB")
-        if min(self.window_blocks, self.min_lane_bytes, self.get_lane_count(1)) < 1:
+        if min(self.get_window_blocks(1), self.min_lane_bytes, self.get_lane_count(1)) < 1:
             raise ValueError(f"the counts of {self} must be positive")
 
     def select_topology(self, group_count: int, byte_count: int) -> Topology:
@@ -64,14 +69,28 @@ class Tuning:
         return Topology.TREE if is_small else Topology.TWO_LEVEL
 
     def get_lane_count(self, group_count: int) -> int:
-        return self.lane_count or (2 if group_count <= MAX_TWO_LANE_GROUPS else 1)
+        """Return the number of lanes that have connections."""
+        if self.lane_count:
+            return self.lane_count
+        return 1 + (group_count <= MAX_TWO_LANE_GROUPS) + (group_count <= MAX_THREE_LANE_GROUPS)
+
+    def count_active_lanes(self, group_count: int, byte_count: int) -> int:
+        lane_limit = self.get_lane_count(group_count)
+        if not self.lane_count and byte_count < MIN_THREE_LANE_BYTES:
+            lane_limit = min(lane_limit, 2)
+        return max(1, min(lane_limit, byte_count // self.min_lane_bytes))
+
+    def get_window_blocks(self, lane_count: int) -> int:
+        if self.window_blocks is not None:
+            return self.window_blocks
+        return max(1, MAX_CONCURRENT_BLOCKS // lane_count)
 
     def get_block_bytes(self, topology: Topology, groups: Sequence[int]) -> int:
         if topology is Topology.RING:
-            return self.frame_bytes * len(groups)
+            return min(MAX_BLOCK_BYTES, self.frame_bytes * len(groups))
         level_count, is_sliced = _GRIDS[topology]
         slice_count = min(map(len, split_rows(groups, level_count))) if is_sliced else 1
-        return self.frame_bytes * slice_count
+        return min(MAX_BLOCK_BYTES, self.frame_bytes * slice_count)
 
     def find_neighbors(self, groups: tuple[int, ...], group: int) -> set[int]:
         """Return the groups that `group` exchanges frames with, for payloads of any size."""
