@@ -107,3 +107,9 @@ just after they returned. Checking that the transfer is current would have hidde
 partition between the learner and the holders gives the same report. The claim is now dropped only
 by the groups' own reports: when three of them lack the acknowledgement, which two lost disks cannot
 explain. Absent groups no longer count as lost.
+
+Since that defect needed faults in the first second, a scratch run of 50,000 seeds began them within
+0.35 s and made them three times as dense. One seed failed: a service recovered one step behind the
+step that a learner was replaying, and counted the learner as a holder of the older step. Its pin
+then failed; an admission in its place would have reduced a gradient of the wrong state, until the
+checksums differed. A learner whose target is beyond the recovered step now stops and reports again.

@@ -29,6 +29,8 @@ from epochfence.protocol.records import (
 from epochfence.protocol.service_messages import (
     CheckpointWritten,
     Directive,
+    Exclude,
+    Follow,
     Hello,
     Report,
     StorageFailed,
@@ -125,6 +127,19 @@ def is_write_of_an_earlier_term_ignored() -> bool:
     return not machine.take_effects()
 
 
+def is_replay_beyond_a_recovered_head_stopped() -> bool:
+    """Otherwise the group would count as a holder of step 300 while a rank replays step 301."""
+    identity = LeaderIdentity(0, 1, 0, *ADDRESSES)
+    machine = GroupMachine(identity, MembershipMemory(), ProgressMemory(), 0.0)
+    machine.ranks, machine.context.session = Mock(is_formed=False), 0
+    machine.handle_service_message(0, Exclude("", COMMIT, saved_step=300), 0.0)
+    machine.handle_rank_message(0, ranks.RankPosition(300, "state", request_id=1), 0.0)
+    machine.handle_service_message(0, Follow(StepValue(301, ("next state",), ("next",))), 0.0)
+    assert machine.role.get_checksums() == COMMIT.value.checksums
+    machine.handle_service_message(0, Exclude("", COMMIT, saved_step=300), 0.0)
+    return machine.role.get_checksums() == ()
+
+
 def recover_step_zero(blank_count: int) -> QuorumMachine:
     """Return a service to which four groups of epoch 1 have reported, the last ones blank."""
     groups, value = (0, 1, 2, 3), StepValue(0, ("state",), ("",))
@@ -188,6 +203,11 @@ def is_claim_kept_against_a_disk_that_is_newer_than_it() -> bool:
 
 
 REVERTED_FIXES = {
+    is_replay_beyond_a_recovered_head_stopped: (
+        GroupMachine._handle_exclusion,
+        "self.role.limit_target(message.saved_step)",
+        "pass",
+    ),
     is_storage_failure_repeated_in_the_next_session: (
         StepDriver.handle_reply,
         "self._outcome = reply",

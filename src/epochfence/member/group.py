@@ -344,6 +344,8 @@ class GroupMachine:
                 self.context.broadcast_command(ranks.LogStack(message.reason))
             self.role, self._is_broken = HealDriver(self.context, is_restoring), False
             self.context.finish_at(saved_step)
+        elif message.saved_step is not None:
+            self.role.limit_target(message.saved_step)
         self._synchronize_session()
 
     def handle_rank_message(self, rank: int, reply: ranks.RankReply, now: float) -> None:

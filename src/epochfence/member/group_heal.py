@@ -17,6 +17,12 @@ class HealDriver:
     def __init__(self, context: GroupContext, restores_initial_state: bool) -> None:
         self._context = context
         self._opening: OpenTransfer | None = None
+        self._warmup: Gather[ranks.Computed] | None = None
+        context.broadcast_command(ranks.CancelReduce())
+        self._stop_ranks(restores_initial_state)
+
+    def _stop_ranks(self, restores_initial_state: bool) -> None:
+        """End any step or heal, and ask where each rank then is."""
         self._is_started = False
         self._newest_target: StepValue | None = None
         self._target: StepValue | None = None
@@ -24,16 +30,18 @@ class HealDriver:
         self._is_target_saved = False
         self._positions: dict[int, ranks.RankPosition] = {}
         self._reported: Position | None = None
-        self._warmup: Gather[ranks.Computed] | None = None
-        self._rollback: Gather[ranks.RankPosition] = context.create_gather()
-        context.broadcast_command(ranks.CancelReduce())
-        context.broadcast_command(
-            ranks.Rollback(
-                self._rollback.request_id,
-                waits_for_background=True,
-                restores_initial_state=restores_initial_state,
-            )
+        self._rollback: Gather[ranks.RankPosition] = self._context.create_gather()
+        command = ranks.Rollback(
+            self._rollback.request_id,
+            waits_for_background=True,
+            restores_initial_state=restores_initial_state,
         )
+        self._context.broadcast_command(command)
+
+    def limit_target(self, saved_step: int) -> None:
+        """Keep the ranks from passing `saved_step` after they have been reported to hold it."""
+        if self._newest_target and self._newest_target.step > max(0, saved_step):
+            self._stop_ranks(restores_initial_state=False)
 
     @property
     def transfer(self) -> TransferRecord | None:

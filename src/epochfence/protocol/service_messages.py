@@ -265,6 +265,8 @@ class Exclude(Message, frozen=True):
     is_hung: bool = False
     restores_initial_state: bool = False
     """No group holds a whole initial state, so each rank returns to its own."""
+    saved_step: int | None = None
+    """The service's. After a recovery it may be one below what an earlier term announced."""
 
 
 class OpenTransfer(Message, frozen=True):

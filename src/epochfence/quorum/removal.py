@@ -24,7 +24,8 @@ def send_exclusion(state: JobState, group: Group) -> None:
     # The group rolls back on this message, so its acknowledgement can no longer count.
     state.acknowledgements.pop(group.id, None)
     cause = group.removal_cause or f"not a member of epoch {state.epoch_number}"
-    state.send_message([group], Exclude(cause, group.last_commit or state.commit, group.is_hung))
+    commit = group.last_commit or state.commit
+    state.send_message([group], Exclude(cause, commit, group.is_hung, saved_step=state.saved_step))
 
 
 def remove_member(state: JobState, group: Group, cause: str, *, is_failure: bool = True) -> None:
