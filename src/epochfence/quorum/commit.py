@@ -3,6 +3,8 @@
 import collections
 import statistics
 
+from msgspec.structs import replace
+
 from epochfence.protocol.records import CommitRecord, StepValue
 from epochfence.protocol.schedule import count_contributors, get_batch_index, get_batch_indexes
 from epochfence.protocol.service_messages import (
@@ -44,6 +46,10 @@ def handle_acknowledge(state: JobState, group: Group, message: Acknowledge) -> N
         cause = f"used batch {acknowledgement.batch_index} in step {step}, not {expected_batch}"
         remove_member(state, group, cause)
         return
+    first = next(iter(state.acknowledgements.values()), None)
+    if first is not None and first.value == acknowledgement.value:
+        # With one shared value, the commit has no checksums left to compare and to free.
+        acknowledgement = replace(acknowledgement, value=first.value)
     state.acknowledgements[group.id] = acknowledgement
     state.update_bytes = message.update_bytes or state.update_bytes
     group.compute_seconds, group.slowest_rank = message.compute_seconds, message.slowest_rank
