@@ -37,6 +37,7 @@ PING_SECONDS = 0.5
 PAUSE_SECONDS = 0.3
 SERVICE_SILENCE_SECONDS = 2.0
 SPARSE_HEARTBEAT_SECONDS = 0.5
+SPARSE_PING_SECONDS = 2.0
 DRAIN_WITHOUT_SERVICE_SECONDS = 2.0
 LEAVE_WITHOUT_SERVICE_SECONDS = 15.0
 _STEP_REPLIES = frozenset((ranks.Computed, ranks.Reduced, ranks.Applied))
@@ -74,7 +75,7 @@ class GroupMachine:
         self.is_released = False
         self.connection_failure = "not connected yet"
         self._now = self._service_heard_at = self._synchronized_at = now
-        self._heartbeat_at = -math.inf
+        self._heartbeat_at = self._promoted_at = -math.inf
         self._heartbeat_commit = progress.commit
         self._ping: tuple[float, str | None] = (now, None)
         self._welcome: messages.Welcome | None = None
@@ -457,7 +458,10 @@ class GroupMachine:
         if is_overdue or (self.is_service_responsive and not is_implied):
             self._send_heartbeat()
         reason = self.get_stall_reason()
-        if reason != self._ping[1] or now - self._ping[0] >= PING_SECONDS:
+        # The commands of a saved step show the ranks that their leader is alive.
+        self._promoted_at = now if is_implied else self._promoted_at
+        interval = SPARSE_PING_SECONDS if now - self._promoted_at < PING_SECONDS else PING_SECONDS
+        if reason != self._ping[1] or now - self._ping[0] >= interval:
             self._ping = (now, reason)
             self.context.broadcast_command(Ping(reason))
         if self.context.is_synchronized and self.is_service_responsive:
