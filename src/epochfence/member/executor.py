@@ -70,6 +70,7 @@ class RankExecutor:
         self._update_write: Future[float | None] | None = None
         # Of the event loop.
         self._head: StepValue | None = None
+        self._has_reserved_pin_memory = False
         self._update: Update | None = None
         self._request_id: int | None = None
         self._summand: Future[None] | None = None
@@ -234,7 +235,7 @@ class RankExecutor:
             self.shard.ensure_saved()
 
         self.threads.read_state(save_healed_state)
-        self.threads.run_in_pool(partial(self.shard.reserve_pin_memory, len(command.peers)))
+        self._has_reserved_pin_memory = False
 
     def _cancel_reduce(self) -> None:
         self._request_id = None
@@ -365,6 +366,10 @@ class RankExecutor:
         value, manifest = command.value, self._applied
         self._head = value
         self._initial_state.release_copy()
+        if self.epoch is not None and not self._has_reserved_pin_memory:
+            # Not before an epoch's first commit, when the initial state's copy may still exist.
+            self._has_reserved_pin_memory = True
+            self.threads.run_in_pool(partial(self.shard.reserve_pin_memory, len(self.epoch.peers)))
         # A rank that joined after the step was applied has nothing to promote.
         if manifest is None or manifest.checksum != value.checksums[self._rank]:
             return
