@@ -48,8 +48,10 @@ class FaultInjector:
         ]
         self._faults = self._random.sample(faults, self._random.randint(1, len(faults)))
         self._weights = [self._random.random() for _ in self._faults]
-        self._mean_gap_seconds = self._random.choice((0.2, 0.6, 1.5))
-        self._world.schedule_action(self._random.uniform(0.0, 1.5), self._inject_fault)
+        self._mean_gap_seconds = self._random.choice((0.1, 0.2, 0.6, 0.6, 1.5, 1.5))
+        # Half of the seeds begin their faults before step 0 can be saved.
+        first_delay = self._random.uniform(0.0, self._random.choice((0.35, 1.5)))
+        self._world.schedule_action(first_delay, self._inject_fault)
 
     def _inject_fault(self) -> None:
         if not self.is_active:
