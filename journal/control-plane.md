@@ -1,7 +1,8 @@
 # Control plane
 
-All figures are from `benchmarks/control_plane.py` on 32 shared cores at a load average of 45 to
-300. CPU time and bytes are usable; wall times are upper bounds.
+All figures are from `benchmarks/control_plane.py`. Except in "Cutting the cost of a round", they are
+from 32 shared cores at a load average of 45 to 300, so CPU time and bytes are usable and wall
+times are upper bounds.
 
 ## Method
 
@@ -25,6 +26,47 @@ At 1,000 x 1 the service is the limit: 33% of its time is socket writes, 27% the
 its reads, and 11% the state machine. At 256 x 8 it is 45% busy, and the members are the limit.
 At 2,048 x 8 it is 87% busy, at a raised priority; a round of 300 ms includes about three heartbeats
 per group. The start took 15 s. No p99 target is met at this load.
+
+## Cutting the cost of a round
+
+On an idle machine, p99 was 31 ms at 256 x 8 and 316 ms at 2,048 x 8, against targets of 30 and
+200. A member process spent 37% of its time in the kernel and most of the rest in cache misses of
+the interpreter: it serves 580 members in turn, so each message finds its objects cold. The number
+of messages and of objects that each touches therefore count, and the bytes do not.
+
+Each row adds to the one above it. Milliseconds, median (range) of three alternating runs. Rows of
+different series are from different hours, so each series repeats its baseline.
+
+| Series | Change | 256 x 8: p50 | p99 | 2,048 x 8: p50 | p99 |
+|---|---|---|---|---|---|
+| 1 | Baseline | 25.2 | 31 (28-37) | 275 | 316 (307-351) |
+| | One write for the answers to one read; frames parsed in place and numbered once; heartbeats from a timer; no class patterns on the hot path | 20.5 | 27 (27-29) | 211 | 263 (235-292) |
+| | The leader advances a step only on the last rank's reply | 17.3 | 24 (22-25) | 181 | 235 (223-261) |
+| | A commit stands for the service's ping | 16.3 | 22 (20-23) | 171 | 218 (198-226) |
+| 2 | The last row | | | 190 | 228 (224-230) |
+| | Checksums compared when an acknowledgement arrives | 17.4 | 21 (19-23) | 183 | 227 (225-230) |
+| | Broadcasts in order of connection time, not of group | 15.8 | 20 (19-20) | 167 | 203 (199-205) |
+| 3 | The last row, without the early comparison | | | 168 | 215 (194-290) |
+| | `Directive` and `Retain` in one write, to groups and to ranks | | | 171 | 224 (203-232) |
+| | The early comparison; ranks pinged every 2 s while steps are saved | | | 163 | 196 (188-221) |
+| 4 | Without the last row | | | 169 | 196 (189-202) |
+| | With it | 16.1 | 22 (19-23) | 161 | 190 (178-195) |
+
+The order of a broadcast matters only where consecutive groups share cores, as they do here: in
+group order, the last process got its first directive after all 2,048 writes. Series 3 had a busy
+host and shows no gain for the combined write, which saves one write per group and per rank in each
+round that permits deletions.
+
+What remains at 2,048 x 8: a rank exchanges four messages per round, the minimum for agreeing on
+the all-reduce before the apply, and 1.6 heartbeats. Two thirds of a member process's time is in
+reads, writes and the event loop, and the processes are 80% busy. The service spends 55 µs per
+group and round, 58% of it in the same places.
+
+| Not built | Reason |
+|---|---|
+| No heartbeat from a rank that has just sent a reply | Would save up to a quarter of the messages here and none in a job with long steps, and the target names 100 ms heartbeats. |
+| Heartbeats sent early, in a reply's write | By count, it adds as many messages as it saves system calls. |
+| Unix sockets inside a group | The reference deployment has a machine per rank, so the benchmark would overstate the gain. |
 
 ## Faults
 
