@@ -43,7 +43,8 @@ different series are from different hours, so each series repeats its baseline.
 | | One write for the answers to one read; frames parsed in place and numbered once; heartbeats from a timer; no class patterns on the hot path | 20.5 | 27 (27-29) | 211 | 263 (235-292) |
 | | The leader advances a step only on the last rank's reply | 17.3 | 24 (22-25) | 181 | 235 (223-261) |
 | | A commit stands for the service's ping | 16.3 | 22 (20-23) | 171 | 218 (198-226) |
-| 2 | The last row | | | 190 | 228 (224-230) |
+| | Broadcasts in order of connection time; the host was busy in one run | 16.0 | 22 (21-22) | 169 | 197 (191-427) |
+| 2 | Series 1 without its last row | | | 190 | 228 (224-230) |
 | | Checksums compared when an acknowledgement arrives | 17.4 | 21 (19-23) | 183 | 227 (225-230) |
 | | Broadcasts in order of connection time, not of group | 15.8 | 20 (19-20) | 167 | 203 (199-205) |
 | 3 | The last row, without the early comparison | | | 168 | 215 (194-290) |
