@@ -30,6 +30,22 @@ Alternating 8 streams, 16 streams and no `TCP_NOTSENT_LOWAT` at a load average o
 2.1 to 2.8, 1.6 to 4.6 and 1.9 to 4.7 GB/s: noise, so nothing was changed. Repeat it on an idle
 machine.
 
+Each request costs several GIL handovers at both ends, and a trace showed 2 to 4 ms from a request to
+its header. One source, 1 GiB, medians of 7 heals in ms, at a load of 10 to 16:
+
+| Change | Milliseconds |
+|---|---|
+| None: 12 streams, requests of 8 MiB | 242, 265, 196, 261 |
+| 6 streams; 24 streams | 241; 263 |
+| `TCP_NOTSENT_LOWAT` of 4 MiB | 192 |
+| Requests of 32 MiB (chosen, for objects of 32 such requests) | 156, 181, 208 |
+| And that `TCP_NOTSENT_LOWAT`; and 8 initial streams; and 16 streams | 234; 186; 172 |
+| Requests of 64 MiB | 229 |
+
+With that and the one-pass install, `heal_transport.py heal --size-mib 1024` rose from 4.1 GB/s (3.3 to
+5.0) to 6.0 (4.9 to 7.0) in 6 alternating runs at a load of 36 to 60. Alternating with torchft at a
+load of 23 to 28, it gave 5.3, 6.5 and 4.1 GB/s against 1.7, 2.2 and 2.1.
+
 ## Latency
 
 From `follow` to the reply takes 6 ms for a small update: two round trips and about nine thread

@@ -27,13 +27,33 @@ Durations are from traces on a shared machine.
 | Unlinking a 440 MB checkpoint on a `discard` mount blocked every sync, also without any fault | Truncate it 8 MiB at a time | Update writes of 190 to 320 ms | At most 110 ms |
 | `mmap.madvise` held the GIL while it waited for another thread's page faults | Call it through ctypes | Up to 67 ms per buffer | Not measured alone |
 | 8 fetches of 16 MiB updates, with 12 streams each, competed with the copy | At most 24 MiB of further fetches | | Not measured alone |
-| In a young job the learner tests its own step 0 first, and the sources read 34 manifests from disk behind the checkpoint's writes | Cache the manifests that bypassed the page cache | 70 to 370 ms | WALK |
+| In a young job the learner tests its own step 0 first, and the sources read 34 manifests from disk behind the checkpoint's writes | Cache the manifests that bypassed the page cache | 70 to 370 ms | 11 to 21 ms |
 | The install read the shard from memory three times | Copy and hash in one pass | 44 ms | 36 ms |
 
 The incremental save gains nothing when every byte changes, as with dense Adam. The first and third
 changes are for that case.
 
+## Result
+
+`peer_workload.py --cases first_heal`, 9 heals in 3 jobs, median (range), on a shared machine at a load
+average of 20 to 60. The first two rows alternated. The third ran afterwards, with
+`REFRESH_PERIOD_SAVES = 1`, which costs what a state whose every byte changes would.
+
+| | GB/s | Heal, s | Stall, s | Survivor seconds lost |
+|---|---|---|---|---|
+| Before | 0.9 (0.6 to 3.2) | 1.8 (1.1 to 3.6) | 0.53 (0.34 to 0.87) | 1.2 (0.8 to 2.0) |
+| After | 3.1 (1.2 to 4.0) | 0.85 (0.72 to 1.7) | 0.14 (0.07 to 0.23) | 0.3 (0 to 0.6) |
+| After, every chunk saved | 1.6 (1.0 to 4.0) | 1.3 (0.8 to 2.4) | 0.18 (0.10 to 0.32) | 0.8 (0.4 to 1.9) |
+
+The slow heals that were traced arrived while the removal's checkpoint was still being written. They
+got that older snapshot and spooled ten updates beside the copy. In a profile of that case, zeroing
+the new pages of 12 updates took 3.6 times the CPU time of receiving all bytes.
+
 ## What failed
+
+The resident memory was first reserved when an epoch started. At a job's start it then coexisted with
+the copy of the initial state, and the peak of `memory_churn.py --groups 3 --state-mib 256
+--gradient-mib 36.6` rose from 2.33 to 2.67 shards. Reserved at an epoch's first commit, it is 2.44.
 
 The checkpoint's writes were the first suspect. With only the first change, 6 heals each, on an idle
 machine whose memory bus the saves still saturated:

@@ -63,6 +63,8 @@ were in flight when the sources saved their next step, which overwrote the memor
 The ratio is noisier than the seconds, since its ideal depends on four steps before the heal. In four
 earlier runs of each, beside benchmarks that wrote 1 GiB files to the same disk, the new code had
 stalls of 5.5 and 8.8 s and the old code none above 2.7 s. They were not traced and did not recur.
+At a load of 27 to 51, 12 more runs of the new code gave a ratio of 1.15 (1.00 to 1.24) and a stall of
+2.1 s (1.4 to 3.2); 5 earlier runs of the old code gave 1.20 (1.09 to 1.32) and 1.9 s (1.5 to 2.7).
 
 ## Why admission still costs an update's transfer
 
