@@ -99,6 +99,31 @@ def test_replay_mismatch_names_the_environment_entries_that_differ(start_job):
     assert error.endswith("Differences: optimizer is rate-0.25 here and rate-0.125 on the source.")
 
 
+class CorruptSavedCopyTrainer(Trainer):
+    def compute_gradients(self, step):
+        if self.has_flag("corrupt_saved_copy"):
+            with self.replica.use_saved_state():
+                self.replica._executor.shard._saved.data[0] ^= 1
+            self.record_event("corrupt")
+            self.consume_flag("corrupt_saved_copy")
+            self.block_on_flag("corrupt_compute", step.index)
+        return super().compute_gradients(step)
+
+
+def test_job_resumes_although_the_only_survivor_has_a_corrupt_saved_copy(start_job):
+    job = start_job(CorruptSavedCopyTrainer, group_count=2, padding_bytes=1 << 20)
+    (lost,), (survivor,) = job.get_members(0), job.get_members(1)
+    job.wait_for_more_steps()
+    job.set_flag("corrupt_compute", survivor)
+    job.set_flag("corrupt_saved_copy", survivor)
+    job.wait_for_event("corrupt")
+    lost.environment["TRAINER_SEED"] = "1"
+    job.restart(lost, wipe=True)
+    job.wait_for_log(survivor, "of the saved copy of step")
+    job.clear_flag("corrupt_compute", survivor)
+    assert job.wait_for_more_steps(20).stall_reason is None
+
+
 class MixedPrecisionTrainer(Trainer):
     """The computation reads a copy of the weights that each update overwrites."""
 

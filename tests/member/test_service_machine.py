@@ -10,6 +10,7 @@ from epochfence.protocol.records import (
     Acknowledgement,
     Address,
     CarriedStep,
+    Claim,
     CommitRecord,
     EpochRecord,
     JobRecord,
@@ -22,7 +23,7 @@ from epochfence.protocol.records import (
     TransferRecord,
 )
 from epochfence.protocol.schedule import get_batch_index
-from epochfence.quorum import boundary, commit, detector
+from epochfence.quorum import boundary, carrying, checkpoints, commit, detector
 from epochfence.quorum.effects import Send
 from epochfence.quorum.machine import QuorumMachine
 from epochfence.quorum.model import Hold
@@ -68,12 +69,12 @@ class ScriptedJob:
         self.connected.remove(group)
         self.machine.handle_disconnect(group, self.now)
 
-    def acknowledge_step(self, *groups: int) -> None:
+    def acknowledge_step(self, *groups: int, **fields: object) -> None:
         epoch = self.state.epoch
         for group in groups or epoch.groups:
             batch_index = get_batch_index(epoch.schedule, NEXT_VALUE.step, group)
             value = Acknowledgement(NEXT_VALUE, epoch.number, self.state.attempt, batch_index)
-            self.send_message(group, messages.Acknowledge(value))
+            self.send_message(group, messages.Acknowledge(value, **fields))
 
     def _answer_service(self, group: int) -> None:
         state, unreachable = self.state, self.unreachable.get(group, ())
@@ -164,7 +165,52 @@ def is_other_result_than_the_carried_one_refused() -> bool:
     return job.state.commit == COMMIT
 
 
+def is_unverified_retained_gradient_refused_after_a_recovery() -> bool:
+    """Group 0's aborted attempt led to another state, which an earlier term saw too."""
+    job = ScriptedJob()
+    job.run_until(lambda: job.state.is_recovered, lambda: None)
+    job.state.carried = CarriedStep(NEXT_VALUE, (Claim(EPOCH.number, 0, GROUPS, False),))
+    for group in GROUPS:
+        result = messages.AbortedResult(0, 0, ("intact" if group else "corrupt",))
+        job.acknowledge_step(group, aborted_results=(result,))
+    return job.state.commit == COMMIT and job.state.carried is None
+
+
+def is_step_of_one_unverified_witness_aborted() -> bool:
+    """Groups 1 to 3 have verified their gradients, and only group 0 has acknowledged."""
+    job = ScriptedJob()
+    job.run_until(lambda: job.state.is_recovered, lambda: None)
+    for group in (1, 2, 3):
+        job.send_message(group, messages.GradientVerified(*job.state.attempt_order))
+    job.acknowledge_step(0)
+    job.disconnect_group(3)
+    job.machine.handle_death(3, 3, job.now)
+    job.run_until(lambda: job.state.epoch != EPOCH, lambda: None)
+    return job.state.epoch.carried is None
+
+
+def is_checkpoint_copied_after_the_head_has_failed() -> bool:
+    """The job is stalled, and its last members' saved copies are corrupt."""
+    job = ScriptedJob()
+    job.run_until(lambda: job.state.is_recovered, lambda: None)
+    learner = job.state.groups[3]
+    learner.position = messages.Position(0, ("initial",), True)
+    learner.heal.failed_snapshot, job.state.causes = COMMIT.value.snapshot, ["a loss"]
+    return checkpoints.select_snapshot(job.state, learner) == COMMIT.checkpoint
+
+
 REVERTED_FIXES = {
+    is_unverified_retained_gradient_refused_after_a_recovery: (
+        commit.try_commit,
+        "_is_carried_from_another_attempt(state)",
+        "state.carried",
+    ),
+    is_step_of_one_unverified_witness_aborted: (carrying._is_compared, "> 1", "> 0"),
+    is_checkpoint_copied_after_the_head_has_failed: (
+        checkpoints.select_snapshot,
+        "if has_head_failed or",
+        "if",
+    ),
     is_silent_group_removed_although_it_has_acknowledged: (
         detector._remove_silent_groups,
         "or is_any_waiting or",

@@ -203,6 +203,13 @@ def test_heal_rate_limit(start_job):
     assert time.monotonic() - start_time > 4
 
 
+def test_batch_position(create_job):
+    job = create_job(group_count=1, final_step=3, environment={"EPOCHFENCE_BATCH_POSITION": "9:4"})
+    job.start_all()
+    job.wait_for_success()
+    assert job.get_saved_batches() == [4, 10, 11]
+
+
 def test_stall_timeout(create_job, tmp_path):
     quorum = str(create_job().addresses[0])
     with Replica({}, print, quorum=quorum, group=0, data_dir=tmp_path, stall_timeout=1) as replica:

@@ -56,6 +56,21 @@ MUTATIONS = {
     "carry a step with an unverified gradient": Mutation(
         carrying._find_unverified_contributors, "== AppliedSteps.CARRY", "", ("P1",)
     ),
+    "carry a step on an earlier attempt's verification": Mutation(
+        carrying._find_unverified_contributors, "!= order", "is None", ("P1",)
+    ),
+    "carry a step with an unverified survivor": Mutation(
+        carrying.resolve_applied_step, "== 1 and all(", "== 1 or False and all(", ("P1",)
+    ),
+    "carry a step on an acknowledgement that follows a rollback": Mutation(
+        carrying._is_compared, " and not group.aborted_results", "", ("P1",)
+    ),
+    "take one rank's verification for the group's": Mutation(
+        group_steps.StepDriver._report_verification,
+        "gradient.verified.is_complete",
+        "gradient.verified.replies",
+        ("P1",),
+    ),
     "skip the rollback": Mutation(
         group_steps.StepDriver._start_rollback,
         "self._context.broadcast_command(command)",

@@ -7,10 +7,11 @@ from contextlib import suppress
 from functools import partial
 
 from epochfence.member.rank_threads import RankThreads
-from epochfence.protocol.rank_messages import RankReply
+from epochfence.protocol.rank_messages import RankPosition, RankReply
 from epochfence.protocol.records import Snapshot, Stripe
 from epochfence.protocol.service_messages import StorageFailed
 from epochfence.state import DiskStore, Shard, Update
+from epochfence.state.saved_copy import CorruptPinError
 
 logger = logging.getLogger(__name__)
 
@@ -41,6 +42,10 @@ class StripeWriter:
             write()
         except OSError as error:
             logger.warning("cannot write a stripe: %s", error, extra={"cause": str(error)})
+            if isinstance(error, CorruptPinError):
+                # The group leaves its epoch, and the rollback then checks the live state too.
+                self._shard.discard_saved_copy()
+                self._send_reply(RankPosition(self._shard.position[0], checksum=""))
             self._send_reply(StorageFailed(f"rank {self._rank}: {error}"))
             return False
         return True

@@ -106,7 +106,9 @@ def select_snapshot(state: JobState, learner: Group) -> Snapshot:
     newest = state.newest_snapshot
     if newest is None or state.checkpoint is None:
         return state.head.snapshot
-    if not get_head_holders(state):
+    # A stalled job writes no newer snapshot to replace one whose copies in memory are corrupt.
+    has_head_failed = state.causes and learner.heal.failed_snapshot == state.head.snapshot
+    if has_head_failed or not get_head_holders(state):
         return state.checkpoint
     steps_per_shard = _get_steps_per_shard(state)
     if newest != learner.heal.failed_snapshot:

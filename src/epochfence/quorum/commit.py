@@ -78,11 +78,22 @@ def try_commit(state: JobState) -> None:
         value, count = collections.Counter(values).most_common(1)[0]
     if count < len(state.epoch.groups):
         _handle_mismatch(state, value, count)
-    elif state.carried or _are_retained_gradients_verified(state):
+    elif _is_carried_from_another_attempt(state) or _are_retained_gradients_verified(state):
         _commit_step(state, value)
     else:
         state.add_notice(f"step {value.step} is computed again: an aborted attempt is unverified")
+        state.carried = None  # An earlier term made the same check, so it saved nothing.
         start_attempt(state, state.attempt + 1, discards_gradients=True)
+
+
+def _is_carried_from_another_attempt(state: JobState) -> bool:
+    """Return whether the acknowledgements say nothing about the gradients in their result."""
+    assert state.epoch is not None
+    if state.carried is None:
+        return False
+    current = (state.epoch.number, state.attempt)
+    is_in_epoch = state.epoch.carried and state.epoch.carried.value == state.carried.value
+    return bool(is_in_epoch) or any((c.epoch, c.attempt) != current for c in state.carried.claims)
 
 
 def _are_retained_gradients_verified(state: JobState) -> bool:

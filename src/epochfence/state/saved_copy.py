@@ -22,6 +22,10 @@ class PinEvictedError(OSError):
     """A newer pin needed the memory of this one. The disk is too slow to hold stripes."""
 
 
+class CorruptPinError(OSError):
+    """A pinned chunk differs from its digest."""
+
+
 class Pin(ChunkSet):
     """A stripe of a saved state. It shares each chunk's memory until that is overwritten."""
 

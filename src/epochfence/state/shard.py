@@ -62,6 +62,12 @@ class Shard:
                 self._saved.store_state(self._manifest)
                 self._is_saved = True
 
+    def discard_saved_copy(self) -> None:
+        """Forget a corrupt saved copy, so that the next save rewrites every chunk."""
+        with self._lock:
+            if self._is_saved:
+                self._is_saved, self._saved.content = False, None
+
     def restore(self) -> bool:
         """Make the live arrays equal the position. On failure the position becomes invalid."""
         with self._lock:

@@ -16,7 +16,7 @@ from epochfence.state import files
 from epochfence.state.gradients import Update
 from epochfence.state.manifest import Manifest, get_stripe_chunks
 from epochfence.state.record_file import RecordFile
-from epochfence.state.saved_copy import Pin, PinEvictedError
+from epochfence.state.saved_copy import CorruptPinError, Pin, PinEvictedError
 from epochfence.state.stripe_file import StripeFile, encode_header
 
 logger = logging.getLogger(__name__)
@@ -211,7 +211,7 @@ class DiskStore:
                     errno.ECANCELED, f"the checkpoint of step {entry.step} was superseded"
                 )
             if not is_valid:
-                raise OSError(
+                raise CorruptPinError(
                     errno.EBADMSG,
                     f"chunk {index} of the saved copy of step {entry.step} is corrupt",
                 )

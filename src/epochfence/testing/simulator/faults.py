@@ -231,11 +231,16 @@ class FaultInjector:
             kill = partial(self._kill_members, [member], is_silent=False)
             member.schedule_action(self._world.draw_delay() / 2, self._bind_while_active(kill))
 
-        for member in self._choose_member():
+        def prepare_crash(member: MemberProcess) -> None:
+            # The gradient reads the state at the start of its computation.
             (victim,) = self._random.choice(([member], self._choose_member()))
-            victim.on_apply = kill_member
             if self._random.random() < 0.7:
                 self._corrupt_state(member)
+            arm = partial(setattr, victim, "on_apply", kill_member)
+            self._world.schedule_action(self._job.compute_seconds / 2, arm)
+
+        for member in self._choose_member():
+            member.on_compute = self._bind_while_active(partial(prepare_crash, member))
 
     def _poison_gradient(self) -> None:
         for member in self._choose_member():

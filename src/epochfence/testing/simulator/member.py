@@ -30,6 +30,7 @@ class MemberProcess(Process):
         self.is_machine_off = self.is_hung = self.has_exited_cleanly = False
         self.has_non_finite_gradient = False
         self.on_apply: Callable[[MemberProcess], None] | None = None
+        self.on_compute: Callable[[], object] | None = None
         self.state = self.saved_state = self._initial_state = initial_state
         self.saved_step = 0
         self._is_step_zero_saved = False
@@ -169,6 +170,9 @@ class MemberProcess(Process):
                 item()
 
     def _start_compute(self, command: ranks.Compute) -> None:
+        if on_compute := self.on_compute:
+            self.on_compute = None
+            on_compute()
         self._is_computing, state = True, self.state
 
         def submit_gradient() -> None:
