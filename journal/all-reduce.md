@@ -100,8 +100,53 @@ it may pay on separate machines with links above 2 GB/s.
 | Sending results before contributions | 28.3 against 27.7 |
 | Busy polling during an operation | 28.9 against 27.7 |
 
-Not tried: `vmsplice` would save the send copy, but the kernel would reference the arrays after
-the future is done. Shared memory would help only groups on one host.
+Not tried: shared memory would help only groups on one host.
+
+## Larger frames and a third lane
+
+The sections above have frames of 512 KiB, two lanes and a window of 4. On a host that was
+about 1.5 times slower, 8 x 512 MiB only tied with Gloo. Each lane was busy: of its CPU time, sends took
+34%, receives 23%, hashes 8% and sums 5%; most of the rest was the interpreter and its lock. Idle
+machine, median of three runs, or of six at 8 x 512 MiB:
+
+| Frame, window, lanes | 8 x 512 MiB | 8 x 128 MiB | 4 x 128 MiB | 8 x 16 MiB | 16 x 64 MiB | 32 x 32 MiB |
+|---|---|---|---|---|---|---|
+| Gloo | 794 | | | | | |
+| 512 KiB, 4, 2 (before) | 773 | 252 | 187 | 30 | 184 | 187 |
+| 512 KiB, 2, 2 | 762 | | | | 184 | 186 |
+| 1 MiB, 2, 2 | 776 | | 166 | | | 163 |
+| 512 KiB, 2, 3 | | 245 | 172 | 36 | | |
+| 1 MiB, 1, 3 | 673 | 232 | 156 | 29 | | |
+| 1 MiB, 2, 3 | | 213 | 154 | 30 | | |
+| 1 MiB, 1, 4 | | 250 | | 36 | | |
+
+At 8 groups neither change pays alone: a third lane with small frames adds lock handoffs, and large
+frames on two lanes leave the copies on two cores. My first guess, that the scratch memory exceeded
+the cache, was wrong: a smaller window changed nothing. A third lane lost 15% at 16 groups, where the
+cores run out. A window of 2 on three lanes is a little faster than 1, but needs 42 MiB instead of
+21. The windows were compared on loopback only. The cost of the third lane's connections to a
+joining member was not measured.
+
+With the new defaults, epochfence / Gloo, median of three runs:
+
+| Groups | 1 KiB | 1 MiB | 16 MiB | 64 MiB | 128 MiB | 512 MiB |
+|---|---|---|---|---|---|---|
+| 4 | 1.0 / 2.1 | 2.8 / 3.5 | 21 / 25 | | 124 / 178 | 444 / 500 |
+| 8 | 1.4 / 6.3 | 4.8 / 7.1 | 30 / 36 | | 186 / 232 | 705 / 843 |
+| 32 | 2.6 / 40 | 7.3 / 46 | 60 / 91 | 266 / 308 | | |
+| 64 | 2.7 / 103 | 11 / 102 | 102 / 190 | | | |
+| 256, one run on a loaded machine | 6.8 / 924 | 54 / 1,656 | 254 / 1,729 | | | |
+
+8 x 16 MiB did not change: 29.7 before and after.
+
+**After an abort.** With one of 8 groups removed 5 ms into a 16 MiB all-reduce, the abort and the
+repetition take 27 ms (26-29). An undisturbed all-reduce of 7 groups takes 19 (18-27). The
+difference is probably the aborted attempt's bytes in the socket buffers; windows of 1 and 2 did not reduce it.
+
+**`vmsplice`.** In a probe with one connection, it cut the sender's CPU time per GiB from 0.49 and
+0.63 s to 0.39 and 0.40 s. Not built: the repetition of an aborted attempt overwrites results that
+the kernel still references, so a peer would see a wrong checksum and reset the connection. Only
+the inputs are safe, which are half of the bytes.
 
 ## Design decisions
 

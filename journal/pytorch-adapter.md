@@ -55,6 +55,25 @@ foreach SGD with Nesterov momentum writes into gradients while the core hashes t
 core, a step through the adapter takes 238 ms against a plain 264 ms for 4,000 tensors, 568 against
 578 ms for one of 128 MiB, and 3.8 against 2.9 ms for 1 MiB. Packing was not measured by itself.
 
+The destination of that copy was a permanent second gradient. It is now the submitted gradient,
+if the program holds no reference or view of it; the copy takes the same time. Two options were not
+built. A new destination in each step pays its page faults. Giving the update itself to optimizers
+that only read gradients fails with clipping, and a hook that wrote to it would corrupt the log.
+The first version would have written two means into a tensor that was the gradient of two parameters.
+
+## Start-up and per-tensor costs
+
+Single profiles on a shared machine, in ms:
+
+| Change | Before | After |
+|---|---|---|
+| Trial step of an elementwise optimizer on 2 elements, 128 MiB parameter | 635 | 177, which is zeroing the slots |
+| Views of an update from precomputed slices, 4,000 NumPy tensors, per step | 4.0 | 0.8; 1.5 with two dimensions |
+| Cached dtype names in the first submission, the same tensors | 24 | 3 |
+| Rejected: `np.ndarray(shape, dtype, buffer, offset)` for those views | 2.3 for slices | 3.3; slow on a read-only buffer |
+| Rejected: one `np.concatenate` instead of an assignment per tensor | 3.6 | 3.2 |
+| Rejected: skipping the scan of optimizer entries if all objects are identical | 6-22 | 14-23 in a step, although 5 against 13 in isolation |
+
 ## Data
 
 A table of a permutation needs 8 bytes per sample in every worker, and NumPy does not promise the

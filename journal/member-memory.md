@@ -1,0 +1,41 @@
+# A member's memory with a large gradient
+
+The target is 2.5 shards beyond the state and the trainer's gradient. With a gradient as large as
+the state, the peak was 5.1 shards. I recorded every live mapping by its call site: 4 groups, 128 MiB
+of state and of gradient, a restart with an empty disk and a pause. Peak resident MiB, of which
+306 are the interpreter, the state and the trainer's gradient:
+
+| Member | Cause | Change | Before | After |
+|---|---|---|---|---|
+| New learner | Its warm-up gradient, beside two fetched updates | A warm-up gradient is validated, not stored | 961 | 707-750 |
+| Paused group | Its old gradient and update, beside two fetched updates | A heal frees both | 1,090 | 822-832 |
+| Healed group, afterwards | The fetcher's free buffer | Freed when the heal ends | 834 | 707 |
+| Source | An upload held the last update while the next all-reduce started | Uploads do not own the buffer; overwritten chunks are fetched again | 942 | 820-826 |
+
+The changes were measured together; the trace attributes each row. `memory_churn.py --seconds 90
+--state-mib 128 --gradient-mib 128 --heal-mib-s 512 --compute-seconds 0.6` went from 5.14 to 4.11
+shards, one run each. With `--gradient-mib 43`, as for Adam, it gives 2.68.
+
+A wrong lead: reply callbacks seemed to hold the last update in fault-free steps. The holder was
+my own sampling thread, whose `gc.get_objects()` referenced everything once a second.
+
+## The floor
+
+Between the apply of a step and its commit, a member needs the saved copy for a rollback, the update
+for its checksum and stripes, and its own gradient for another all-reduce. That is one shard and two
+gradients: 3 shards for plain SGD, 2 with momentum, 1.67 for Adam. The all-reduce adds at most 32 MiB.
+A checkpoint that a later step overtakes adds `min(1, 3 / holders)` shards, which is a whole shard
+when one of 4 groups is down, and negligible at 256.
+
+| Way below the floor | Cost | Built |
+|---|---|---|
+| Reduce from the trainer's arrays and keep no gradient | An abort after the apply loses a further computation | No |
+| Wait for the checkpoint instead of copying its chunks | Survivors stall for the slowest disk | No |
+
+## The fixed cost
+
+Resident MiB after each import: Python 8.7, NumPy 24.7, asyncio with ssl 32.1, uvloop, msgspec and
+xxhash 35.6, ml_dtypes 38.2, other modules 40.8, epochfence 45.4. Of that, 20 are file pages that
+processes share. Recent updates take up to 16 more, which leaves about 4 of the 65 for threads and
+buffers. The watchdog has 24, of which 13 are private; without asyncio it would have 19. No import is
+worth removing: the largest candidate of a member, `numpy.lib.recfunctions`, is 1.5.
