@@ -189,6 +189,20 @@ def is_step_of_one_unverified_witness_aborted() -> bool:
     return job.state.epoch.carried is None
 
 
+def is_unverified_gradient_from_before_a_rollback_aborted() -> bool:
+    """The rollback has repaired group 0's weights, so its acknowledgement proves nothing."""
+    job = ScriptedJob()
+    job.run_until(lambda: job.state.is_recovered, lambda: None)
+    for group in (1, 2, 3):
+        job.send_message(group, messages.GradientVerified(*job.state.attempt_order))
+    job.acknowledge_step(0, aborted_results=(messages.AbortedResult(0, 0, ("corrupt",)),))
+    job.acknowledge_step(1, 2, aborted_results=(messages.AbortedResult(0, 0, ("intact",)),))
+    job.disconnect_group(3)
+    job.machine.handle_death(3, 3, job.now)
+    job.run_until(lambda: job.state.epoch != EPOCH, lambda: None)
+    return job.state.epoch.carried is None
+
+
 def is_checkpoint_copied_after_the_head_has_failed() -> bool:
     """The job is stalled, and its last members' saved copies are corrupt."""
     job = ScriptedJob()
@@ -206,6 +220,11 @@ REVERTED_FIXES = {
         "state.carried",
     ),
     is_step_of_one_unverified_witness_aborted: (carrying._is_compared, "> 1", "> 0"),
+    is_unverified_gradient_from_before_a_rollback_aborted: (
+        carrying._is_compared,
+        " and not group.aborted_results",
+        "",
+    ),
     is_checkpoint_copied_after_the_head_has_failed: (
         checkpoints.select_snapshot,
         "if has_head_failed or",

@@ -49,9 +49,10 @@ MUTATIONS = {
         "    if directive.discards_gradients:\n",
         "    if False:\n",
         ("P1", "P5"),
+        46,
     ),
     "trust the gradients of an aborted attempt": Mutation(
-        commit.try_commit, "_are_retained_gradients_verified(state)", "True", ("P1",), 2378
+        commit.try_commit, "_are_retained_gradients_verified(state)", "True", ("P1",), 135
     ),
     "carry a step with an unverified gradient": Mutation(
         carrying._find_unverified_contributors, "== AppliedSteps.CARRY", "", ("P1",)
@@ -60,22 +61,14 @@ MUTATIONS = {
         carrying._find_unverified_contributors, "!= order", "is None", ("P1",)
     ),
     "carry a step with an unverified survivor": Mutation(
-        carrying.resolve_applied_step, "== 1 and all(", "== 1 or False and all(", ("P1",)
-    ),
-    "carry a step on an acknowledgement that follows a rollback": Mutation(
-        carrying._is_compared, " and not group.aborted_results", "", ("P1",)
-    ),
-    "take one rank's verification for the group's": Mutation(
-        group_steps.StepDriver._report_verification,
-        "gradient.verified.is_complete",
-        "gradient.verified.replies",
-        ("P1",),
+        carrying.resolve_applied_step, "== 1 and all(", "== 1 or False and all(", ("P1",), 879
     ),
     "skip the rollback": Mutation(
         group_steps.StepDriver._start_rollback,
         "self._context.broadcast_command(command)",
         "pass",
         ("P1", "P5"),
+        56,
     ),
     "admit without a checksum match": Mutation(
         group_heal.HealDriver.get_checksums,
@@ -88,7 +81,6 @@ MUTATIONS = {
         "order = message.acknowledgement.order",
         "return group.is_member",
         ("P1",),
-        22,
     ),
     "accept a lower term": Mutation(
         machine.QuorumMachine._handle_hello, "if hello.term > state.term", "if False", ("P5",)
@@ -110,7 +102,7 @@ MUTATIONS = {
         "voters.isdisjoint(previous.groups)",
         "False",
         ("P1", "P3", "P6"),
-        1775,
+        1079,
     ),
     "recover without proof": Mutation(
         recovery.try_recover,
@@ -147,24 +139,24 @@ MUTATIONS = {
     ),
     # Each of the following reverts the fix of a defect that the simulator found.
     "refuse a late group that knows the commit of the carried step": Mutation(
-        sessions.log_missed_decision, "if known is not None and", "if False and", ("P6",), 7
+        sessions.log_missed_decision, "if known is not None and", "if False and", ("P6",), 339
     ),
     "continue the all-reduce after another rank has failed": Mutation(
         group_steps.StepDriver.handle_reply,
         "self._context.broadcast_command(ranks.CancelReduce())",
         "pass",
         ("P1",),
-        247,
+        1112,
     ),
     "keep the initial state of a silent member": Mutation(
         initial_state.choose_initial_state,
         "and get_head_holders(state)",
         "and (state.get_members() or get_head_holders(state))",
         ("P5",),
-        917,
+        587,
     ),
     "keep the parts of an abandoned initial state": Mutation(
-        initial_state.choose_initial_state, "elif mixed and", "elif False and", ("P5",), 170120
+        initial_state.choose_initial_state, "elif mixed and", "elif False and", ("P5",), 1153
     ),
 }
 

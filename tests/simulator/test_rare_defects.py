@@ -31,6 +31,7 @@ from epochfence.protocol.service_messages import (
     Directive,
     Exclude,
     Follow,
+    GradientVerified,
     Hello,
     Report,
     StorageFailed,
@@ -112,6 +113,21 @@ def is_commit_of_another_epoch_ignored() -> bool:
     value = context.progress.acknowledgement.value
     driver.promote_step(CommitRecord(value, EPOCH.number + 1, 0, CHECKPOINT))
     return driver.commit == COMMIT
+
+
+def is_verification_of_one_rank_withheld() -> bool:
+    """The other rank may die before it reports its corrupt state."""
+    context = GroupContext(0, 2, MembershipMemory(), ProgressMemory(), 0)
+    context.joined_ranks, context.final_step = (0, 1), 1000
+    context.session, context.is_synchronized = 1, True
+    directory = dict.fromkeys(GROUPS, ADDRESSES * 2)
+    driver = StepDriver(context, EPOCH, directory, Directive(EPOCH.number, 0, COMMIT))
+    driver.advance()
+    for rank in context.joined_ranks:
+        driver.handle_reply(rank, ranks.Computed(1))
+    driver.handle_reply(0, ranks.StateVerified(1, is_intact=True))
+    driver.advance()
+    return SendToService(1, GradientVerified(*driver.attempt_order)) not in context.effects
 
 
 def is_write_of_an_earlier_term_ignored() -> bool:
@@ -203,6 +219,11 @@ def is_claim_kept_against_a_disk_that_is_newer_than_it() -> bool:
 
 
 REVERTED_FIXES = {
+    is_verification_of_one_rank_withheld: (
+        StepDriver._report_verification,
+        "gradient.verified.is_complete",
+        "gradient.verified.replies",
+    ),
     is_replay_beyond_a_recovered_head_stopped: (
         GroupMachine._handle_exclusion,
         "self.role.limit_target(message.saved_step)",

@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 from collections.abc import Iterator, Mapping
-from functools import cache, partial
+from functools import cache, cached_property, partial
 from itertools import accumulate, pairwise
 from typing import Any, NamedTuple
 
@@ -179,8 +179,11 @@ class Layout:
         range_count = 2 * count_threads(self._parallel_bytes) - 1
         self._copy_ranges = self._split_pieces(self.byte_count // range_count + 1)
         self._block_bytes = max(self.chunk_bytes, MIN_BLOCK_BYTES)
-        self._blocks = self._split_pieces(self._block_bytes)
-        self._is_disjoint = _are_disjoint(self._tensors)
+
+    @cached_property
+    def _blocks(self) -> list[list[_Piece]]:
+        """Empty if the copy of one block could change bytes of another. Built on first use."""
+        return self._split_pieces(self._block_bytes) if _are_disjoint(self._tensors) else []
 
     def _split_pieces(self, range_bytes: int) -> list[list[_Piece]]:
         """Return the pieces of each range of `range_bytes`."""
@@ -234,8 +237,7 @@ class Layout:
 
     def load_bytes(self, flat: memoryview) -> Manifest:
         """Copy `flat` to the arrays, and return the manifest of what the arrays then hold."""
-        if not self._is_disjoint:
-            # The copy of one block can change bytes that belong to another block's digests.
+        if not self._blocks:
             self.copy_bytes(flat, to_flat=False)
             return self.compute_manifest()
         chunk_count = self._block_bytes // self.chunk_bytes
