@@ -16,7 +16,7 @@ MIN_THREE_LANE_BYTES = 64 << 20
 MAX_UNSLICED_BYTES = 32 << 10
 MAX_BLOCK_BYTES = 8 << 20
 MAX_CONCURRENT_BLOCKS = 4
-"""Of all lanes. With MAX_BLOCK_BYTES, this bounds the scratch memory."""
+"""The total over all lanes. With MAX_BLOCK_BYTES, this bounds the scratch memory."""
 
 
 class Topology(StrEnum):

@@ -10,7 +10,8 @@ MAX_QUEUE_SECONDS = 0.15
 """Heartbeats and the all-reduce wait in the same queues as the chunks."""
 MIN_BATCH_BYTES, MAX_BATCH_BYTES = 64 << 10, 32 << 20
 LARGE_BATCH_BYTES, MIN_LARGE_BATCH_COUNT = 8 << 20, 32
-"""A larger batch needs an object of this many, so that the last ones leave few streams idle."""
+"""A batch above LARGE_BATCH_BYTES is at most 1 / MIN_LARGE_BATCH_COUNT of its object, so that the
+last batches leave few streams idle."""
 FAST_REQUEST_SECONDS, SLOW_REQUEST_SECONDS = 0.04, 0.2
 FAST_PART_COUNT = 4
 """On a fast link, further requests for a small object cost more CPU time than they save."""

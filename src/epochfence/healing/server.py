@@ -223,7 +223,7 @@ def _send_from_memory(
     """Send `views`, and return whether `holder` may have overwritten them meanwhile."""
     is_detached = isinstance(holder, Pin) and holder.detached_indexes.issuperset(views)
     unsent = []
-    # Only a fast link gets larger requests.
+    # A request above MAX_CHUNK_BYTES implies a fast link, so it needs no private copy.
     is_small = sum(map(len, views.values())) <= MAX_CHUNK_BYTES
     if is_small and not is_detached:
         unsent = _send_or_copy(connection, list(views.values()))

@@ -1,6 +1,6 @@
 """Executes the leader's commands on one rank's state, gradient, disk and peers.
 
-`execute_command` runs on the event loop and never blocks; it hands work to RankThreads.
+`execute_command` runs on the event loop and never blocks; it submits work to RankThreads.
 """
 
 import logging

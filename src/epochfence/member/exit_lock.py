@@ -40,7 +40,7 @@ class ExitLock:
         return lock
 
     @contextmanager
-    def hold(self) -> Iterator[None]:
+    def hold_mutex(self) -> Iterator[None]:
         _check_result(_libc.pthread_mutex_lock(self._mutex))
         try:
             yield

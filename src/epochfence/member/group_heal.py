@@ -22,7 +22,7 @@ class HealDriver:
         self._stop_ranks(restores_initial_state)
 
     def _stop_ranks(self, restores_initial_state: bool) -> None:
-        """End any step or heal, and ask where each rank then is."""
+        """End any step or heal, and request each rank's position."""
         self._is_started = False
         self._newest_target: StepValue | None = None
         self._target: StepValue | None = None

@@ -31,7 +31,8 @@ from epochfence.protocol.service_messages import (
 
 MIN_VERIFIED_COMPUTE_SECONDS = 0.05
 MAX_VERIFICATION_SHARE = 0.2
-"""Of the all-reduce's duration. It bounds the cost where memory, not the network, limits that."""
+"""The limit of a checksum's duration, relative to the all-reduce's. It bounds the slowdown of an
+all-reduce that is limited by memory bandwidth."""
 
 
 class Stage(Enum):

@@ -1,4 +1,4 @@
-"""The three places in which a rank's work runs, and the ordering between them.
+"""The threads that run a rank's work, and the ordering between them.
 
 The training thread alone changes the state. One state thread reads it while user code runs. A pool
 hashes and writes what is not part of the state.

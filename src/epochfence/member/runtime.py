@@ -66,7 +66,7 @@ class MemberRuntime:
 
     def _run_loop(self) -> None:
         try:
-            with self._watchdog.exit_lock.hold():
+            with self._watchdog.exit_lock.hold_mutex():
                 self._loop.run_until_complete(self._task)
         except asyncio.CancelledError:
             # Transports close in the next iteration.

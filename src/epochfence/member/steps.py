@@ -14,7 +14,7 @@ class Step:
     contributor_count: int
     """The groups that contribute to this step, as the current epoch plans it."""
     consumed_batch_count: int
-    """The batches in all earlier steps."""
+    """The batches in all earlier steps, and in the jobs that this one continues."""
 
 
 @dataclass(frozen=True, slots=True)

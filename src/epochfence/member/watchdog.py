@@ -2,7 +2,7 @@
 
 A thread cannot do this, since it needs the GIL. The member's event loop writes to the watchdog on
 every heartbeat. When those writes stop although the member is not stopped, the watchdog sends
-KeepAlive messages in its place. When the member dies, it sends ProcessExited.
+KeepAlive messages instead. When the member dies, it sends ProcessExited.
 """
 
 import os

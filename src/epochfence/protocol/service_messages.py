@@ -229,7 +229,7 @@ class Refusal(Message, frozen=True):
 
 
 class Ping(Message, frozen=True):
-    """Sent periodically by the service to leaders, and by leaders to ranks."""
+    """Sent by the service to leaders, and by leaders to ranks; less often while steps are saved."""
 
     stall_reason: str | None = None
 
@@ -266,7 +266,7 @@ class Exclude(Message, frozen=True):
     restores_initial_state: bool = False
     """No group holds a whole initial state, so each rank returns to its own."""
     saved_step: int | None = None
-    """The service's. After a recovery it may be one below what an earlier term announced."""
+    """The service's saved step. After a recovery it may be one below an earlier term's."""
 
 
 class OpenTransfer(Message, frozen=True):

@@ -67,7 +67,7 @@ class Status(Message, frozen=True, omit_defaults=False):
     min_replicas: int
     contributor_count: int
     batch_count: int
-    """The batches in all saved steps."""
+    """The batches in all saved steps, and in the jobs that this one continues."""
     checkpoint_step: int | None
     step_seconds: float | None
     """The median of the recent intervals between saved steps."""

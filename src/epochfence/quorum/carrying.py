@@ -1,4 +1,4 @@
-"""Keeps a step that the survivors of a loss have already applied, which spares a computation."""
+"""Keeps a step that the survivors of a loss have already applied, which saves a computation."""
 
 from epochfence.protocol.records import CarriedStep
 from epochfence.protocol.schedule import get_batch_indexes

@@ -146,7 +146,7 @@ class QuorumMachine:
         if reason != self._ping[1]:
             state.add_notice(f"stalled: {reason}" if reason else "no longer stalled")
         self._ping = (state.now, reason)
-        # A recent commit's directive stands for the ping of a member that knows the reason.
+        # A recent commit's directive replaces the ping of a member that knows the reason.
         announcement = (reason, state.term, state.directory_version)
         is_implied = announcement == self._announcement and bool(
             state.commit_times and state.now - state.commit_times[-1] < PING_SECONDS / 2

@@ -104,7 +104,7 @@ def _get_earliest_change(state: JobState, members: list[Group]) -> float:
     if state.epoch and state.acknowledgements and state.retry_at is None:
         lost = set(state.epoch.groups).difference(group.id for group in members)
         if lost and lost.issubset(state.acknowledgements):
-            # The step can still be saved, which spares the survivors a rollback.
+            # The step can still be saved, which avoids a rollback of the survivors.
             deadline = state.losses.get_deadline(LAST_COMMIT_SECONDS, LAST_COMMIT_SECONDS)
             earliest = max(earliest, deadline)
     if len(members) < state.settings.min_replicas and any(

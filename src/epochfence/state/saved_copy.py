@@ -15,7 +15,7 @@ PIN_BUDGET_SLACK_BYTES = 64 << 20
 REFRESH_PERIOD_SAVES = 16
 """An unchanged chunk is copied this often, so that flipped bits do not accumulate."""
 MAX_RESERVED_FRACTION = 0.5
-"""Of the shard. Pins that need more allocate it when they are detached."""
+"""The limit of the pin reserve, relative to the shard. Pins allocate the rest when they detach."""
 
 
 class PinEvictedError(OSError):

@@ -1,4 +1,4 @@
-"""Finds the state that an optimizer will create, by stepping a copy on stand-in parameters."""
+"""Finds the state that an optimizer will create, by stepping a copy on trial parameters."""
 
 import copy
 import inspect
@@ -71,8 +71,8 @@ def _resize_state(state: dict[str, Any], source: Tensor, target: Tensor) -> dict
 def _run_trial_step(
     optimizer: Optimizer, group: dict[str, Any], parameter: Tensor, existing: dict[str, Any]
 ) -> dict[str, Any]:
-    stand_in = torch.ones_like(parameter).requires_grad_()
-    stand_in.grad = torch.ones_like(parameter)
+    trial_parameter = torch.ones_like(parameter).requires_grad_()
+    trial_parameter.grad = torch.ones_like(parameter)
     probe = object.__new__(type(optimizer))
     attributes: dict[str, Any] = {
         name: OrderedDict() if name.endswith("_hooks") else value
@@ -80,10 +80,10 @@ def _run_trial_step(
         if name != "step"  # A scheduler's wrapper, which is bound to `optimizer`.
     }
     options = {key: value for key, value in group.items() if key != "params"}
-    attributes["param_groups"] = [{**options, "params": [stand_in]}]
-    attributes["state"] = defaultdict(dict, {stand_in: copy.deepcopy(existing)})
+    attributes["param_groups"] = [{**options, "params": [trial_parameter]}]
+    attributes["state"] = defaultdict(dict, {trial_parameter: copy.deepcopy(existing)})
     vars(probe).update(attributes)
-    address = get_local_tensor(stand_in).data_ptr()
+    address = get_local_tensor(trial_parameter).data_ptr()
     guard: AbstractContextManager[object] = nullcontext()
     if is_distributed(parameter):
         guard = _CollectiveGuard()  # type: ignore[no-untyped-call]
@@ -93,11 +93,11 @@ def _run_trial_step(
     except Exception as error:
         reason = f"a trial step on a parameter of shape {list(parameter.shape)} failed: {error}"
         raise create_refusal(optimizer, reason) from error
-    if get_local_tensor(stand_in).data_ptr() != address:
+    if get_local_tensor(trial_parameter).data_ptr() != address:
         raise create_refusal(optimizer, "its step reallocates parameters")
     for name, value in attributes.items():
         if getattr(probe, name) is not value and not name.startswith("_warned"):
             reason = f"its step changes attribute {name!r}, which is not in state or param_groups"
             raise create_refusal(optimizer, reason)
-    state: dict[str, Any] = probe.state[stand_in]
+    state: dict[str, Any] = probe.state[trial_parameter]
     return state

@@ -144,7 +144,8 @@ class Replica:
     ) -> BatchLoader:
         """Return a loader of `batch_size` samples per rank. `options` go to the DataLoader.
 
-        `first_batch_index` skips the batches that an earlier job has consumed.
+        `first_batch_index` is an offset that is added to every batch index. To continue an earlier
+        job, use the `batch_position` setting instead.
         """
         if isinstance(dataset, IterableDataset) or not hasattr(dataset, "__len__"):
             raise ConfigurationError(
