@@ -9,16 +9,24 @@ import errno
 import mmap
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 _PTHREAD_PROCESS_SHARED = _PTHREAD_MUTEX_ROBUST = 1
 _ATTRIBUTE_BYTES = 64
-_libc = ctypes.CDLL(None)
+_MFD_CLOEXEC = 1
+_libc = ctypes.CDLL(None, use_errno=True)
 
 
 def _check_result(error_number: int) -> None:
     if error_number:
         raise OSError(error_number, os.strerror(error_number))
+
+
+def create_memory_file(name: str) -> int:
+    """Return the descriptor of an empty file. conda's Python has no `os.memfd_create`."""
+    descriptor: int = _libc.memfd_create(name.encode(), _MFD_CLOEXEC)
+    _check_result(ctypes.get_errno() if descriptor < 0 else 0)
+    return descriptor
 
 
 class ExitLock:
@@ -41,16 +49,18 @@ class ExitLock:
 
     @contextmanager
     def hold_mutex(self) -> Iterator[None]:
-        _check_result(_libc.pthread_mutex_lock(self._mutex))
-        try:
-            yield
-        finally:
-            _libc.pthread_mutex_unlock(self._mutex)
+        with memoryview(self._memory):  # Keeps `close` from unmapping a held mutex.
+            _check_result(_libc.pthread_mutex_lock(self._mutex))
+            try:
+                yield
+            finally:
+                _libc.pthread_mutex_unlock(self._mutex)
 
     def wait_for_holder(self) -> bool:
         """Wait until the lock is free. Return whether its holder died instead of releasing it."""
         return bool(_libc.pthread_mutex_lock(self._mutex) == errno.EOWNERDEAD)
 
     def close(self) -> None:
-        """Unmap the lock, which no thread of this process may hold."""
-        self._memory.close()
+        """Unmap the lock, unless a thread of this process still holds it."""
+        with suppress(BufferError):
+            self._memory.close()

@@ -17,7 +17,7 @@ from pathlib import Path
 import msgspec
 
 from epochfence.errors import RefusedError
-from epochfence.member.exit_lock import ExitLock
+from epochfence.member.exit_lock import ExitLock, create_memory_file
 from epochfence.protocol.framing import encode_frame
 from epochfence.protocol.handshake import Channel
 from epochfence.protocol.records import Address, Record
@@ -44,7 +44,7 @@ class Watchdog:
         self._token = token
         self._socket, child_socket = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         register_socket(self._socket).setblocking(False)
-        with child_socket, open(os.memfd_create("epochfence-exit-lock"), "rb") as lock_file:
+        with child_socket, open(create_memory_file("epochfence-exit-lock"), "rb") as lock_file:
             self.exit_lock = ExitLock.create(descriptor := lock_file.fileno())
             self._process = subprocess.Popen(
                 [sys.executable, "-P", "-m", __name__, str(os.getpid()), str(descriptor)],
