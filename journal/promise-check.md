@@ -1,6 +1,7 @@
 # The independent promise check
 
-The checker wrote none of the code, and used only the public interface.
+The checkers are models that wrote none of the code. Their jobs used only the public interface.
+[The check of version 0.2.0](#the-check-of-version-020) has the current verdicts.
 
 ## What is promised
 
@@ -13,7 +14,7 @@ The checker wrote none of the code, and used only the public interface.
 | P5 | No step below the minimum or without the service; progress within 60 s. | The groups that applied each step, and the longest time without a step. |
 | P6 | Learners disturb nobody, and no process exits for another's fault. | Exit codes and exceptions; jobs in which only a learner is killed. |
 | P7 | Saved steps survive total kills and lost disks. | The same recomputation across those faults. |
-| P8 | No batch is used twice or skipped. | The batches of all saved steps, except the documented tail. |
+| P8 | No batch is used twice or skipped. | The batches of all saved steps, except the documented tail. Each export's batch position, and the batches of the jobs that continue it. |
 | API | Ranks get the same steps. `iter_steps` ends on its step. Late members and drains exit cleanly. | A blocking exchange between ranks in each step; exits. |
 
 ## Method
@@ -62,10 +63,10 @@ wrong step, and it reports that. Three errors in the harness gave false alarms a
 it took the time of a replay for that of the first update, forgot its own kills, and rejected the
 replay of a saved step after a flip had reached the saved copy.
 
-Not covered: power loss that drops unsynced writes, faults on the connections between members,
-clock jumps, full disks and large states.
+Not covered: power loss that drops unsynced writes, partitions between members, clock jumps and
+full disks. The check of version 0.2.0 added large states and resets between members.
 
-## Defects
+## Defects up to 4c5b8a6
 
 No saved step was lost or forked, and no batch was repeated or skipped.
 
@@ -84,12 +85,12 @@ No saved step was lost or forked, and no batch was repeated or skipped.
 | P2 | Step 0 mixed the ranks of two initial states after an interrupted copy. | random jobs | fixed, verified |
 | API | A finished learner lingers as a source of a step that it cannot serve. | random jobs | fixed, verified |
 | P5 | A group whose `compute_summand` still hung was readmitted at once. | a regression test | fixed, verified |
-| P5 | If the initial source dies while all others are partly copied, no whole initial state is left. | review of the step 0 fix | documented limit; a restart ends it, verified |
+| P5 | If the initial source dies while all others are partly copied, no whole initial state is left. | review of the step 0 fix | fixed in 3fc94a9, verified |
 | P5 | A carried step whose only witness had a flipped bit stalled the job, and `recover --force` was refused. | seed 8013 | documented limit; the force works, verified |
 | P6 | A service that recovered one step behind adopted transfers on the carried step, and the learners crashed. | seed 8030 | fixed, verified |
 | P1 | The status showed a lower saved step at the second start after the service lost its disk. | seed 9057 | fixed, verified |
 | none | The status showed the previous epoch for 2 s after the service lost its disk. No number was reused. | seed 9097 | behaviour unchanged |
-| API | If the service restarts after most groups have finished and exited, a late member waits for their reports. | seed 9521 | open |
+| API | If the service restarts after most groups have finished and exited, a late member waits for their reports. | seed 9521 | documented limit |
 
 ## Regression tests
 
@@ -132,3 +133,92 @@ float64 with a bound of 1e-8, which is stricter than both.
 The bound is four orders of magnitude below the smallest error, but only seven times the largest
 correct distance, so a correct run may exceed it. The plain loop uses the batches that the job
 recorded, so the script checks the arithmetic of P1, not P8.
+
+## The check of version 0.2.0
+
+A third checker repeated the general jobs and added four profiles.
+
+| Profile | Faults and checks |
+|---|---|
+| Carried steps | Uneven compute times. A group is killed, frozen, cut off or wiped inside `apply_update`, often with a flipped bit in it or in a survivor, and with up to two more faults within 0.3 s. |
+| Start-up | Distinct initial states, and ranks that copy at different rates. The source of step 0 fails up to three times, and stays absent if the job can start without it. |
+| Chains | Three jobs, each from a random export of the one before, with other numbers of groups. |
+| Large states | 20 to 60 MB per rank, most with constant, sparsely changing, periodic and strided tensors. |
+
+Every export, from a running job or from the disks of a finished or killed one, is compared with the
+recomputed state and the exact set of consumed batches.
+
+| Code | Jobs | Faults | Saved steps | Defects | Documented limits |
+|---|---|---|---|---|---|
+| 74eac80, general jobs only | 99 | 1,567 | 19,428 | | |
+| 52978e9 | 64 | 1,246 | 4,263 | | 30009 |
+| 1823bbc | 97 | 1,660 | 6,911 | 31073 | 31045, 31065 |
+| 508ac70 | 149 | 2,673 | 9,741 | 32083 | 32017, 32087, 32092 |
+| 8c420f0 | 155 | 2,624 | 10,720 | | 33027 |
+| 2d556ff | 355 | 6,836 | 24,465 | | 34007, 34014, 35032 |
+| f9a4932 | 105 | 1,745 | 7,564 | | 37003, 37067 |
+
+The 34 scripted scenarios all ran on f9a4932. The jobs reached the rare paths: a step was kept after
+449 losses in `apply_update` and aborted after 1,468. With a flipped bit in the lost group, 529 were
+aborted and 20 kept. Ranks returned to their own initial state 423 times. After the source's last
+failure, step 1 was saved in a median of 6 s and at most 24 s. Of 1,749 exports, 446 had pending
+batches, and 217 jobs continued one.
+
+| Documented limit | Seeds |
+|---|---|
+| Corrupt weights, and the service and a group fail before the step is saved. **A wrong step is saved.** | 30009, 31045, 32087, 32092, 33027, 34007, 37003, 37067 |
+| The only surviving acknowledgement comes from corrupt weights. | 34014, 35032 |
+| SIGTERM releases a rank alone. | 31065 |
+| The service restarts after a group has finished. | 32017 |
+
+The first limit is frequent only because the profile aims three faults at one step. Its window lasts
+until the step is saved, so it includes a stall. The recomputation of those jobs ends at that step.
+
+### Verdicts at f9a4932
+
+| Promise | Verdict |
+|---|---|
+| P1, P2 | Held within the documented limits, after two fixes. |
+| P3 | Held, by indirect evidence. |
+| P4, P6 | Held in every job. |
+| P5 | Violated by the last defect below. Otherwise held within the limits, after one fix. |
+| P7, P8 | Held in every random job, also across exports, and in the scenarios after one fix. |
+| API | Held within the documented limits. |
+
+### Defects
+
+| Promise | Defect | Found by | Outcome |
+|---|---|---|---|
+| P1 | A flipped bit in a tensor that `apply_update` overwrites gave a wrong step, even if the second checksum had detected it. | review | fixed in 7e41697, verified; a limit for groups without that checksum |
+| P8 | A saved step 0 lost its batch position with the service's disk. | review | fixed in 7e41697, verified |
+| P5 | A corrupt saved copy on the last running group stalled the job indefinitely. It is also in 6148bb5. | seed 31073 | fixed in 3e5ec25, verified |
+| P1 | A recovery skipped the check of retained gradients, and saved a wrong step. It is also in 6148bb5. | seed 32083 | fixed in 3e5ec25, verified |
+| P5 | An epoch that carries a step counted the lost contributor as a voter, so a hung group was never removed. | a scripted scenario, in one of three runs | open at f9a4932; counting only members ends the stall, verified on a copy |
+
+The last defect needs the lost group to return after the next epoch has started. The first script
+for it restarted that group too early, and passed without the fix.
+
+The check can fail. With the carry rule, the pending batches or the return to the initial state
+removed from the product, it flagged 2 of 11 jobs, 1 of 8 chains and 3 of 12 jobs. It had three errors:
+
+- In seed 30027 it rejected the commands that a rank still runs after a failed rollback. None of
+  their results was saved.
+- One scenario killed the only disk of a job with a minimum of 1.
+- One scenario loaded an export with other tensors.
+
+### Independent model review of the changed tests
+
+| Change | At least as strict? |
+|---|---|
+| The liveness check no longer restarts a group whose initial state is mixed. | Stricter. |
+| A carried step's contributors come from the epoch that reduced it. | Stricter: one assignment is accepted, where any with equal bytes was. Reassigning a carried step's batches fails seeds 0, 5 and 10. |
+| `REGRESSION_SEEDS` is removed. | Stricter. Each of the 15 defects has a test that fails with its fix reverted: 11 scripted ones, and 4 mutations that the simulator must find. |
+| Three abort tests and `test_applied_steps` pass `applied_steps=abort`. | Equal: that was their default. `test_carried_steps.py` covers the new default. |
+| `test_carried_steps.py` expects what the group's commands say about verification. | Weaker in one respect: if the slowest group verifies, no case has an unverified loss. The simulator's mutations cover that rule. |
+| A claim on step 0 is refuted by reports, not by a failed heal. | Stricter. Of 30,000 seeds before that fix, one replaced a saved step 0; it passes with the fix. |
+
+The simulator hardly tested the new default. It flipped a bit after the gradient had read the state,
+so 3,000 seeds missed five of six mutations of the rules for verified steps, and found the sixth only
+in step 1. It now flips at the start of a computation. Three mutations are found that way, and three
+have scripted tests. The checker proposed that change and two of those tests, so its review of them
+is not independent.
