@@ -213,7 +213,28 @@ def is_checkpoint_copied_after_the_head_has_failed() -> bool:
     return checkpoints.select_snapshot(job.state, learner) == COMMIT.checkpoint
 
 
+def is_hung_group_removed_from_a_carried_step() -> bool:
+    """The step's contributors 2 and 3 are lost. Group 1 waits, and group 0 only heartbeats."""
+    job = ScriptedJob()
+    state = job.state
+    job.run_until(lambda: state.is_recovered, lambda: None)
+    for group in GROUPS:
+        job.send_message(group, messages.GradientVerified(*state.attempt_order))
+    job.acknowledge_step(1)
+    for group in (2, 3):
+        job.disconnect_group(group)
+        job.machine.handle_death(group, group, job.now)
+    job.run_until(lambda: state.epoch.groups == (0, 1), lambda: None)
+    assert state.epoch.carried
+    job.acknowledge_step(1)
+    job.connected.remove(0)
+    return job.run_until(
+        lambda: state.groups[0].is_hung, lambda: job.send_message(0, messages.Heartbeat(FINAL_STEP))
+    )
+
+
 REVERTED_FIXES = {
+    is_hung_group_removed_from_a_carried_step: (detector._remove_hung_groups, "voters &= ", ""),
     is_unverified_retained_gradient_refused_after_a_recovery: (
         commit.try_commit,
         "_is_carried_from_another_attempt(state)",

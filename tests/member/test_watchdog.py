@@ -6,6 +6,8 @@ import os
 import pytest
 from jobs.trainer import Trainer
 
+from epochfence.member.watchdog import Watchdog
+
 
 class SocketKeepingTrainer(Trainer):
     """Its sockets outlive it, as they do while the kernel frees a large address space."""
@@ -30,3 +32,12 @@ def test_dead_member_is_removed_while_its_sockets_are_open(start_job, rank):
     job.wait_for_more_steps(20)  # Spans a heartbeat, which names the receiver to the watchdog.
     job.kill(node)
     assert f"lost rank {rank}" in job.wait_for_groups([0, 1]).group_details[2].detail
+
+
+def test_watchdog_starts_without_os_memfd_create(monkeypatch):
+    """conda's builds of Python lack it."""
+    monkeypatch.delattr(os, "memfd_create", raising=False)
+    watchdog = Watchdog("")
+    with watchdog.exit_lock.hold_mutex():
+        watchdog.close()  # As after an interrupt; unmapping the held mutex would crash.
+    assert watchdog._process.returncode is not None

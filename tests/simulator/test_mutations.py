@@ -49,16 +49,16 @@ MUTATIONS = {
         "    if directive.discards_gradients:\n",
         "    if False:\n",
         ("P1", "P5"),
-        46,
+        41,
     ),
     "trust the gradients of an aborted attempt": Mutation(
-        commit.try_commit, "_are_retained_gradients_verified(state)", "True", ("P1",), 135
+        commit.try_commit, "_are_retained_gradients_verified(state)", "True", ("P1",), 129
     ),
     "carry a step with an unverified gradient": Mutation(
-        carrying._find_unverified_contributors, "== AppliedSteps.CARRY", "", ("P1",)
+        carrying._find_unverified_contributors, "== AppliedSteps.CARRY", "", ("P1",), 56
     ),
     "carry a step on an earlier attempt's verification": Mutation(
-        carrying._find_unverified_contributors, "!= order", "is None", ("P1",)
+        carrying._find_unverified_contributors, "!= order", "is None", ("P1",), 180
     ),
     "carry a step with an unverified survivor": Mutation(
         carrying.resolve_applied_step, "== 1 and all(", "== 1 or False and all(", ("P1",), 879
@@ -68,7 +68,7 @@ MUTATIONS = {
         "self._context.broadcast_command(command)",
         "pass",
         ("P1", "P5"),
-        56,
+        41,
     ),
     "admit without a checksum match": Mutation(
         group_heal.HealDriver.get_checksums,
@@ -146,7 +146,7 @@ MUTATIONS = {
         "self._context.broadcast_command(ranks.CancelReduce())",
         "pass",
         ("P1",),
-        1112,
+        161,
     ),
     "keep the initial state of a silent member": Mutation(
         initial_state.choose_initial_state,

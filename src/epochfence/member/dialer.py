@@ -15,7 +15,7 @@ from epochfence.protocol.service_messages import FromService, Hello, Refusal
 from epochfence.protocol.sockets import connect_async, get_family, resolve_address
 
 FIRST_RETRY_SECONDS = 0.02
-MAX_RETRY_SECONDS = 0.3
+MAX_RETRY_SECONDS = 0.15
 DUPLICATE_TIMEOUT_SECONDS = 5.0
 MAX_HANDSHAKE_REFUSALS = 3
 RESOLVE_TIMEOUT_SECONDS = 10.0

@@ -9,6 +9,7 @@ LOG_SHARD_RATIO = 8
 """A checkpoint is due once the log is this many times the shard and at least MIN_LOG_BYTES."""
 MIN_LOG_BYTES = 64 << 20
 MIN_CHECKPOINT_STEPS = 8
+MAX_REPAIR_DELAY_SECONDS = 0.5
 RETENTION_DELAY_SECONDS = 5.0
 MAX_RETAINED_INTERVALS = 8
 MIN_LEARNER_STEPS = 256
@@ -96,7 +97,12 @@ def advance_checkpoints(state: JobState) -> None:
                 end_write(state, group, is_written=False)
     if state.checkpoint and state.commit and not state.causes and not state.checkpoint_write:
         log_length = state.saved_step - state.checkpoint.step
-        if state.needs_repair or log_length >= _get_checkpoint_interval(state):
+        # A repair's writes would delay the syncs of the step that the epoch change has held up.
+        is_repair_due = state.needs_repair and (
+            state.commit.epoch == state.epoch_number
+            or state.has_reached(state.epoch_started_at + MAX_REPAIR_DELAY_SECONDS)
+        )
+        if is_repair_due or log_length >= _get_checkpoint_interval(state):
             start_checkpoint(state)
 
 

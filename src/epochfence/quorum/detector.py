@@ -71,6 +71,7 @@ def _remove_hung_groups(state: JobState, members: list[Group], waiting: set[int]
     acknowledged, step = set(state.acknowledgements), state.saved_step + 1
     # Spares compute nothing and always wait, so they say nothing about the job's speed.
     voters = set(get_batch_indexes(state.epoch.schedule, step) if waiting or acknowledged else ())
+    voters &= {group.id for group in members}  # A carried step also names lost groups.
     if len(voters) < 2:
         voters = {group.id for group in members}
     # Once the all-reduce has ended for most, a group that is still in it is the one that lags.

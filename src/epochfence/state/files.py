@@ -134,6 +134,8 @@ def read_at(descriptor: int, offset: int, views: Sequence[memoryview]) -> None:
 
 def delete_incrementally(path: Path) -> None:
     """Delete `path` if it exists. Freeing many blocks at once delays every sync on that disk."""
+    if not os.access(path, os.W_OK):
+        path.unlink(missing_ok=True)
     with suppress(FileNotFoundError), open_descriptor(path, os.O_WRONLY) as descriptor:
         path.unlink()
         if (status := os.fstat(descriptor)).st_nlink:

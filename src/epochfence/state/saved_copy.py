@@ -182,6 +182,9 @@ class SavedCopy:
         if content is not None:
             content.chunks.clear()
 
+    def discard_content(self) -> None:
+        self._invalidate_content(set())
+
     def _revoke_staging(self) -> None:
         if isinstance(self.content, Staging):
             self.content.revoke_writers()
@@ -221,6 +224,6 @@ class SavedCopy:
         for pin in self._get_pins():
             pin.release()
         self._revoke_staging()
-        self._invalidate_content(set())
+        self.discard_content()
         self.data = memoryview(b"")
         self.reserve_pin_memory(0)

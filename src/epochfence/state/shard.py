@@ -66,7 +66,8 @@ class Shard:
         """Forget a corrupt saved copy, so that the next save rewrites every chunk."""
         with self._lock:
             if self._is_saved:
-                self._is_saved, self._saved.content = False, None
+                self._is_saved = False
+                self._saved.discard_content()
 
     def restore(self) -> bool:
         """Make the live arrays equal the position. On failure the position becomes invalid."""
