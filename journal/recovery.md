@@ -113,3 +113,7 @@ Since that defect needed faults in the first second, a scratch run of 50,000 see
 step that a learner was replaying, and counted the learner as a holder of the older step. Its pin
 then failed; an admission in its place would have reduced a gradient of the wrong state, until the
 checksums differed. A learner whose target is beyond the recovered step now stops and reports again.
+
+A later run of 200,000 seeds failed twice (18790, 181063). A drain recorded the head as a group's
+position after its session had ended, and the group's next incarnation inherited it until its own
+report arrived. A report now clears the position.

@@ -23,7 +23,15 @@ from epochfence.protocol.records import (
     TransferRecord,
 )
 from epochfence.protocol.schedule import get_batch_index
-from epochfence.quorum import boundary, carrying, checkpoints, commit, detector
+from epochfence.quorum import (
+    boundary,
+    carrying,
+    checkpoints,
+    commit,
+    departures,
+    detector,
+    sessions,
+)
 from epochfence.quorum.effects import Send
 from epochfence.quorum.machine import QuorumMachine
 from epochfence.quorum.model import Hold
@@ -233,7 +241,22 @@ def is_hung_group_removed_from_a_carried_step() -> bool:
     )
 
 
+def is_position_of_a_drained_incarnation_forgotten() -> bool:
+    """The drain took place after the group's session had ended."""
+    job = ScriptedJob()
+    job.run_until(lambda: job.state.is_recovered, lambda: None)
+    job.disconnect_group(3)
+    departures.start_leaving(job.state, job.state.groups[3], "was drained")
+    job.report_group(3, is_member=False)
+    return not job.state.is_at_head(job.state.groups[3])
+
+
 REVERTED_FIXES = {
+    is_position_of_a_drained_incarnation_forgotten: (
+        sessions.handle_report,
+        "None, False, None",
+        "None, False, group.position",
+    ),
     is_hung_group_removed_from_a_carried_step: (detector._remove_hung_groups, "voters &= ", ""),
     is_unverified_retained_gradient_refused_after_a_recovery: (
         commit.try_commit,

@@ -169,7 +169,8 @@ def handle_report(state: JobState, group: Group, report: Report) -> None:
         epoch = state.reported_epochs.setdefault(epoch.order, epoch)
     report = replace(report, membership=replace(report.membership, epoch=epoch))
     group.report, group.addresses, group.final_step = report, report.addresses, report.final_step
-    group.leaving_since, group.has_left = None, False
+    # A drain may have recorded a position after the previous session had ended.
+    group.leaving_since, group.has_left, group.position = None, False, None
     group.heard_at = max(group.heard_at, state.now)
     state.reports[group.id] = report
     state.has_new_reports = True
