@@ -1,7 +1,7 @@
 """Data that earlier releases stored opens whole. `stored_data/create_archive.sh` describes it."""
 
+import shutil
 import sys
-import tarfile
 from contextlib import closing
 from pathlib import Path
 
@@ -23,8 +23,7 @@ EXPORTED_STEP, LAST_STEP, RESUMED_STEP = 5, 9, 14
 
 @pytest.fixture(params=["version-0.1.0.tar.xz"])
 def directory(request, tmp_path) -> Path:
-    with tarfile.open(Path(member.__file__).with_name(request.param)) as archive:
-        archive.extractall(tmp_path, filter="data")
+    shutil.unpack_archive(Path(member.__file__).with_name(request.param), tmp_path)
     return tmp_path
 
 

@@ -151,4 +151,5 @@ def test_verification_discards_the_gradient_of_a_tensor_that_the_update_repairs(
     job.wait_until(lambda status: status.epoch > epoch)
     status = job.wait_for_groups(job.all_groups)
     assert "computed on a corrupt state on rank 1" in status.group_details[2].detail
+    assert status.counters["checksum_mismatches"] == 1
     job.check_saved_steps()

@@ -214,9 +214,9 @@ class GroupMachine:
         self.context.joined_ranks = self.ranks.get_ranks()
         self.context.final_step = self.ranks.get_final_step()
 
-    def _break_group(self, reason: str) -> None:
+    def _break_group(self, reason: str, *, is_checksum_mismatch: bool = False) -> None:
         context = self.context
-        self._close_session(messages.GroupBroken(reason))
+        self._close_session(messages.GroupBroken(reason, is_checksum_mismatch))
         self._is_broken = True
         context.broadcast_command(ranks.CancelReduce())
         if isinstance(self.role, HealDriver) and (transfer := self.role.transfer):
@@ -381,7 +381,8 @@ class GroupMachine:
                 self._break_group(f"has a corrupt saved copy on rank {rank}")
             case ranks.StateVerified(is_intact=False) if isinstance(self.role, StepDriver):
                 # The update may overwrite the corrupt bytes, and then no checksum would differ.
-                self._break_group(f"computed on a corrupt state on rank {rank}")
+                reason = f"computed on a corrupt state on rank {rank}: its checksum changed"
+                self._break_group(reason, is_checksum_mismatch=True)
             case _ if self.role and not self._is_broken:
                 self.role.handle_reply(rank, reply)
         self._advance_role()

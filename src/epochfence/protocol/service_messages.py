@@ -197,6 +197,7 @@ class GroupBroken(Message, frozen=True):
     """The last message of a session whose group lost a rank or cannot sync its memory."""
 
     reason: str
+    is_checksum_mismatch: bool = False
 
 
 class Superseded(Message, frozen=True):

@@ -254,6 +254,7 @@ class QuorumMachine:
                 departures.start_leaving(state, group, "left the job")
             case messages.GroupBroken():
                 assert group.connection is not None
+                state.counters[Counter.CHECKSUM_MISMATCHES] += message.is_checksum_mismatch
                 state.effects.append(Close(group.connection))
                 sessions.close_session(state, group)
                 sessions.end_incarnation(state, group, message.reason)
