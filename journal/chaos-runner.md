@@ -84,3 +84,31 @@ reported as defects of the healing code. The original has to be run again after 
 
 A partition also used to spare the watchdog's heartbeats. `gray-partition-holding-gil` fails without
 their route through the proxy (no removal), and passes with it.
+
+## Independent model review of `gray-diverged`
+
+By a model that wrote neither the scenarios nor the change (00d6331). The scenario failed under the
+default `applied_steps = "verified"`, because the second checksum found the flipped bit first.
+
+| Product | `gray-diverged` | `gray-diverged-verified` | The same, with the exact cause |
+|---|---|---|---|
+| Unchanged | 6 of 6 pass | 7 of 7 pass | 14 of 14 pass |
+| No comparison between groups | 3 of 3 fail | 4 of 4 pass | Not run |
+| Second checksum always reports an intact state | Not run | **6 of 6 pass** | 2 of 2 fail |
+| Failed verification is not counted | Not run | 4 of 4 fail | Not run |
+
+- **The old test was wrong under the new default.** Timing decides which checksum finds the bit, and
+  whether the group needs a transfer. The missing count was a real defect, and the change fixes it.
+- **`gray-diverged` is accepted.** Its fault and expectations are unchanged, and `abort` was its default.
+- **`gray-diverged-verified` is not accepted as committed.** The comparison also satisfies
+  `group 2 .*checksum`, so it passes without the second checksum. It needs the exact cause:
+  `causes = ["group 2 computed on a corrupt state on rank 1"]`.
+- **No hidden safety defect was found.** A group that returns without a transfer has restored its
+  saved copy and checked its checksum. The checker passed in every run of the unchanged product,
+  including 7 with the new scenario's expectations under the default, which no scenario flips a bit in.
+- **Dropping `removals = 1` is accepted, but the runner's figure is defective.** It omits a group
+  that one epoch change removes and readmits without a transfer, contrary to `docs/chaos.md`.
+  So `removals = 0` and `removed_groups` can miss a wrong removal in other scenarios. Count
+  those removals, then expect `removed_groups = [2]` here.
+- The description of `checksum_mismatches` in `metrics.py` and `docs/monitoring.md` still names
+  only differences between groups.
