@@ -251,7 +251,27 @@ def is_position_of_a_drained_incarnation_forgotten() -> bool:
     return not job.state.is_at_head(job.state.groups[3])
 
 
+def is_peer_of_a_group_that_receives_nothing_spared() -> bool:
+    """The timeout of their link expires shortly before group 0 counts as silent."""
+    job = ScriptedJob()
+    job.run_until(lambda: job.now > 3, lambda: None)
+    job.connected.remove(0)
+    silent_at = job.now + job.state.settings.link_timeout - 0.75
+
+    def send_heartbeat() -> None:
+        fields = {"is_service_silent": job.now > silent_at, "unreachable": (1,)}
+        job.send_message(0, messages.Heartbeat(FINAL_STEP, NEXT_VALUE.step, **fields))
+
+    job.run_until(lambda: job.state.epoch != EPOCH, send_heartbeat)
+    return job.state.epoch.groups == (1, 2, 3)
+
+
 REVERTED_FIXES = {
+    is_peer_of_a_group_that_receives_nothing_spared: (
+        detector._remove_unreachable_groups,
+        "if state.suspects.isdisjoint(link)",
+        "",
+    ),
     is_position_of_a_drained_incarnation_forgotten: (
         sessions.handle_report,
         "None, False, None",

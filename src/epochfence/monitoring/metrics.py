@@ -15,7 +15,7 @@ COUNTER_DESCRIPTIONS = {
     "epochs": "Epochs started.",
     "aborted_attempts": "Attempts at a step that were aborted.",
     "removals": "Groups removed from an epoch after a failure.",
-    "checksum_mismatches": "Attempts whose checksums differed between groups.",
+    "checksum_mismatches": "Checksums that differed between groups or changed in a computation.",
     "rejected_gradients": "Non-finite gradients that were left out.",
     "stale_messages": "Messages rejected for an old epoch, attempt or session.",
     "refused_connections": "Connections refused for their token, version, job or identity.",

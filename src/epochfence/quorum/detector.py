@@ -119,10 +119,12 @@ def _remove_unreachable_groups(state: JobState, members: list[Group], waiting: s
         for peer in group.heartbeat.unreachable
         if group.id in waiting and peer in waiting
     }
-    oldest = min(state.unreachable_since.values(), default=state.now)
+    # A group that is about to be removed as silent explains its links, and spares their other ends.
+    links = [link for link in state.unreachable_since if state.suspects.isdisjoint(link)]
+    oldest = min((state.unreachable_since[link] for link in links), default=state.now)
     if state.now - oldest > state.settings.link_timeout * state.timeout_factor:
         _extend_timeouts(state)
-        remove_link_cover(state, dict.fromkeys(state.unreachable_since, "no data arrives"))
+        remove_link_cover(state, dict.fromkeys(links, "no data arrives"))
         state.unreachable_since.clear()
 
 

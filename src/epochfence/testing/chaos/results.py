@@ -41,6 +41,9 @@ def list_removals(report: Report, baseline: Baseline) -> list[int]:
     for previous, epoch in pairwise(report.epochs):
         if epoch.number > baseline.epoch:
             healed = {t.group for t in report.transfers if t.epoch == previous.number}
+            # A group that needs no transfer is named only by the epoch's cause.
+            if admitted := re.search(r"admitted groups? ([\d, ]+)", epoch.cause):
+                healed.update(map(int, admitted[1].split(",")))
             removals += [g for g in previous.groups if g not in epoch.groups or g in healed]
     return removals
 
