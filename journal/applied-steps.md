@@ -14,7 +14,7 @@ kills 0.02 to 0.07 s, and the target is 0.1 s. With 256 groups of 8 and 1 s of c
 
 | Option | Result |
 |---|---|
-| Abort | The default. Every saved gradient comes from a group whose checksum was compared. |
+| Abort | The first default. Every saved gradient comes from a group whose checksum was compared. |
 | Carry the step into the next epoch, as a recovery does | Built as `--applied-steps carry`. The survivors acknowledge the same bytes again and keep their speculative gradients. |
 | Carry, after each group has hashed its state a second time during the all-reduce | Safe, but a further 27 ms of memory traffic on the critical path of every step. Not built. |
 | Start no computation before the checksum is sent | About 35 ms on every step, to save 250 ms on a fifth of the crashes. Not built. |
@@ -30,3 +30,37 @@ hardware makes those two correlated. Wrong answers come before speed, so it is o
 misses the target for the longest stall. At 256 groups of 8 with a crash every 15 s, the longest
 stall was 1.15 and 1.47 s by default and 0.70 s with `carry`; the goodput did not differ measurably
 ([reference-deployment.md](reference-deployment.md)).
+
+## Verified steps
+
+A carried step is safe if each gradient in it is known to come from intact weights. So a group may
+checksum its state again during the all-reduce and tell the service; that is the default, `verified`.
+
+I hoped that the second checksum would hide behind the all-reduce. Peer workload, three runs each:
+
+| Second checksum | Step, ms | All-reduce, ms |
+|---|---|---|
+| None | 256-262 | 36-37 |
+| 8 threads | 278-284 | 47-52 |
+| 1, 2 or 3 threads | 272-281 | 37-55 |
+
+On loopback both are limited by memory, so it costs nearly its whole duration with any thread count.
+With 400 Mbit/s links on 16 machines it cost nothing (1.57 s against 1.59 s). A late crash loses, on
+average, only the length of the window, 58 ms, so paying 20 ms in every step is a bad trade. Groups
+therefore verify only if a checksum takes under a fifth of the all-reduce. A threshold of one half
+switched on and off by itself, since verifying lengthens the all-reduce that it is compared with.
+
+`always-verified` is the other design. On a noisy host, in 36 kills each, its stall at the removal was at
+most 0.23 s against 0.38 s, and its step took 301-329 ms against 275-283. It also finds a flipped bit
+in a tensor that the update overwrites, which no comparison between groups can.
+
+At 256 groups of 1, 88% of the gradients were verified. The one late crash among 19 was still
+aborted and cost 0.94 s; I did not find out which group was unverified. One unverified group without an
+acknowledgement is enough, so a job-wide decision would carry more steps than a decision per group.
+
+| Other change, alone | Gain |
+|---|---|
+| A single rank skips its speculative step if the abort arrives during the apply | 0.10 and 0.18 s instead of 0.3 s in two traced kills; only the first 15 ms of the window |
+| The repair checkpoint waits for the epoch's first commit | Time lost per kill and rejoin: 0.28 and 0.38 s to 0.15 and 0.07 s, on a disturbed machine |
+
+The kill stall of the peer workload did not improve overall; see [baseline.md](baseline.md).

@@ -39,3 +39,24 @@ the speculative computation; other kills stall 0.02 to 0.07 s.
 | Write the update after `apply_update`, not beside it | 269.7, 262.1, 263.5 to 268.3, 259.1, 262.6 ms |
 | No disk writes | 0 to 3 ms faster |
 | 2 hashing threads instead of 8 | 3 to 10 ms slower |
+
+## Version 0.2.0
+
+The baseline ran alternately with f9a4932, three times each; its host was the busier one in two runs.
+00d6331, which delays the repair checkpoint, ran three times on another host.
+
+| `peer_workload.py` | Baseline | f9a4932 | 00d6331 |
+|---|---|---|---|
+| Step, ms | 267 (264-277) | 258 (255-261) | 263 (262-267) |
+| Over the bare loop | 8.1% (5.3-9.0) | 4.5% (3.0-5.4) | 4.4% (4.2-5.1) |
+| Kill stall, s: median; max; over 0.1 s | 0.046; 0.31; 7 of 30 | 0.074; 0.35; 10 of 30 | 0.072; 0.32; 9 of 30 |
+| 1 GiB, transport alone, GB/s | 4.8 (4.3-5.5) | 5.9 (5.1-6.6) | |
+| 1 GiB in a job, GB/s | 0.86 (0.42-3.2) | 2.4 (1.5-3.1) | |
+| Its stall, s | 0.38 (0.30-0.81) | 0.14 (0.09-0.22) | |
+
+The median kill stall is 25 ms worse than the baseline's. It is the longest of about six steps, and
+mostly lies in the rejoin, not in the removal; I did not find the cause. Traces show commits that
+wait 20 to 50 ms for one member's sync on the shared disk. Goodput fell from 0.70 to 0.68 beside a
+step that was 7 ms longer on that host; the two versions' steps were equal when they alternated.
+
+Table C ran at 256 groups of 1 only, since a run at 256 x 8 did not fit the remaining machine time.

@@ -112,3 +112,16 @@ default `applied_steps = "verified"`, because the second checksum found the flip
   those removals, then expect `removed_groups = [2]` here.
 - The description of `checksum_mismatches` in `metrics.py` and `docs/monitoring.md` still names
   only differences between groups.
+
+All three requested changes were made: the exact cause, the count of readmitted groups with
+`removed_groups = [2]`, and the counter's description.
+
+## Two later failures
+
+`gray-partitions` once had 7 epochs instead of 6. The link timeout expired 90 ms before the group that
+received nothing counted as silent, so its healthy peer was removed first. Links of a suspected group
+now wait for that verdict; the scenario is unchanged.
+
+`storm-1000` once resumed after 1.10 s against its limit of 1 s, beside `storm-2048` and the promise
+check. Members now retry a restarted service within 0.15 s instead of 0.3 s; the scenario is unchanged.
+The next run took 0.89 s, with less load, so that gain is not measured alone.
