@@ -49,12 +49,12 @@ The baseline ran alternately with f9a4932, three times each; its host was the bu
 |---|---|---|---|
 | Step, ms | 267 (264-277) | 258 (255-261) | 263 (262-267) |
 | Over the bare loop | 8.1% (5.3-9.0) | 4.5% (3.0-5.4) | 4.4% (4.2-5.1) |
-| Kill stall, s: median; max; over 0.1 s | 0.046; 0.31; 7 of 30 | 0.074; 0.35; 10 of 30 | 0.072; 0.32; 9 of 30 |
+| Kill stall, s: median; max; over 0.1 s | 0.046; 0.31; 7 of 30 | 0.074; 0.35; 10 of 30 | 0.076; 0.32; 9 of 30 |
 | 1 GiB, transport alone, GB/s | 4.8 (4.3-5.5) | 5.9 (5.1-6.6) | |
 | 1 GiB in a job, GB/s | 0.86 (0.42-3.2) | 2.4 (1.5-3.1) | |
 | Its stall, s | 0.38 (0.30-0.81) | 0.14 (0.09-0.22) | |
 
-The median kill stall is 25 ms worse than the baseline's. It is the longest of about six steps, and
+The median kill stall is 30 ms worse than the baseline's. It is the longest of about six steps, and
 mostly lies in the rejoin, not in the removal; I did not find the cause. Traces show commits that
 wait 20 to 50 ms for one member's sync on the shared disk. Goodput fell from 0.70 to 0.68 beside a
 step that was 7 ms longer on that host; the two versions' steps were equal when they alternated.
