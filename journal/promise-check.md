@@ -193,7 +193,7 @@ until the step is saved, so it includes a stall. The recomputation of those jobs
 | P8 | A saved step 0 lost its batch position with the service's disk. | review | fixed in 7e41697, verified |
 | P5 | A corrupt saved copy on the last running group stalled the job indefinitely. It is also in 6148bb5. | seed 31073 | fixed in 3e5ec25, verified |
 | P1 | A recovery skipped the check of retained gradients, and saved a wrong step. It is also in 6148bb5. | seed 32083 | fixed in 3e5ec25, verified |
-| P5 | An epoch that carries a step counted the lost contributor as a voter, so a hung group was never removed. | a scripted scenario, in one of three runs | open at f9a4932; counting only members ends the stall, verified on a copy |
+| P5 | An epoch that carries a step counted the lost contributor as a voter, so a hung group was never removed. | a scripted scenario, in one of three runs | fixed in 9dbb79d; its scenario resumes within 4 s |
 
 The last defect needs the lost group to return after the next epoch has started. The first script
 for it restarted that group too early, and passed without the fix.
@@ -222,3 +222,14 @@ so 3,000 seeds missed five of six mutations of the rules for verified steps, and
 in step 1. It now flips at the start of a computation. Three mutations are found that way, and three
 have scripted tests. The checker proposed that change and two of those tests, so its review of them
 is not independent.
+
+## Repeated after the last fixes
+
+The product's author ran the checker's harness unchanged, with all its scripted scenarios.
+
+| Code | Jobs | Flagged |
+|---|---|---|
+| 00d6331 | 170 | Seeds 40061, 40065 and 40144 saved a wrong step. Each log shows a flipped bit, a failed group and a restart of the service before that step was saved, which is the documented limit. |
+| 0a0554d, the last change to the product | 140 | None. It used the same seeds on fewer cores, so the limit is unchanged and was only not reached. |
+
+Of the scripted scenarios, only those of documented limits showed a violation.
