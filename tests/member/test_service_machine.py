@@ -77,6 +77,10 @@ class ScriptedJob:
         self.connected.remove(group)
         self.machine.handle_disconnect(group, self.now)
 
+    def kill_group(self, group: int) -> None:
+        self.disconnect_group(group)
+        self.machine.handle_death(group, group, self.now)
+
     def acknowledge_step(self, *groups: int, **fields: object) -> None:
         epoch = self.state.epoch
         for group in groups or epoch.groups:
@@ -111,8 +115,7 @@ def is_busy_group_without_a_session_removed() -> bool:
     job = ScriptedJob()
     job.run_until(lambda: job.state.is_recovered, lambda: None)
     job.disconnect_group(0)
-    job.disconnect_group(1)
-    job.machine.handle_death(1, 1, job.now)
+    job.kill_group(1)
     return job.run_until(
         lambda: job.state.epoch.groups == (2, 3),
         lambda: job.send_message(len(GROUPS), messages.KeepAlive(0, 0, 0)),
@@ -155,8 +158,7 @@ def is_ready_learner_admitted_after_another_reserved_one_fails() -> bool:
     state, learners = job.state, job.state.groups[2:]
     job.run_until(lambda: state.is_recovered, lambda: None)
     for group in (2, 3):
-        job.disconnect_group(group)
-        job.machine.handle_death(group, group, job.now)
+        job.kill_group(group)
     job.run_until(lambda: state.epoch.groups == (0, 1), lambda: None)
     state.hold = Hold(job.now + 1, learners, is_voluntary_change=True)
     job.report_group(2, is_member=False)
@@ -184,29 +186,30 @@ def is_unverified_retained_gradient_refused_after_a_recovery() -> bool:
     return job.state.commit == COMMIT and job.state.carried is None
 
 
-def is_step_of_one_unverified_witness_aborted() -> bool:
-    """Groups 1 to 3 have verified their gradients, and only group 0 has acknowledged."""
+def verify_gradients(*groups: int) -> ScriptedJob:
+    """Return a recovered job in which `groups` have verified their gradients."""
     job = ScriptedJob()
     job.run_until(lambda: job.state.is_recovered, lambda: None)
-    for group in (1, 2, 3):
+    for group in groups:
         job.send_message(group, messages.GradientVerified(*job.state.attempt_order))
+    return job
+
+
+def is_step_of_one_unverified_witness_aborted() -> bool:
+    """Groups 1 to 3 have verified their gradients, and only group 0 has acknowledged."""
+    job = verify_gradients(1, 2, 3)
     job.acknowledge_step(0)
-    job.disconnect_group(3)
-    job.machine.handle_death(3, 3, job.now)
+    job.kill_group(3)
     job.run_until(lambda: job.state.epoch != EPOCH, lambda: None)
     return job.state.epoch.carried is None
 
 
 def is_unverified_gradient_from_before_a_rollback_aborted() -> bool:
     """The rollback has repaired group 0's weights, so its acknowledgement proves nothing."""
-    job = ScriptedJob()
-    job.run_until(lambda: job.state.is_recovered, lambda: None)
-    for group in (1, 2, 3):
-        job.send_message(group, messages.GradientVerified(*job.state.attempt_order))
+    job = verify_gradients(1, 2, 3)
     job.acknowledge_step(0, aborted_results=(messages.AbortedResult(0, 0, ("corrupt",)),))
     job.acknowledge_step(1, 2, aborted_results=(messages.AbortedResult(0, 0, ("intact",)),))
-    job.disconnect_group(3)
-    job.machine.handle_death(3, 3, job.now)
+    job.kill_group(3)
     job.run_until(lambda: job.state.epoch != EPOCH, lambda: None)
     return job.state.epoch.carried is None
 
@@ -223,15 +226,11 @@ def is_checkpoint_copied_after_the_head_has_failed() -> bool:
 
 def is_hung_group_removed_from_a_carried_step() -> bool:
     """The step's contributors 2 and 3 are lost. Group 1 waits, and group 0 only heartbeats."""
-    job = ScriptedJob()
+    job = verify_gradients(*GROUPS)
     state = job.state
-    job.run_until(lambda: state.is_recovered, lambda: None)
-    for group in GROUPS:
-        job.send_message(group, messages.GradientVerified(*state.attempt_order))
     job.acknowledge_step(1)
     for group in (2, 3):
-        job.disconnect_group(group)
-        job.machine.handle_death(group, group, job.now)
+        job.kill_group(group)
     job.run_until(lambda: state.epoch.groups == (0, 1), lambda: None)
     assert state.epoch.carried
     job.acknowledge_step(1)

@@ -91,9 +91,9 @@ def start_apply() -> tuple[GroupContext, StepDriver]:
     directive = Directive(EPOCH.number, 0, COMMIT)
     driver = StepDriver(context, EPOCH, dict.fromkeys(GROUPS, ADDRESSES), directive)
     driver.advance()
-    driver.handle_reply(0, ranks.Computed(1))
+    driver.gather_reply(0, ranks.Computed(1))
     driver.advance()
-    driver.handle_reply(0, ranks.Reduced(2))
+    driver.gather_reply(0, ranks.Reduced(2))
     driver.advance()
     return context, driver
 
@@ -109,7 +109,7 @@ def is_storage_failure_repeated_in_the_next_session() -> bool:
 def is_commit_of_another_epoch_ignored() -> bool:
     """That epoch reached the same bytes, but with other contributors."""
     context, driver = start_apply()
-    driver.handle_reply(0, ranks.Applied(3, "next state", "next update"))
+    driver.gather_reply(0, ranks.Applied(3, "next state", "next update"))
     value = context.progress.acknowledgement.value
     driver.promote_step(CommitRecord(value, EPOCH.number + 1, 0, CHECKPOINT))
     return driver.commit == COMMIT
@@ -124,7 +124,7 @@ def is_verification_of_one_rank_withheld() -> bool:
     driver = StepDriver(context, EPOCH, directory, Directive(EPOCH.number, 0, COMMIT))
     driver.advance()
     for rank in context.joined_ranks:
-        driver.handle_reply(rank, ranks.Computed(1))
+        driver.gather_reply(rank, ranks.Computed(1))
     driver.handle_reply(0, ranks.StateVerified(1, is_intact=True))
     driver.advance()
     return SendToService(1, GradientVerified(*driver.attempt_order)) not in context.effects

@@ -298,8 +298,6 @@ class StepDriver:
             case ranks.RankPosition():
                 for rollback in self._rollbacks.values():
                     rollback.add_reply(rank, reply.request_id, reply)
-            case _:
-                self.gather_reply(rank, reply)
 
     def _start_apply(self, replies: list[ranks.Reduced]) -> None:
         context, step = self._context, self.step
