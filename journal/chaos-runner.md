@@ -125,3 +125,10 @@ now wait for that verdict; the scenario is unchanged.
 `storm-1000` once resumed after 1.10 s against its limit of 1 s, beside `storm-2048` and the promise
 check. Members now retry a restarted service within 0.15 s instead of 0.3 s; the scenario is unchanged.
 The next run took 0.89 s, with less load, so that gain is not measured alone.
+
+## Two restored tests
+
+With the counter, the cause and the runner's figure fixed, `gray-diverged` holds on either detection
+path, so it is back to its original text and the default settings. The variant with `abort` is
+`gray-diverged-compared`. The idle-connection test had been shortened from 61 to 11 s with a 5 s
+timeout in the chunk server; it waits for the real timeout again.

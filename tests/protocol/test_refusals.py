@@ -4,7 +4,6 @@ import random
 import socket
 import subprocess
 from contextlib import ExitStack, closing, suppress
-from functools import cache
 from typing import get_args
 
 import numpy as np
@@ -18,7 +17,6 @@ from protocol.message_strategies import create_strategy
 from protocol.raw_frames import encode_header, encode_payload
 
 from epochfence.errors import RefusedError
-from epochfence.healing import server as chunk_server
 from epochfence.protocol import handshake
 from epochfence.protocol import service_messages as messages
 from epochfence.protocol.client import ServiceClient, send_command
@@ -42,15 +40,6 @@ for_each_endpoint = pytest.mark.parametrize("endpoint", ENDPOINTS)
 without_shrinking = settings(max_examples=100, phases=[Phase.generate])
 
 
-class ShortIdleTimeoutTrainer(Trainer):
-    """Closes idle chunk connections as early as the other endpoints do, not after 30 to 60 s."""
-
-    def run(self):
-        assert chunk_server.IDLE_TIMEOUT_SECONDS <= TIMEOUT_SECONDS / 2
-        chunk_server.IDLE_TIMEOUT_SECONDS = 5
-        super().run()
-
-
 def start_job_with_vacancy(job: Job) -> Job:
     job.start_all()
     job.wait_for_groups(job.all_groups)
@@ -60,8 +49,7 @@ def start_job_with_vacancy(job: Job) -> Job:
 
 @pytest.fixture(scope="module")
 def shared_job(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("job")
-    with Job(directory, ShortIdleTimeoutTrainer, group_size=2, token=TOKEN) as job:
+    with Job(tmp_path_factory.mktemp("job"), group_size=2, token=TOKEN) as job:
         yield start_job_with_vacancy(job)
 
 
@@ -76,7 +64,6 @@ def job(shared_job):
     assert not shared_job.unexpected_exits
 
 
-@cache  # No member restarts, and each look-up parses the member's whole history.
 def get_address(job: Job, endpoint: str) -> Address:
     rank = ENDPOINTS[endpoint][0]
     return job.addresses[0] if rank is None else job.get_member_address(job.get_members(1)[rank])
