@@ -132,3 +132,22 @@ With the counter, the cause and the runner's figure fixed, `gray-diverged` holds
 path, so it is back to its original text and the default settings. The variant with `abort` is
 `gray-diverged-compared`. The idle-connection test had been shortened from 61 to 11 s with a 5 s
 timeout in the chunk server; it waits for the real timeout again.
+
+## A slowdown that began in two steps
+
+`gray-slow-but-healthy` failed in CI: group 0 was removed for making no progress for 7 s while every
+member should have been 8 s slower. The fault had arrived between the starts of one step's
+computations. Only group 0 slept in that step, and the others reported the fault's effect 7 s later,
+after its removal. The service saw two groups wait for a third beyond the progress timeout, which
+is the definition of a hang; no rule can tell them apart, since the others' next step cannot start.
+
+So the injector was wrong, not the scenario or the detector. The runner now gives a fault of the
+training thread a first step, and each member asks for its step's faults. The scenario is unchanged.
+
+| 120 slowdowns of all members, each job on one core | False removals |
+|---|---|
+| Fault begins at an instant | 12 |
+| Fault begins with a step | 0 |
+
+My first reproduction used `phase = "apply"` and passed on the old code, since that breakpoint holds
+every member. The second repeats the fault with `jitter` and no computation.

@@ -30,6 +30,7 @@ class Agent:
     def __init__(self, server_name: str, node: str) -> None:
         self.node, self._server_name = node, server_name
         self._applied: set[int] = set()
+        self._trainer_faults: dict[int, schema.AnyAgentFault] = {}
         self._wall_offset_seconds = self._monotonic_offset_seconds = 0.0
         updates = self._send_request(control.Subscribe(node), control.Conditions)
         self.conditions: control.Conditions = next(updates)
@@ -66,9 +67,15 @@ class Agent:
                 self._wall_offset_seconds += jump.seconds
                 self._monotonic_offset_seconds += max(0.0, jump.seconds)
 
+    def fetch_trainer_faults(self, step: int) -> None:
+        if self.conditions.has_trainer_faults:
+            request = control.GetTrainerFaults(self.node, step)
+            answers = self._send_request(request, dict[int, schema.AnyAgentFault])
+            self._trainer_faults = next(answers, {})
+
     def apply_fault(self, kind: type[FaultT], *, is_single_use: bool = False) -> FaultT | None:
         """Return an active fault of `kind`, and tell the runner that it has had its effect."""
-        for fault_id, fault in self.conditions.faults.items():
+        for fault_id, fault in (self.conditions.faults | self._trainer_faults).items():
             if isinstance(fault, kind) and not (is_single_use and fault_id in self._applied):
                 if fault_id not in self._applied:
                     self._applied.add(fault_id)

@@ -1,5 +1,6 @@
 """The runner's channel to the agent in each process: MessagePack frames on a Unix socket."""
 
+import math
 import secrets
 import socket
 import socketserver
@@ -11,7 +12,7 @@ from typing import Any
 
 from epochfence.protocol.framing import FrameParser, encode_frame
 from epochfence.protocol.records import Address, Message, Record
-from epochfence.testing.chaos.fault_schema import AnyAgentFault, Phase
+from epochfence.testing.chaos.fault_schema import AnyAgentFault, Phase, Slow, TrainerFault
 
 CONTROL_VARIABLE = "EPOCHFENCE_CHAOS_CONTROL"
 NODE_VARIABLE = "EPOCHFENCE_CHAOS_NODE"
@@ -23,9 +24,11 @@ class Conditions(Record, frozen=True):
     """All that currently applies to one node. Faults and breakpoints are keyed by their ids."""
 
     faults: dict[int, AnyAgentFault]
+    """Without the faults of the training thread, which depend on the step."""
     breakpoints: dict[int, Phase | float]
     """A phase of a step, or a fraction of a copy."""
     uses_proxy: bool
+    has_trainer_faults: bool
     undo_directory: str | None
 
 
@@ -38,6 +41,13 @@ class Subscribe(Message, frozen=True):
 class GetRoute(Message, frozen=True):
     node: str
     address: Address
+
+
+class GetTrainerFaults(Message, frozen=True):
+    """Sent before each computation, and answered with the faults of that step by their ids."""
+
+    node: str
+    step: int
 
 
 class FaultApplied(Message, frozen=True):
@@ -69,7 +79,9 @@ class StaleCounts(Message, frozen=True):
     counts: dict[str, int]
 
 
-Request = Subscribe | GetRoute | FaultApplied | BreakpointHit | CopyEnded | StaleCounts
+Request = (
+    Subscribe | GetRoute | GetTrainerFaults | FaultApplied | BreakpointHit | CopyEnded | StaleCounts
+)
 
 
 def receive_messages(connection: socket.socket, message_type: Any) -> Iterator[Any]:
@@ -88,9 +100,26 @@ class Breakpoint:
     released: threading.Event = field(default_factory=threading.Event)
 
 
+@dataclass
+class _StepFault:
+    """A fault of the training thread, which all its `nodes` apply in the same steps.
+
+    If it began at one instant instead, a node that starts a computation a moment later than its
+    peers would be the only one with the fault in that step.
+    """
+
+    fault: AnyAgentFault
+    nodes: Collection[str]
+    first_step: int
+    last_step: float = math.inf
+
+
 class ControlServer:
     def __init__(
-        self, get_route: Callable[[str, Address], Address] | None, undo_directory: str | None
+        self,
+        get_route: Callable[[str, Address], Address] | None,
+        undo_directory: str | None,
+        has_trainer_faults: bool,
     ) -> None:
         self.name = f"epochfence-chaos-{secrets.token_hex(8)}"
         self.copies: list[CopyEnded] = []
@@ -98,8 +127,11 @@ class ControlServer:
         self.applied: set[tuple[str, int]] = set()
         """The node and the fault id of each fault that has had its effect."""
         self._get_route, self._undo_directory = get_route, undo_directory
+        self._has_trainer_faults = has_trainer_faults
         self._lock = threading.Lock()
         self._faults: dict[int, tuple[AnyAgentFault, Collection[str]]] = {}
+        self._step_faults: dict[int, _StepFault] = {}
+        self._started_steps: dict[str, int] = {}
         self._breakpoints: dict[int, Breakpoint] = {}
         self._subscribers: dict[socket.socket, str] = {}
         handle_connection = self._handle_connection
@@ -121,12 +153,33 @@ class ControlServer:
 
     def add_fault(self, fault_id: int, fault: AnyAgentFault, nodes: Collection[str]) -> None:
         with self._lock:
-            self._faults[fault_id] = (fault, nodes)
-            self._publish_conditions(nodes)
+            if isinstance(fault, TrainerFault):
+                first_step = self._get_started_step(nodes) + 1
+                self._step_faults[fault_id] = _StepFault(fault, nodes, first_step)
+            else:
+                self._faults[fault_id] = (fault, nodes)
+                self._publish_conditions(nodes)
 
     def remove_fault(self, fault_id: int) -> None:
         with self._lock:
-            self._publish_conditions(self._faults.pop(fault_id)[1])
+            if (entry := self._step_faults.get(fault_id)) is None:
+                self._publish_conditions(self._faults.pop(fault_id)[1])
+            elif isinstance(entry.fault, Slow):
+                entry.last_step = self._get_started_step(entry.nodes)
+            else:
+                del self._step_faults[fault_id]
+
+    def _get_started_step(self, nodes: Collection[str]) -> int:
+        return max(self._started_steps.get(node, 0) for node in nodes)
+
+    def _get_trainer_faults(self, node: str, step: int) -> dict[int, AnyAgentFault]:
+        with self._lock:
+            self._started_steps[node] = step
+            return {
+                fault_id: entry.fault
+                for fault_id, entry in self._step_faults.items()
+                if node in entry.nodes and entry.first_step <= step <= entry.last_step
+            }
 
     def add_breakpoint(self, breakpoint_id: int, point: Breakpoint) -> None:
         with self._lock:
@@ -146,6 +199,7 @@ class ControlServer:
                     {key: fault for key, (fault, names) in self._faults.items() if node in names},
                     {key: p.position for key, p in self._breakpoints.items() if node in p.nodes},
                     self._get_route is not None,
+                    self._has_trainer_faults,
                     self._undo_directory,
                 )
                 with suppress(ConnectionError):
@@ -153,12 +207,14 @@ class ControlServer:
 
     def _handle_connection(self, connection: socket.socket) -> None:
         request: Request | None = next(receive_messages(connection, Request), None)
-        answer = None
+        answer: object = None
         match request:
             case Subscribe():
                 self._serve_subscriber(connection, request.node)
             case GetRoute() if self._get_route:
                 answer = self._get_route(request.node, request.address)
+            case GetTrainerFaults():
+                answer = self._get_trainer_faults(request.node, request.step)
             case FaultApplied():
                 self.applied.add((request.node, request.fault_id))
             case CopyEnded():

@@ -78,11 +78,13 @@ class MemberHooks:
             return self._workload.compute_gradients(step)
         self._enter_phase("compute")
         agent = self._agent
+        agent.fetch_trainer_faults(step.index)
         if hold := agent.apply_fault(schema.HoldGil, is_single_use=True):
             # PyDLL calls keep the GIL.
             ctypes.PyDLL(None).poll(None, 0, round(hold.duration * 1000))
         while agent.apply_fault(schema.Hang):
             time.sleep(HANG_POLL_SECONDS)
+            agent.fetch_trainer_faults(step.index)
         if slow := agent.apply_fault(schema.Slow):
             time.sleep(slow.seconds)
         gradients = self._workload.compute_gradients(step)

@@ -66,6 +66,7 @@ class Testbed:
             self.control = ControlServer(
                 self._get_route if self.proxy else None,
                 str(self.undo_directory) if scenario.has_fault(schema.PowerLoss) else None,
+                scenario.has_fault(schema.TrainerFault),
             )
             resources.callback(self.control.close)
             self.cluster = resources.enter_context(self._create_cluster(directory))
