@@ -12,6 +12,7 @@ from epochfence.member.group_steps import StepDriver
 from epochfence.protocol import carry
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol.records import (
+    NO_STEP,
     Acknowledgement,
     Address,
     CarriedStep,
@@ -36,6 +37,7 @@ from epochfence.protocol.service_messages import (
     Report,
     StorageFailed,
     TransferFailed,
+    Welcome,
     WriteCheckpoint,
 )
 from epochfence.quorum import checkpoints, recovery, sessions
@@ -156,6 +158,19 @@ def is_replay_beyond_a_recovered_head_stopped() -> bool:
     return machine.role.get_checksums() == ()
 
 
+def is_final_step_newer_than_a_delayed_report() -> bool:
+    """Otherwise the group counts as finished, and the job's first epoch starts without it."""
+    identity = LeaderIdentity(0, 1, 0, *ADDRESSES)
+    machine = GroupMachine(identity, MembershipMemory(), ProgressMemory(), 0.0)
+    description = ranks.RankDescription(None, "layout", 1, NO_STEP, has_computed=False)
+    machine.handle_join(ranks.Join(0, 0, 1, 0, *ADDRESSES, description), 0.0)
+    machine.handle_service_message(0, Welcome(EPOCH.term, None, 1.0), 0.0)
+    machine.handle_rank_message(0, ranks.SetFinalStep(1000), 0.0)
+    machine.handle_persisted(None, 0.0)
+    sent = [effect.message for effect in machine.take_effects() if type(effect) is SendToService]
+    return sent[-1].final_step == 1000
+
+
 def recover_step_zero(blank_count: int) -> QuorumMachine:
     """Return a service to which four groups of epoch 1 have reported, the last ones blank."""
     groups, value = (0, 1, 2, 3), StepValue(0, ("state",), ("",))
@@ -219,6 +234,11 @@ def is_claim_kept_against_a_disk_that_is_newer_than_it() -> bool:
 
 
 REVERTED_FIXES = {
+    is_final_step_newer_than_a_delayed_report: (
+        GroupMachine.handle_rank_message,
+        "context.send_when_durable(heartbeat)",
+        "self._send_heartbeat()",
+    ),
     is_verification_of_one_rank_withheld: (
         StepDriver._report_verification,
         "gradient.verified.is_complete",

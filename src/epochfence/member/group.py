@@ -363,7 +363,9 @@ class GroupMachine:
                 return
             case ranks.SetFinalStep():
                 self._update_formation()
-                self._send_heartbeat()
+                # A report that still waits for a sync has the previous final step.
+                if heartbeat := self._create_heartbeat():
+                    context.send_when_durable(heartbeat)
             case Leave():
                 self._handle_leave(reply)
             case messages.StorageFailed():
@@ -431,13 +433,13 @@ class GroupMachine:
             return f"the quorum service is unreachable: {self.connection_failure}"
         return self._stall_reason if self.is_service_responsive else "the quorum service is silent"
 
-    def _send_heartbeat(self) -> None:
+    def _create_heartbeat(self) -> messages.Heartbeat | None:
         context, role = self.context, None if self._is_broken else self.role
         if context.session is None or self._welcome is None:
-            return
+            return None
         summary = self.ranks.summarize_heartbeats(self._now, self._welcome.heartbeat_timeout / 2)
         driver = role if isinstance(role, StepDriver) else None
-        heartbeat = messages.Heartbeat(
+        return messages.Heartbeat(
             context.final_step,
             driver.step if driver and driver.is_waiting(summary.is_blocked) else None,
             summary.silent_rank,
@@ -446,8 +448,12 @@ class GroupMachine:
             summary.unreachable if driver and driver.is_reducing else (),
             summary.heal_progress if isinstance(role, HealDriver) else None,
         )
-        self._heartbeat_at = self._now
-        context.effects.append(SendToService(context.session, heartbeat))
+
+    def _send_heartbeat(self) -> None:
+        session = self.context.session
+        if session is not None and (heartbeat := self._create_heartbeat()):
+            self._heartbeat_at = self._now
+            self.context.effects.append(SendToService(session, heartbeat))
 
     def advance(self, now: float) -> None:
         self._set_time(now)
