@@ -30,7 +30,13 @@ def commit_without_all_acknowledgements() -> None:
         else:
             original(state)
 
+    def drop_acknowledgement(original: Any, driver: group_steps.StepDriver, replies: Any) -> None:
+        """A late acknowledgement would leave no trace, since the checker compares no clocks."""
+        if driver.step <= 3 or driver._context.group != 2:
+            original(driver, replies)
+
     wrap_function(commit, "try_commit", commit_early)
+    wrap_function(group_steps.StepDriver, "_acknowledge_step", drop_acknowledgement)
 
 
 def skip_rollback() -> None:
