@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 
 TIMEOUT_SECONDS = 60.0
 POLL_SECONDS = 0.02
+EPHEMERAL_PORTS_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 
 ResultT = TypeVar("ResultT")
 
@@ -45,7 +46,8 @@ def read_events(directory: Path, kind: str, **fields: object) -> list[Any]:
 
 def iter_free_ports() -> Iterator[int]:
     """Yield ports below the ephemeral range, so that no outgoing connection takes them."""
-    for port in random.SystemRandom().sample(range(10_000, 30_000), 100):
+    first_ephemeral_port = int(EPHEMERAL_PORTS_PATH.read_text().split()[0])
+    for port in random.SystemRandom().sample(range(10_000, first_ephemeral_port), 100):
         with suppress(OSError):
             with socket.socket() as probe:
                 probe.bind(("0.0.0.0", port))  # Also fails if another local address has the port.
