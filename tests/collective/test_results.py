@@ -31,6 +31,21 @@ def test_topology_computes_mean(topology: Topology, group_count: int) -> None:
         assert sum(member.rejected_count for member in cluster.members.values()) == 0
 
 
+@pytest.mark.parametrize("topology", Topology)
+def test_finished_spans_cover_each_element_once(topology: Topology) -> None:
+    groups, sizes = range(7), (20_011, 5003)
+    tuning = Tuning(topology, 2, frame_bytes=2048, window_blocks=2, min_lane_bytes=2000)
+    with closing(Cluster(groups, tuning)) as cluster:
+        cluster.set_epoch(1)
+        for step in range(2):
+            cluster.start_round(Round(groups, sizes, groups[::2]), step).check_results()
+        for member in cluster.members.values():
+            counts = [np.zeros(size, int) for size in sizes]
+            for output_index, start, count in member.finished_spans:
+                counts[output_index][start : start + count] += 1
+            assert (np.concatenate(counts) == 1).all()
+
+
 @pytest.mark.parametrize("group_count", [1, 2, 8, 17, 37])
 def test_default_tuning_computes_mean(group_count: int) -> None:
     groups = range(group_count)

@@ -2,6 +2,7 @@
 
 import socket
 import threading
+from collections.abc import Sequence
 from concurrent.futures import Future
 from functools import partial
 
@@ -35,6 +36,14 @@ class Collective:
     def rejected_count(self) -> int:
         """The discarded frames: duplicates, and those of another job or an ended operation."""
         return sum(lane.rejected_count for lane in self._lanes)
+
+    @property
+    def finished_spans(self) -> Sequence[tuple[int, int, int]]:
+        """Output index, first element and element count of the last operation's final results.
+
+        The sequence grows while that operation runs, and may be read from any thread.
+        """
+        return self._reduction.finished_spans if self._reduction else ()
 
     def accept(self, accepted: socket.socket) -> None:
         """Take ownership of an authenticated socket of Channel.COLLECTIVE."""
@@ -178,5 +187,5 @@ class Collective:
                 part = output[start : start + block_size]
                 source = None if inputs is None else inputs[index][start : start + block_size]
                 plan = get_plan(topology, self._groups, self._group, contributors, part.size)
-                blocks.append(Block(plan, source, part))
+                blocks.append(Block(plan, source, part, index, start))
         return blocks

@@ -73,7 +73,7 @@ class Operation:
         self.receive_counts: Counter[int] = Counter()
         self.send_counts: Counter[int] = Counter()
         slot_bytes = 0
-        for plan, _, output in blocks:
+        for plan, _, output, *_ in blocks:
             self.receive_counts.update(plan.receive_counts)
             self.send_counts.update(plan.send_counts)
             slot_bytes = max(slot_bytes, plan.scratch_elements * output.itemsize)
@@ -105,11 +105,16 @@ class Operation:
     def complete_receive(self, header: Header) -> None:
         """Run the stages that waited for this frame, whose payload is verified."""
         progress = self._progress[header.block]
-        stage_index = progress.expected.pop((header.sender, header.kind, header.start))[0]
+        stage_index, count, _ = progress.expected.pop((header.sender, header.kind, header.start))
+        if header.kind == Kind.RESULT:
+            self._record_result(progress.block, header.start, count)
         progress.missing_counts[stage_index] -= 1
         if not progress.missing_counts[stage_index] and header.block < self._started_count:
             self._run_stages(header.block)
             self._advance_window()
+
+    def _record_result(self, block: Block, start: int, count: int) -> None:
+        self.reduction.finished_spans.append((block.output_index, block.start + start, count))
 
     def _is_receivable(self, index: int) -> bool:
         if not self._completed_count <= index < len(self._blocks):
@@ -171,6 +176,7 @@ class Operation:
             total = np.add(total, operand, output)
         if stage.is_final_sum:
             np.divide(total, self.reduction.contributor_count, output)
+            self._record_result(block, span.start, len(span))
         elif total is not output:
             np.copyto(output, total)
 

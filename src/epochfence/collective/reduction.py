@@ -30,6 +30,9 @@ class Block(NamedTuple):
     plan: Plan
     input: Array | None
     output: Array
+    output_index: int
+    start: int
+    """The first element of `output` in the caller's output array `output_index`."""
 
 
 class Reduction:
@@ -48,6 +51,8 @@ class Reduction:
         self.contributor_count = contributor_count
         self.future: Future[None] = Future()
         self.released = threading.Event()
+        self.finished_spans: list[tuple[int, int, int]] = []
+        """Output index, first element and element count of the results that are final."""
         self.is_aborted = False
         """Stops a lane whose start is queued behind another lane's failure."""
         self._abort_lanes = abort_lanes
