@@ -86,6 +86,15 @@ def test_chunk_set_is_emptied_when_its_update_is_collected(element_count):
     assert not chunk_set.chunks
 
 
+def test_byte_range_locates_the_elements_of_each_segment():
+    gradients = {"narrow": np.zeros(9, np.float32), "wide": np.zeros(7, np.float64)}
+    update = GradientBuffer(gradients).create_update()
+    for index, segment in enumerate(update.segments):
+        segment[:] = np.arange(1, segment.size + 1)
+        part = update.find_byte_range(index, 2, 3)
+        assert update.chunks[0][part.start : part.stop] == segment[2:5].tobytes()
+
+
 def test_chunk_in_an_upload_does_not_prevent_reuse_of_the_buffer():
     buffer = GradientBuffer({"a": np.zeros(1 << 18, np.float32)})
     update = buffer.create_update()

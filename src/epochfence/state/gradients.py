@@ -98,6 +98,17 @@ class Update:
         update._manifest = manifest
         return update
 
+    def replace_manifest(self, manifest: Manifest) -> None:
+        """Adopt a manifest of the same tensors. The caller verifies `chunks` against it."""
+        assert manifest.tensors == self._packing.tensors
+        self._manifest = manifest
+
+    def find_byte_range(self, segment_index: int, start: int, count: int) -> range:
+        """Return the position in the object of `count` elements of a segment."""
+        item_bytes = self.segments[segment_index].itemsize
+        offset = self._packing.wide_bytes if item_bytes == 4 else 0
+        return range(offset + start * item_bytes, offset + (start + count) * item_bytes)
+
     @property
     def manifest(self) -> Manifest:
         assert self._manifest is not None, "the update is not sealed"
@@ -121,14 +132,18 @@ class Update:
 
     @cached_property
     def chunk_set(self) -> ChunkSet:
-        """The chunks of the sealed update. They are removed when the update is collected.
+        """The chunks of the sealed update."""
+        return self.create_chunk_set(self.manifest)
+
+    def create_chunk_set(self, manifest: Manifest) -> ChunkSet:
+        """Return the chunks under `manifest`. They are removed when the update is collected.
 
         They do not keep the buffer from its pool, so a slow upload forces no second allocation.
         """
         memory: Any = self._buffer if self._buffer.base is None else self._buffer.base
-        chunks = dict(enumerate(split_chunks(memoryview(memory), self.manifest.chunk_bytes)))
+        chunks = dict(enumerate(split_chunks(memoryview(memory), manifest.chunk_bytes)))
         weakref.finalize(self, chunks.clear)
-        return ChunkSet(self.manifest, chunks)
+        return ChunkSet(manifest, chunks)
 
     def create_apply_argument(self, link: UpdateLink) -> dict[str, Array]:
         """Return the `gradients` argument of `apply_update`."""
