@@ -37,6 +37,7 @@ def _merge_progress(parts: list[HealProgress]) -> HealProgress:
         sum(part.update_bytes for part in parts),
         sum(part.rejected_chunk_count for part in parts),
         next((part.missing for part in parts if part.missing), ""),
+        max(part.avoidable_hold_seconds for part in parts),
     )
 
 

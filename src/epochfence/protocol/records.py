@@ -215,3 +215,5 @@ class HealProgress(Record, frozen=True):
     rejected_chunk_count: int = 0
     missing: str = ""
     """Names the data that no source offers; empty while the heal can proceed."""
+    avoidable_hold_seconds: float = 0.0
+    """The time to fetch the rest of the next update, if a later boundary would not need it."""
