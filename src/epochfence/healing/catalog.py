@@ -5,6 +5,7 @@ from collections import deque
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
+from epochfence.healing.provisional import FinishedSpans, ReductionOutput
 from epochfence.state import ChunkSet, DiskStore, Manifest, Shard, Update
 from epochfence.state.stripe_file import StripeFile
 
@@ -28,6 +29,7 @@ class Catalog:
         self._recent_updates: deque[Update] = deque(maxlen=MAX_RECENT_UPDATE_COUNT)
         self._published: WeakValueDictionary[str, ChunkSet] = WeakValueDictionary()
         self._last_manifest: Manifest | None = None
+        self._reduction: ReductionOutput | None = None
 
     def add_update(self, update: Update) -> None:
         """Keep `update`, and as many of its predecessors as fit in the budget."""
@@ -53,6 +55,10 @@ class Catalog:
         with self._lock:
             self._published[chunk_set.manifest.checksum] = chunk_set
 
+    def publish_reduction(self, step: int, update: Update, finished_spans: FinishedSpans) -> None:
+        """Offer the finished chunks of `update`, the output of a running all-reduce."""
+        self._reduction = ReductionOutput(step, update, finished_spans)
+
     def find_update(self, checksum: str) -> Update | None:
         with self._lock:
             updates = list(self._recent_updates)
@@ -68,6 +74,8 @@ class Catalog:
     def find_manifest(self, checksum: str) -> Manifest | None:
         if (cached := self._last_manifest) is not None and cached.checksum == checksum:
             return cached
+        if (reduction := self._reduction) and reduction.manifest.checksum == checksum:
+            return reduction.manifest
         chunk_sets = self._find_chunk_sets(checksum)
         manifest = chunk_sets[0].manifest if chunk_sets else self._store.read_manifest(checksum)
         self._last_manifest = manifest or cached
@@ -77,6 +85,10 @@ class Catalog:
         """Return memory before disk: a pin releases a chunk only after the file has it."""
         checksum = manifest.checksum
         copies = [Copy(each, each.chunks.copy()) for each in self._find_chunk_sets(checksum)]
+        reduction = self._reduction
+        if reduction and reduction.manifest.checksum == checksum:
+            finished = reduction.find_finished_chunks()
+            copies += [Copy(*finished)] if finished else []
         for entry in self._store.find_stripe_files(checksum):
             copies.append(Copy(entry, entry.get_chunk_offsets(manifest)))
         return copies

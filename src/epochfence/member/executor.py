@@ -283,6 +283,9 @@ class RankExecutor:
             frozenset(get_batch_indexes(self.epoch.schedule, command.step)),
             gradients.layout_digest,
         ).add_done_callback(finish_reduce)
+        self._server.catalog.publish_reduction(
+            command.step, update, self._collective.finished_spans
+        )
 
     def _fetch_update(self, command: ranks.FetchUpdate, cancelled: threading.Event) -> None:
         assert self.epoch is not None

@@ -1,0 +1,62 @@
+"""The update of a step that is not saved yet. A learner fetches it during the all-reduce.
+
+It has no digests and no checksum, so it is requested by step. Its chunks may come from an attempt
+that is aborted later, and count only once they match the manifest in the step's commit record.
+"""
+
+import weakref
+from collections import Counter
+from collections.abc import Sequence
+from functools import cached_property
+
+from epochfence.state import ChunkSet, Manifest, Update, UpdateLink
+from epochfence.state.manifest import DIGEST_BYTES, TensorSpec, choose_chunk_bytes
+
+FinishedSpans = Sequence[tuple[int, int, int]]
+"""Segment index, first element and element count. The spans are disjoint."""
+
+
+class ProvisionalManifest(Manifest, frozen=True):
+    """Has the chunk boundaries of the later manifest, and accepts any content."""
+
+    @cached_property
+    def checksum(self) -> str:
+        assert self.link is not None
+        return f"provisional-{self.link.step}-{self.byte_count}"
+
+    def verify_chunk(self, index: int, chunk: memoryview) -> bool:
+        return True
+
+
+def create_provisional_manifest(
+    step: int, byte_count: int, tensors: tuple[TensorSpec, ...] = ()
+) -> ProvisionalManifest:
+    chunk_bytes = choose_chunk_bytes(byte_count, is_update=True)
+    digests = bytes(DIGEST_BYTES * -(-byte_count // chunk_bytes))
+    link = UpdateLink(step, "", "", 0)
+    return ProvisionalManifest(tensors, byte_count, chunk_bytes, digests, link)
+
+
+class ReductionOutput:
+    """The output of a member's latest all-reduce. Does not keep it in memory."""
+
+    def __init__(self, step: int, update: Update, finished_spans: FinishedSpans) -> None:
+        self.manifest = create_provisional_manifest(step, update.byte_count)
+        self._update = weakref.ref(update)
+        self._finished_spans = finished_spans
+        self._chunk_set: ChunkSet | None = None
+
+    def find_finished_chunks(self) -> tuple[ChunkSet, dict[int, memoryview]] | None:
+        """Return the set of all chunks, and those of its entries whose every byte is final."""
+        if (update := self._update()) is None:
+            return None
+        chunk_set = self._chunk_set = self._chunk_set or update.create_chunk_set(self.manifest)
+        chunk_bytes = self.manifest.chunk_bytes
+        finished_bytes: Counter[int] = Counter()
+        for span in self._finished_spans[:]:
+            part = update.find_byte_range(*span)
+            for start in range(part.start - part.start % chunk_bytes, part.stop, chunk_bytes):
+                overlap_bytes = min(part.stop, start + chunk_bytes) - max(part.start, start)
+                finished_bytes[start // chunk_bytes] += overlap_bytes
+        chunks = chunk_set.chunks
+        return chunk_set, {i: chunks[i] for i, n in finished_bytes.items() if n == len(chunks[i])}
