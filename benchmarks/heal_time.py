@@ -133,6 +133,7 @@ def measure_single(directory: Path, options: argparse.Namespace) -> dict[str, ob
             "step_seconds": step_seconds,
             "heal_step_seconds": statistics.median(heal_gaps),
             "stall_seconds": max(heal_gaps) - step_seconds,
+            "hold_seconds": admissions[-1] - max(t for t, _ in gaps if t < admissions[-1]),
             "lost_seconds": sum(heal_gaps) - len(heal_gaps) * step_seconds,
             "source_cores": (start_cpu - baseline_cpu) / (start_time - baseline_time),
             "heal_source_cores": (end_cpu - start_cpu) / (end_time - start_time),

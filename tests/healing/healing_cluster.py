@@ -130,12 +130,17 @@ class Job:
         self.members.append(Member(self.directory / f"group-{group}" / "rank-0", state, **options))
         return self.members[-1]
 
+    def create_update(self, seed: int) -> Update:
+        """Return an unsealed update. That of a step has the step's index as its `seed`."""
+        gradient = np.random.default_rng(seed).random(self.gradient_size, np.float32)
+        update = GradientBuffer({"bias": gradient}).create_update()
+        update.segments[0][:] = gradient
+        return update
+
     def run_steps(self, step_count: int, others: tuple[Member, ...] = ()) -> StepValue:
         """`others` apply the steps but store no stripe."""
         for step in range(self.value.step + 1, self.value.step + step_count + 1):
-            gradient = np.random.default_rng(step).random(self.gradient_size, np.float32)
-            update = GradientBuffer({"bias": gradient}).create_update()
-            update.segments[0][:] = gradient
+            update = self.create_update(step)
             link = UpdateLink(step, self.value.checksums[0], self.value.update_checksums[0], 1)
             update_checksum = update.seal(link).checksum
             for index, holder in enumerate(self.holders):

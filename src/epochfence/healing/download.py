@@ -91,6 +91,7 @@ class Download:
         self._manifest_count = 0
         self._rotation = random.getrandbits(30)
         self._last_probe_time = self._corruption_reset_time = time.monotonic()
+        self._last_chunk_time = time.monotonic()
 
     def fetch_manifests(self, count: int) -> list[Manifest]:
         """Return the object's manifest, then up to `count - 1` of the preceding updates."""
@@ -100,10 +101,27 @@ class Download:
 
     def fetch_chunks(self, staging: Staging) -> None:
         """Complete `staging`."""
+        self._adopt_staging(staging)
+        self._run_until(lambda: not self._needed)
+
+    def prefetch_chunks(self, staging: Staging, is_saved: Callable[[], bool]) -> None:
+        """Fill the provisional `staging` until `is_saved()`. Requests may then still be running."""
+        self._adopt_staging(staging)
+        self._run_until(is_saved)
+
+    def adopt_requests(self, prefetch: "Download") -> None:
+        """Take over the requests of `prefetch`, so that neither bytes nor connections are lost."""
+        self._transfer, self._finished = prefetch._transfer, prefetch._finished
+        self._exchanges, prefetch._exchanges = prefetch._exchanges, []
+        self._sources = {
+            address: _Source(address, source.available)
+            for address, source in prefetch._sources.items()
+        }
+
+    def _adopt_staging(self, staging: Staging) -> None:
         self._staging, self._manifest_count = staging, 0
         self.manifests = [staging.manifest]
         self._needed = set(range(len(staging.targets))) - staging.chunks.keys()
-        self._run_until(lambda: not self._needed)
 
     def close(self) -> None:
         """Stop all chunk requests. Probes run to their end, which keeps their connections."""
@@ -116,7 +134,7 @@ class Download:
             if self._cancelled.is_set() or (self._staging and self._staging.is_revoked):
                 raise DownloadCancelledError
             self._adopt_transfer()
-            if self._transfer is not None:
+            if self._transfer is not None and (self._needed or self._staging is None):
                 self._schedule_requests(time.monotonic())
             with suppress(Empty):
                 self._finish_exchange(self._finished.get(timeout=TICK_SECONDS))
@@ -139,14 +157,30 @@ class Download:
             if not is_same or exchange.address not in self._sources:
                 exchange.cancel_request()
 
+    def _find_stragglers(self, now: float) -> list[Exchange]:
+        """Return the slow last requests. Beside an all-reduce, a TCP flow can starve for seconds.
+
+        The link is idle meanwhile, so a duplicate is free unless other learners need the sources.
+        """
+        streams = [each for each in self._exchanges if each.request.chunks]
+        if (
+            now - self._last_chunk_time < self._link.get_tail_timeout(len(streams))
+            or self._needed.difference(*(each.request.chunks for each in streams))
+            or any(source.is_learner or source.is_contended for source in self._sources.values())
+        ):
+            return []
+        return [each for each in streams if now - each.start_time > self._link.median_seconds]
+
     def _find_overdue(self, now: float) -> list[Exchange]:
         """Each overdue transfer raises the threshold, so a slow link is not flooded."""
         overdue: list[Exchange] = []
         threshold_seconds = self._link.overdue_seconds
+        stragglers = self._find_stragglers(now)
         for exchange in self._exchanges:
             seconds = now - exchange.start_time
-            if seconds > threshold_seconds and (
-                seconds > RECEIVING_FACTOR * threshold_seconds or not exchange.is_receiving()
+            if exchange in stragglers or (
+                seconds > threshold_seconds
+                and (seconds > RECEIVING_FACTOR * threshold_seconds or not exchange.is_receiving())
             ):
                 overdue.append(exchange)
                 threshold_seconds *= 1.5 if exchange.request.chunks else 1
@@ -281,10 +315,13 @@ class Download:
 
     def _finish_exchange(self, exchange: Exchange) -> None:
         self._exchanges.remove(exchange)
+        is_adopted = exchange.request.checksum != self._checksum
         if self._staging is not None and exchange.request.chunks:
+            if is_adopted:
+                exchange.verify_chunks(self._staging)
             self._collect_chunks(exchange, self._staging)
         source = self._sources.get(exchange.address)
-        if source is None or exchange.is_interrupted:
+        if source is None or exchange.is_interrupted or is_adopted:
             return
         now = time.monotonic()
         source.corruption_counts.update(exchange.corrupt)
@@ -328,6 +365,7 @@ class Download:
             self._limiter.charge_bytes(exchange.received_bytes - requested_bytes)
         if not exchange.verified:
             return
+        self._last_chunk_time = time.monotonic()
         if not exchange.has_failed and (response := exchange.response):
             self._link.record_latency(exchange.latency_seconds)
             is_shared = response.is_learner or response.is_contended

@@ -117,6 +117,13 @@ class Exchange:
         with self._write_lock:
             return
 
+    def verify_chunks(self, staging: Staging) -> None:
+        """Pass the chunks of this finished provisional request to `staging`, if they match."""
+        verify = staging.manifest.verify_chunk
+        self.verified = {i: view for i, view in self.verified.items() if verify(i, view)}
+        if not self.is_duplicate:
+            staging.chunks.update(self.verified)
+
     def run_request(self, pool: ConnectionPool, on_done: Callable[["Exchange"], None]) -> None:
         try:
             self.has_failed = True

@@ -2,17 +2,20 @@
 
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sized
 
 from epochfence.healing.catalog import Catalog
 from epochfence.healing.download import DownloadCancelledError
 from epochfence.healing.fetcher import Fetcher, FetchScope
 from epochfence.healing.history import History
 from epochfence.healing.spool import Spool
-from epochfence.state import Update
+from epochfence.state import Manifest, Update
+from epochfence.state.saved_copy import Staging
 
 FETCH_THREAD_COUNT = 8
 """An update takes two round trips. The spool's budget allows fewer fetches of large ones."""
+MIN_PREFETCH_SECONDS, MIN_PREFETCH_BYTES = 0.1, 1 << 20
+"""A faster or smaller update is fetched after its commit, which spares the sources the probes."""
 
 
 class UpdateFeed:
@@ -38,8 +41,11 @@ class UpdateFeed:
         self._on_error = on_error
         self._replay_step = self._fetch_step = base_step + 1
         self._pending: set[int] = set()
+        self._last_manifest: Manifest | None = None
+        self._is_base_complete = self._has_prefetched = False
+        self._prefetched_chunks: Sized = ()
         self.fetch_seconds = 0.0
-        """The duration of the last fetch of an update."""
+        """The duration of the last fetch of an update that started after its commit."""
         self._threads = [
             threading.Thread(target=self._fetch_updates, name="epochfence-updates", daemon=True)
             for _ in range(FETCH_THREAD_COUNT)
@@ -61,7 +67,32 @@ class UpdateFeed:
             step = self._fetch_step
             if not self._spool.has_room(len(self._pending)):
                 return None
-        return step if step <= self._history.target.step else None
+        return step if step <= self._get_last_fetchable_step() else None
+
+    def _is_prefetch_useful(self) -> bool:
+        return (
+            self._is_base_complete
+            and self._last_manifest is not None
+            and self._last_manifest.byte_count >= MIN_PREFETCH_BYTES
+            and self.fetch_seconds >= MIN_PREFETCH_SECONDS
+        )
+
+    def _get_last_fetchable_step(self) -> int:
+        return self._history.target.step + (not self._pending and self._is_prefetch_useful())
+
+    def enable_prefetch(self) -> None:
+        """The base state is complete, so a link without saved updates to fetch would be idle."""
+        with self._changed:
+            self._is_base_complete = True
+            self._changed.notify_all()
+
+    def estimate_avoidable_hold(self, bytes_per_second: float) -> float:
+        """Return the seconds that the first prefetch still needs. Only that one starts late."""
+        manifest = self._last_manifest
+        if manifest is None or self._has_prefetched or not self._is_prefetch_useful():
+            return 0.0
+        update_seconds = min(self.fetch_seconds, manifest.byte_count / max(1.0, bytes_per_second))
+        return update_seconds * (1 - len(self._prefetched_chunks) / manifest.chunk_count)
 
     def _fetch_updates(self) -> None:
         try:
@@ -86,11 +117,27 @@ class UpdateFeed:
             self._on_error(error)
 
     def _fetch_update(self, step: int) -> None:
-        checksum = self._history.resolve_step(step, self._scope).update_checksum
+        def find_checksum() -> str | None:
+            if step > self._history.target.step:
+                return None
+            return self._history.resolve_step(step, self._scope).update_checksum
+
+        def publish_prefetched(staging: Staging) -> None:
+            self._prefetched_chunks = staging.chunks
+            publish(staging)
+
         publish = self._catalog.publish_chunks
-        start_time = time.monotonic()
-        update, staging = self._fetcher.fetch_update(checksum, step, self._scope, publish)
-        self.fetch_seconds = time.monotonic() - start_time
+        if (checksum := find_checksum()) is None:
+            assert self._last_manifest is not None
+            update, staging = self._fetcher.prefetch_update(
+                self._last_manifest, step, self._scope, publish_prefetched, find_checksum
+            )
+            self._has_prefetched, self._prefetched_chunks = True, ()
+        else:
+            start_time = time.monotonic()
+            update, staging = self._fetcher.fetch_update(checksum, step, self._scope, publish)
+            self.fetch_seconds = time.monotonic() - start_time
+        self._last_manifest = update.manifest
         self._spool.add_update(update, staging, is_urgent=step == self._replay_step)
 
     def wait_for_update(self, timeout: float | None) -> bool:
@@ -113,7 +160,7 @@ class UpdateFeed:
         with self._changed:
             self._pending.remove(step)
             self._replay_step += update is not None
-            if self._replay_step <= self._history.target.step:
+            if self._replay_step <= self._get_last_fetchable_step():
                 self._changed.notify_all()
         return update
 

@@ -12,6 +12,7 @@ from epochfence.healing.download import Download, DownloadCancelledError
 from epochfence.healing.exchange import ConnectionPool, Exchange
 from epochfence.healing.messages import TransferTag
 from epochfence.healing.pacing import LinkEstimate, RateLimiter
+from epochfence.healing.provisional import create_provisional_manifest
 from epochfence.protocol.records import Address
 from epochfence.state import DiskStore, Manifest, Update, files
 from epochfence.state.manifest import group_ranges
@@ -197,6 +198,48 @@ class Fetcher:
         if not staging.is_complete:
             raise DownloadCancelledError
         return update, staging
+
+    def prefetch_update(
+        self,
+        previous: Manifest,
+        step: int,
+        scope: FetchScope,
+        publish: Callable[[Staging], None],
+        find_checksum: Callable[[], str | None],
+    ) -> tuple[Update, Staging]:
+        """Fetch the update of the unsaved `step`, starting during its all-reduce.
+
+        `previous` is an earlier update. `find_checksum` returns None until `step` is saved.
+        """
+        layout = create_provisional_manifest(step, previous.byte_count, previous.tensors)
+        update = Update.from_manifest(layout, self.buffers)
+        provisional = Staging(layout, update.chunks)
+        publish(provisional)
+        prefetch = Download(
+            self,
+            layout.checksum,
+            scope.cancelled,
+            lambda _: None,  # A chunk that is not reduced yet is not missing.
+            self._update_link,
+            None,
+            waits_for_slow_sources=False,
+        )
+        with closing(prefetch):
+            prefetch.prefetch_chunks(provisional, lambda: find_checksum() is not None)
+            checksum = find_checksum()
+            assert checksum is not None
+            (manifest,) = self.fetch_manifests(checksum, step, scope, is_update=True)
+            if manifest.tensors == layout.tensors and not self._find_local_files(checksum):
+                update.replace_manifest(manifest)
+                staging = Staging(manifest, update.chunks)
+                staging.chunks.update(provisional.chunks.copy())
+                staging.discard_corrupt_chunks()
+                publish(staging)
+                with self._open_download(checksum, step, scope, is_update=True) as download:
+                    download.adopt_requests(prefetch)
+                    download.fetch_chunks(staging)
+                return update, staging
+        return self.fetch_update(checksum, step, scope, publish)
 
     def close(self) -> None:
         self.transfer = None

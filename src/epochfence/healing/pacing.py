@@ -17,6 +17,7 @@ FAST_PART_COUNT = 4
 """On a fast link, further requests for a small object cost more CPU time than they save."""
 MIN_OVERDUE_SECONDS = 0.1
 OVERDUE_FACTOR = 3
+TAIL_FACTOR = 2
 BURST_SECONDS = 0.1
 
 
@@ -47,6 +48,7 @@ class LinkEstimate:
         self.stream_count = 4
         self.batch_bytes = 1 << 20
         self.overdue_seconds = 2 * MIN_OVERDUE_SECONDS
+        self.median_seconds = math.inf
         self._is_fast = False
         self._durations: deque[float] = deque(maxlen=9)
         self._latencies: deque[float] = deque(maxlen=9)
@@ -63,7 +65,7 @@ class LinkEstimate:
     def record_request(self, byte_count: int, seconds: float, *, is_shared: bool) -> None:
         """`is_shared`: the source also serves other learners, or is one."""
         self._durations.append(seconds)
-        median_seconds = statistics.median(self._durations.copy())
+        median_seconds = self.median_seconds = statistics.median(self._durations.copy())
         self.overdue_seconds = max(MIN_OVERDUE_SECONDS, OVERDUE_FACTOR * median_seconds)
         if median_seconds > SLOW_REQUEST_SECONDS:
             self.batch_bytes = max(MIN_BATCH_BYTES, self.batch_bytes // 2)
@@ -80,6 +82,16 @@ class LinkEstimate:
         self._is_fast = median_seconds < FAST_REQUEST_SECONDS
         if max(seconds, median_seconds) < FAST_REQUEST_SECONDS:
             self.batch_bytes = min(MAX_BATCH_BYTES, max(self.batch_bytes, 2 * byte_count))
+
+    def get_tail_timeout(self, request_count: int) -> float:
+        """Return the seconds without a response after which the last requests leave the link idle.
+
+        A busy link completes `stream_count` requests in `median_seconds`.
+        """
+        if self._is_fast or 2 * request_count > self.stream_count:
+            return math.inf
+        busy_seconds = self.median_seconds * request_count / self.stream_count
+        return max(MIN_OVERDUE_SECONDS, TAIL_FACTOR * busy_seconds)
 
     def count_batch_chunks(self, chunk_bytes: int, object_bytes: int) -> int:
         part_count = FAST_PART_COUNT if self._is_fast else self.stream_count

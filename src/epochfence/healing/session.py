@@ -69,6 +69,7 @@ class HealSession:
         self._unusable: set[Position] = set()
         self._mismatch_count = 0
         self._staging: Staging | None = None
+        self._feed: UpdateFeed | None = None
         self._total_bytes = self._verified_bytes = 0
         self._verified_step = NO_STEP
         self._replay_seconds = 0.0
@@ -124,7 +125,9 @@ class HealSession:
         self._thread.join(timeout)
 
     def get_progress(self) -> HealProgress:
-        fetcher, staging = self._fetcher, self._staging
+        fetcher, staging, feed = self._fetcher, self._staging, self._feed
+        elapsed_seconds = max(MONITOR_SECONDS, time.monotonic() - self._start_time)
+        bytes_per_second = (fetcher.state_bytes + fetcher.update_bytes) / elapsed_seconds
         if staging is not None:
             indexes = list(staging.chunks)
             self._verified_bytes = sum(map(staging.manifest.get_chunk_bytes, indexes))
@@ -136,6 +139,7 @@ class HealSession:
             fetcher.update_bytes,
             fetcher.rejected_chunk_count,
             min(fetcher.missing.copy().values(), default=""),
+            feed.estimate_avoidable_hold(bytes_per_second) if feed else 0.0,
         )
 
     def _cancel_attempt(self) -> None:
@@ -240,7 +244,7 @@ class HealSession:
             history.resolve_base(*plan.base, scope)
         self._spool.discard_through(base_step)
         self._spool.can_spill = True
-        feed = UpdateFeed(
+        feed = self._feed = UpdateFeed(
             base_step,
             history,
             self._fetcher,
@@ -261,6 +265,7 @@ class HealSession:
                 raise
             raise self._feed_error from None
         finally:
+            self._feed = None
             self._cancel_attempt()
             feed.join_threads()
 
@@ -280,6 +285,7 @@ class HealSession:
 
     def _replay_updates(self, feed: UpdateFeed, history: History, scope: FetchScope) -> None:
         start_time = time.monotonic()
+        feed.enable_prefetch()
 
         def apply_update(update: Update) -> None:
             self._learner.catalog.add_update(update)
