@@ -12,6 +12,12 @@ STEADY_LAG_STEPS = 2
 STEADY_LAG_SECONDS = 10.0
 MAX_STEADY_CATCH_UP_SECONDS = 10.0
 MAX_HOLD_DOUBLINGS = 3
+DEFERRAL_COST_STEPS = 4.0
+"""An admission is deferred by one step if its hold would cost all members this many steps in sum.
+
+The deferral itself costs about 1.5, and lengthens the heal. With 0, members never wait for a large
+update, and a heal takes about a sixth longer; math.inf never defers (journal/heal-time.md).
+"""
 
 
 def _is_reservable(state: JobState, group: Group) -> bool:
@@ -46,6 +52,19 @@ def _estimate_catch_up(state: JobState, group: Group) -> float | None:
     return seconds if lag <= 1 or 0 < seconds <= limit else None
 
 
+def _is_next_boundary_cheaper(state: JobState, group: Group, members: list[Group]) -> bool:
+    """Return whether a hold would cost `members` more than one more step without `group`."""
+    progress = group.heartbeat.heal_progress
+    # With a larger lag the learner does not prefetch, so every boundary would be deferred.
+    if progress is None or not progress.avoidable_hold_seconds or _get_lag_steps(state, group) != 1:
+        return False
+    free_seconds = max((member.compute_seconds for member in members), default=0.0)
+    lost_seconds = len(members) * (progress.avoidable_hold_seconds - free_seconds)
+    step_seconds = state.get_step_seconds() or 0.0
+    is_gaining = progress.avoidable_hold_seconds < step_seconds
+    return is_gaining and lost_seconds > DEFERRAL_COST_STEPS * step_seconds
+
+
 def _needs_other_holders(state: JobState, members: list[Group]) -> bool:
     assert state.epoch is not None
     current = state.epoch.holders
@@ -63,7 +82,8 @@ def plan_hold(state: JobState) -> Hold | None:
     for group in state.groups:
         if not group.is_member and _is_reservable(state, group):
             _record_lag(state, group)
-            if (seconds := _estimate_catch_up(state, group)) is not None:
+            seconds = _estimate_catch_up(state, group)
+            if seconds is not None and not _is_next_boundary_cheaper(state, group, members):
                 estimates[group] = seconds
     is_draining = any(group.is_draining for group in members)
     if state.causes or not (estimates or is_draining or _needs_other_holders(state, members)):
