@@ -33,7 +33,8 @@ group. The first remedy was a guess: a group that was connected before the launc
 another's. It failed when both launchers started at the same moment.
 
 Now the members get a launcher id, rank 0 sends it in `Hello`, and the service refuses a drain with
-another id. Three cases needed more than that:
+another id. `CommandResult.is_foreign_group` marks that refusal; at first the launcher looked for its
+id in the text. Three cases needed more than that:
 
 | Case | Rule |
 |---|---|

@@ -219,7 +219,7 @@ class GroupSupervisor:
         result = answer if isinstance(answer, CommandResult) else CommandResult(False, "")
         if result.is_successful:
             return
-        if self._launcher_id in result.text:  # Only the refusal of a foreign group names the id.
+        if result.is_foreign_group:
             await self._stop_ranks_of_foreign_group()
         else:
             self._signal_ranks(signal.SIGTERM)

@@ -355,6 +355,8 @@ class RequestSnapshot(Message, frozen=True):
 class CommandResult(Message, frozen=True):
     is_successful: bool
     text: str
+    is_foreign_group: bool = False
+    """A Drain was refused because its `launcher_id` did not start the group."""
 
 
 class SnapshotGrant(Message, frozen=True):

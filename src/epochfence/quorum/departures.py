@@ -40,6 +40,8 @@ def handle_drain(state: JobState, connection: int, command: Drain) -> None:
         failure = f"group {group.id} is not connected"
     elif command.launcher_id and group.hello and command.launcher_id != group.hello.launcher_id:
         failure = f"group {group.id} was not started by launcher {command.launcher_id}"
+        state.send_reply(connection, CommandResult(False, failure, is_foreign_group=True))
+        return
     elif not state.is_recovered:
         # No step is running, and the group's report stays with the recovery.
         group.removal_cause = "was drained"
