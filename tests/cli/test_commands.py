@@ -1,6 +1,7 @@
 """serve, drain, recover and export, and the exit codes of all commands."""
 
 import json
+import shlex
 import shutil
 import signal
 
@@ -10,6 +11,9 @@ from launcher.commands import PROGRAM, create_program_command, is_alive, wait_fo
 from safetensors.numpy import load_file
 
 from epochfence.launcher.environment import reserve_port
+from epochfence.protocol.client import send_command
+from epochfence.protocol.records import parse_addresses
+from epochfence.protocol.service_messages import Drain
 
 
 def get_exported_weight(workspace, name):
@@ -40,6 +44,12 @@ def test_service_logs_json_and_exits_cleanly_without_numpy(workspace, number):
         ("serve --groups=2 --data-dir=d --listen=0.0.0.0:0", "requires a token"),
         ("serve --groups=2 --data-dir=d --token-file=missing", "cannot read token file"),
         ("run -- no-such-program", "cannot start 'no-such-program'"),
+        ("run train.py", "use `-- python train.py`"),
+        ("run -- 'python train.py'", "arguments separately"),
+        ("run --group=3 -- true", "number of groups with --groups"),
+        ("run --export-interval=5 -- true", "need --export-dir"),
+        ("run --export-keep=1 -- true", "need --export-dir"),
+        (f"drain {2**64} --quorum=127.0.0.1:0", "is outside 0..65535"),
         ("run --groups=2 --min-replicas=3 -- true", "min_replicas=3"),
         ("run --port-range=9-1 -- true", "--port-range"),
         ("run --launcher-index=1 -- true", "needs --quorum"),
@@ -51,7 +61,7 @@ def test_service_logs_json_and_exits_cleanly_without_numpy(workspace, number):
     ],
 )
 def test_invalid_setting_gets_one_line(workspace, arguments, expected):
-    (line,) = workspace.run_command(*arguments.split(), exit_code=2).stderr.splitlines()
+    (line,) = workspace.run_command(*shlex.split(arguments), exit_code=2).stderr.splitlines()
     assert line.startswith("epochfence: error: ") and expected in line
 
 
@@ -94,6 +104,18 @@ def test_drain_respects_the_minimum_unless_forced(workspace):
         workspace.run_command("drain", group, "--force", "--quorum", quorum)
     assert launcher.wait_for_exit() == 0
     assert len(workspace.get_events("started")) == 3
+
+
+def test_drain_of_a_foreign_group_is_refused_with_a_flag(workspace):
+    launcher = workspace.start_command("run", *create_program_command())
+    quorum = launcher.wait_for_address()
+    wait_for_steps(quorum, 0)
+    foreign, below_minimum = (
+        send_command(parse_addresses(quorum), "", command, timeout=60)
+        for command in (Drain(0, launcher_id="another"), Drain(0))
+    )
+    assert (foreign.is_successful, foreign.is_foreign_group) == (False, True)
+    assert (below_minimum.is_successful, below_minimum.is_foreign_group) == (False, False)
 
 
 def test_recover_explains_the_risk_and_force_starts_the_job(workspace):

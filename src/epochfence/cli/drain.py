@@ -6,6 +6,7 @@ import typer
 
 from epochfence.cli import options
 from epochfence.cli.requests import execute_request
+from epochfence.errors import ConfigurationError
 
 
 def drain_group(
@@ -20,8 +21,11 @@ def drain_group(
     token_file: options.TokenFileOption = None,
 ) -> None:
     """Remove a group at a step boundary. Its processes exit with code 0."""
+    from epochfence.protocol.records import MAX_GROUP_COUNT
     from epochfence.protocol.service_messages import Drain
 
+    if not 0 <= group < MAX_GROUP_COUNT:
+        raise ConfigurationError(f"group {group} is outside 0..{MAX_GROUP_COUNT - 1}")
     options.require_positive("--timeout", timeout)
     try:
         print(execute_request(quorum, token_file, Drain(group, force), timeout))

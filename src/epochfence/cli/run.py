@@ -37,6 +37,17 @@ def _choose_position(index: int | None, count: int | None, has_quorum: bool) -> 
     return LauncherPosition()
 
 
+def _validate_program(program: str) -> None:
+    if shutil.which(program) is not None:
+        return
+    hint = ""
+    if " " in program and not os.path.exists(program):
+        hint = "; pass the command's arguments separately, without quotes around them all"
+    elif program.endswith(".py"):
+        hint = f"; for a script, use `-- python {program}`"
+    raise ConfigurationError(f"cannot start {program!r}: not found, or not executable{hint}")
+
+
 def _create_run_directory(parent: Path) -> Path:
     parent.mkdir(exist_ok=True)
     return Path(tempfile.mkdtemp(prefix=time.strftime("run-%Y%m%d-%H%M%S-"), dir=parent))
@@ -140,13 +151,15 @@ def run_members(
     from epochfence.protocol.records import MAX_GROUP_COUNT, parse_address, parse_addresses
 
     configure_logging(log_format.value)
-    if shutil.which(command[0]) is None:
-        raise ConfigurationError(f"cannot start {command[0]!r}: not found, or not executable")
+    _validate_program(command[0])
     if group_size > MAX_GROUP_SIZE:
         raise ConfigurationError(f"--group-size={group_size} is outside 1..{MAX_GROUP_SIZE}")
     options.require_positive("--silence-timeout", silence_timeout)
     options.require_positive("--drain-timeout", drain_timeout)
     options.require_positive("--export-interval", export_interval)
+    default_exports = (LauncherSettings.export_interval, LauncherSettings.export_keep)
+    if export_directory is None and (export_interval, export_keep) != default_exports:
+        raise ConfigurationError("--export-interval and --export-keep need --export-dir")
     try:
         ports = None if port_range is None else parse_port_range(port_range)
     except ValueError as error:
@@ -163,6 +176,12 @@ def run_members(
         raise ConfigurationError(
             f"{[*service_options, '--http'][0]} configures a service, but --quorum names an "
             "existing one; pass it to `epochfence serve`"
+        )
+
+    if has_service and groups is None and any(selected_groups or ()):
+        raise ConfigurationError(
+            f"--group={max(selected_groups or (), key=abs)} selects a group, but the job has only "
+            "group 0; set the number of groups with --groups, or join a job with --quorum"
         )
 
     service = None
