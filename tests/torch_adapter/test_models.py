@@ -105,6 +105,10 @@ def test_clipping_equals_clip_grad_norm(max_grad_norm, scale):
     [
         (lambda model: model.small.weight.detach().zero_(), "'small.weight' was modified"),
         (lambda model: model.small.double(), "'small.weight' was modified or reallocated"),
+        (lambda model: setattr(model, "small", nn.Conv2d(48, 2, 2)), "'small.weight' was added"),
+        (lambda model: model.add_module("adapter", nn.Linear(2, 2)), "'adapter.weight' was added"),
+        (lambda model: delattr(model, "frozen"), "'frozen.weight' was added, removed"),
+        (lambda model: model.load_state_dict(model.state_dict(), assign=True), "or replaced"),
         (lambda model: model.frozen.bias.requires_grad_().sum().backward(), "'frozen.bias' has a"),
         (lambda model: model.large_mask.zero_(), "'large_mask' has more than"),
         (lambda model: setattr(model, "minimum", torch.zeros(2)), "'minimum' changed from"),

@@ -2,6 +2,7 @@
 
 import inspect
 import math
+import mmap
 
 import numpy as np
 import pytest
@@ -11,7 +12,11 @@ from torch.optim import lr_scheduler as schedulers
 from torch_adapter.local_member import LocalMember, assert_plain_equivalence, run_plain_step
 
 from epochfence import ConfigurationError
+from epochfence.state.memory import MIN_MAPPED_BYTES
+from epochfence.torch import tensors
+from epochfence.torch.determinism import is_thread_invariant
 from epochfence.torch.optimizer_probe import probe_state
+from epochfence.torch.training_state import TrainingState
 
 REFUSED_NAMES = {"LBFGS", "SparseAdam"}
 OPTIMIZER_NAMES = sorted(
@@ -198,6 +203,98 @@ def test_assigned_learning_rate_is_refused():
     member.optimizer.param_groups[0]["lr"] = 0.5
     with pytest.raises(ConfigurationError, match="param_groups or the scheduler changed"):
         member.run_step(lambda model: compute_gradients(model, 0))
+
+
+def get_first_state(optimizer):
+    return optimizer.state[optimizer.param_groups[0]["params"][0]]
+
+
+@pytest.mark.parametrize(
+    ("modify_optimizer", "message"),
+    [
+        (lambda o: o.state.clear(), "optimizer.state was modified"),
+        (lambda o: get_first_state(o)["exp_avg"].zero_(), "optimizer.state was modified"),
+        (lambda o: get_first_state(o).update(step=torch.ones(())), "optimizer.state was modified"),
+        (lambda o: o.add_param_group({"params": [torch.ones(1)]}), "parameters changed"),
+        (lambda o: o.param_groups[0]["params"].pop(), "parameters changed"),
+    ],
+)
+def test_optimizer_change_outside_the_update_is_refused(modify_optimizer, message):
+    model = Branches()
+    member = LocalMember((model, optim.AdamW(model.parameters()), None))
+    member.run_step(lambda model: compute_gradients(model, 0))
+    modify_optimizer(member.optimizer)
+    with pytest.raises(ConfigurationError, match=message):
+        member.state.collect_contribution()
+
+
+def test_state_reset_in_a_hook_equals_plain_training():
+    def reset_state(optimizer, *_):
+        if get_first_state(optimizer)["step"] == 3:
+            optimizer.state.clear()
+
+    def create_objects():
+        model = Branches()
+        optimizer = optim.AdamW(model.parameters())
+        optimizer.register_step_post_hook(reset_state)
+        return model, optimizer, None
+
+    assert_plain_equivalence(create_objects, compute_gradients)
+
+
+@pytest.mark.parametrize("memory_format", [torch.contiguous_format, torch.channels_last], ids=str)
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16], ids=str)
+def test_mapped_state_equals_plain_training(dtype, memory_format):
+    def create_objects():
+        model = nn.Sequential(*(nn.Conv2d(128, 128, 3) for _ in range(2)))
+        model.to(dtype, memory_format=memory_format)
+        assert model[0].weight.nbytes >= MIN_MAPPED_BYTES
+        return model, optim.AdamW(model.parameters()), None
+
+    assert_plain_equivalence(
+        create_objects,
+        lambda model, _: model(torch.randn(1, 128, 5, 5, dtype=dtype)).square().mean().backward(),
+    )
+
+
+def test_state_is_not_resident_before_the_first_update():
+    model = nn.ParameterList(torch.ones(1 << 22) for _ in range(2))
+    arrays = TrainingState(model, optim.AdamW(model.parameters())).arrays
+    with open("/proc/self/pagemap", "rb") as pagemap:
+        for name in ("optimizer.0.exp_avg", "optimizer.1.exp_avg_sq"):
+            pagemap.seek(arrays[name].ctypes.data // mmap.PAGESIZE * 8)
+            entries = np.frombuffer(pagemap.read(arrays[name].nbytes // mmap.PAGESIZE * 8), "u8")
+            # A neighboring mapping may have made one huge page resident.
+            assert (entries >> 63).sum() <= (2 << 20) // mmap.PAGESIZE * 2 < len(entries)
+
+
+@pytest.mark.parametrize("options", [{}, {"amsgrad": True, "foreach": True}], ids=str)
+def test_bfloat16_adamw_is_equal_in_scalar_and_vector_loops(options):
+    """The thread count only moves elements between the loops. Two-element tensors are scalar."""
+    torch.manual_seed(0)
+    values, *gradients = torch.randn(4, 4000, 2).bfloat16()
+    whole, parts = values.clone(), [row.clone() for row in values]
+    optimizer = optim.AdamW([whole, *parts], lr=0.013, **options)
+    assert is_thread_invariant(optimizer)
+    for gradient in gradients:
+        for parameter, part in zip([whole, *parts], [gradient, *gradient], strict=True):
+            parameter.grad = part
+        optimizer.step()
+    assert torch.equal(whole, torch.stack(parts))
+
+
+@pytest.mark.parametrize("count_uses", [None, lambda _: 2], ids=["absent", "constant"])
+def test_gradients_are_not_reused_without_a_working_use_count(monkeypatch, count_uses):
+    if count_uses is None:
+        monkeypatch.delattr(torch._C, "_storage_Use_Count")
+    else:
+        monkeypatch.setattr(torch._C, "_storage_Use_Count", count_uses)
+    uncached = tensors._find_exclusive_use_count.__wrapped__
+    monkeypatch.setattr(tensors, "_find_exclusive_use_count", uncached)
+    assert not tensors.has_exclusive_storage(torch.ones(3))
+    assert_plain_equivalence(
+        lambda: (model := Branches(), optim.AdamW(model.parameters()), None), compute_gradients
+    )
 
 
 def test_two_parameters_with_one_gradient_tensor_get_their_own_means():

@@ -6,6 +6,7 @@ import sys
 import pytest
 import torch
 from torch import nn
+from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 from torch_adapter import sharded_worker
 from torch_adapter.local_member import LocalMember, run_plain_step
 
@@ -121,6 +122,21 @@ def test_export_resumes_training_and_loads_into_a_model(cluster, tmp_path):
     for trained in (objects, resumed):
         run_seeded_step(trained, 1)
     LocalMember(resumed).assert_equal(objects)
+
+
+def test_export_of_wrapped_submodules_loads_into_a_plain_model(cluster, tmp_path):
+    model, optimizer, _ = create_objects()
+    expected = model.state_dict()
+    model[0] = checkpoint_wrapper(model[0])
+    model[3] = torch.compile(model[3], backend="eager")
+    with Replica(model, optimizer) as replica:
+        for _ in replica.iter_steps(2):
+            compute_gradients(model)
+            replica.submit_gradients()
+        export_from_service(cluster.addresses, "", tmp_path / "export")
+    plain = create_objects()[0]
+    load_export(tmp_path / "export", plain)
+    torch.testing.assert_close(plain.state_dict(), expected, rtol=0, atol=0)
 
 
 def test_loader_continues_from_a_batch_position(cluster):

@@ -32,12 +32,19 @@ def is_elementwise(optimizer: optim.Optimizer) -> bool:
 
 
 def is_thread_invariant(optimizer: optim.Optimizer) -> bool:
-    """Return whether the result of a step is known not to depend on the thread count."""
+    """Return whether the result of a step is known not to depend on the thread count.
+
+    The count decides which elements a kernel computes in its scalar loop and not its vector loop.
+    In bfloat16 the two round `add(alpha=...)` differently, which AdamW does not use.
+    """
+    dtypes = [torch.float32, torch.float64]
+    if type(optimizer) is optim.AdamW:
+        dtypes.append(torch.bfloat16)
     return (
         is_elementwise(optimizer)
         and not (optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks)
         and all(
-            parameter.dtype in (torch.float32, torch.float64)
+            parameter.dtype in dtypes
             for group in optimizer.param_groups
             for parameter in group["params"]
         )

@@ -18,6 +18,9 @@ from epochfence.torch.parameters import MODEL_PREFIX, ModelParameters, unwrap_mo
 from epochfence.torch.tensors import is_distributed
 from epochfence.torch.training_state import TrainingState
 
+_WRAPPER_ATTRIBUTES = ("_orig_mod", "_checkpoint_wrapped_module")
+"""torch.compile and checkpoint_wrapper insert these into the tensor names of a submodule."""
+
 
 def load_export(
     path: Path | str,
@@ -61,13 +64,20 @@ def _read_model_tensors(
     path: Path | str, rank: int, expected: Mapping[str, Array]
 ) -> tuple[dict[str, Array], ExportInfo]:
     views, info = export_file.read_export(path, rank)
-    names = {name for name in views if name.startswith(MODEL_PREFIX)}
-    if unmatched := names ^ expected.keys():
+    exported = {_strip_wrappers(n): v for n, v in views.items() if n.startswith(MODEL_PREFIX)}
+    if unmatched := exported.keys() ^ set(map(_strip_wrappers, expected)):
         name = min(unmatched)
-        location = "the model" if name in names else f"export {path}"
+        location = "the model" if name in exported else f"export {path}"
         raise ConfigurationError(f"tensor {name!r} is absent in {location}")
-    # Copies, so that the optimizer state in the same allocation is freed.
-    return {name: views[name].copy() for name in names}, info
+    tensors = {name: exported[_strip_wrappers(name)] for name in expected}
+    if len(info.checksums) > 1:
+        # Copies, so that the optimizer state in the same allocation is freed before the next rank.
+        tensors = {name: view.copy() for name, view in tensors.items()}
+    return tensors, info
+
+
+def _strip_wrappers(name: str) -> str:
+    return ".".join(part for part in name.split(".") if part not in _WRAPPER_ATTRIBUTES)
 
 
 def _join_shards(name: str, shards: list[Array], destination: Array) -> Array:

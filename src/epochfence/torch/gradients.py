@@ -14,6 +14,7 @@ from epochfence.errors import ConfigurationError
 from epochfence.state.memory import Array, map_parallel
 from epochfence.torch.tensors import (
     count_shards,
+    get_dense_strides,
     get_local_tensor,
     has_exclusive_storage,
     is_distributed,
@@ -48,7 +49,7 @@ class _Bucket:
         offsets = [0, *accumulate(-(-shard.numel() // alignment) * alignment for shard in shards)]
         self._element_count, self._dtype = offsets.pop(), shards[0].dtype
         self._geometries = [
-            (shard.shape, _get_dense_strides(shard), offset)
+            (shard.shape, get_dense_strides(shard), offset)
             for shard, offset in zip(shards, offsets, strict=True)
         ]
         self._flat: _Flat | None = None
@@ -105,10 +106,6 @@ class _Bucket:
 
     def release_submitted(self) -> None:
         self._submitted = None
-
-
-def _get_dense_strides(tensor: Tensor) -> tuple[int, ...]:
-    return tensor.stride() if tensor.is_contiguous() else torch.empty_like(tensor).stride()
 
 
 def _get_local_gradient(parameter: Tensor) -> Tensor | None:

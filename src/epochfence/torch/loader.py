@@ -12,6 +12,7 @@ from epochfence.torch.determinism import derive_seed, seed_generators
 from epochfence.torch.sampling import SampleOrder
 
 _SUPPORTED_OPTIONS = {
+    "collate_fn",
     "multiprocessing_context",
     "num_workers",
     "persistent_workers",

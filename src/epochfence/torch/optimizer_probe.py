@@ -13,7 +13,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 
 from epochfence.errors import ConfigurationError
 from epochfence.torch.determinism import is_elementwise
-from epochfence.torch.tensors import get_local_tensor, is_distributed
+from epochfence.torch.tensors import allocate_zeros, get_local_tensor, is_distributed
 
 _COLLECTIVE_NAMESPACES = ("c10d", "_c10d_functional", "_dtensor")
 
@@ -61,7 +61,7 @@ def probe_state(optimizer: Optimizer, group: dict[str, Any], parameter: Tensor) 
 def _resize_state(state: dict[str, Any], source: Tensor, target: Tensor) -> dict[str, Any]:
     """Replace tensors by zeros, which have the layout of `target` if they had that of `source`."""
     return {
-        key: torch.zeros_like(target if value.shape == source.shape else value, dtype=value.dtype)
+        key: allocate_zeros(target if value.shape == source.shape else value, value.dtype)
         if isinstance(value, Tensor)
         else value
         for key, value in state.items()

@@ -9,13 +9,14 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
-import torch
 from torch import Tensor
 from torch.optim import Optimizer
 
+from epochfence.errors import ConfigurationError
 from epochfence.state.memory import Array
 from epochfence.torch.optimizer_probe import create_refusal, probe_state
 from epochfence.torch.tensors import (
+    allocate_zeros,
     get_local_tensor,
     is_distributed,
     validate_tensor,
@@ -31,6 +32,12 @@ _SCALAR_TYPES = {kind: scalar_type for scalar_type, kind in _SCALAR_KINDS.items(
 class _Slot:
     index: int
     tensor: Tensor | None
+
+
+def _get_version(value: Any, slot: _Slot | None) -> int | str:
+    """Return the version counter of a tensor that is in its slot, and any other value as text."""
+    tensor = slot.tensor if slot else None
+    return tensor._version if tensor is not None and value is tensor else repr(value)
 
 
 class OptimizerState:
@@ -58,7 +65,7 @@ class OptimizerState:
                 tensor = None
                 if isinstance(template, Tensor):
                     validate_tensor(f"optimizer.{name}.{key}", template)
-                    tensor = template if is_first else torch.zeros_like(template)
+                    tensor = template if is_first else allocate_zeros(template, template.dtype)
                     self.arrays[f"optimizer.{name}.{key}"] = view_as_array(tensor)
                 elif type(template) not in _SCALAR_KINDS:
                     reason = f"state {key!r} is a {type(template).__name__}, not a tensor or number"
@@ -103,7 +110,7 @@ class OptimizerState:
                 if kind != _TENSOR:
                     self._scalars[slot.index] = value
         self._kinds[:] = np.frombuffer(kinds, np.uint8)
-        self._loaded_entries = self._encode_entries()
+        self._loaded_entries, self._versions = self._encode_entries(), self._list_versions()
 
     def load_state(self) -> None:
         """Rebuild `optimizer.state` if a rollback or a heal has changed which entries exist."""
@@ -117,4 +124,19 @@ class OptimizerState:
                 elif kind != _ABSENT:
                     scalar = _SCALAR_TYPES[kind](self._scalars[slot.index])
                     self._optimizer.state[parameter][key] = scalar
-        self._loaded_entries = entries
+        self._loaded_entries, self._versions = entries, self._list_versions()
+
+    def _list_versions(self) -> list[int | str]:
+        states = self._optimizer.state
+        return [
+            _get_version(value, slots.get(key))
+            for _, parameter, slots in self._slots
+            for key, value in states.get(parameter, {}).items()
+        ]
+
+    def check_unmodified(self) -> None:
+        if self._list_versions() != self._versions:
+            raise ConfigurationError(
+                "optimizer.state was modified outside the update, which a heal cannot replay; "
+                "modify it in optimizer.register_step_post_hook"
+            )

@@ -29,6 +29,7 @@ class ModelParameters:
             module for module in model.modules() if fsdp and isinstance(module, fsdp.FSDPModule)
         ]
         self.reshard_modules()
+        self._model = model
         self.named = dict(model.named_parameters())
         for name, parameter in self.named.items():
             validate_tensor(name, parameter)
@@ -54,8 +55,22 @@ class ModelParameters:
     def record_versions(self) -> None:
         self._versions = [parameter._version for parameter in self.named.values()]
 
+    def _check_identities(self) -> None:
+        expected_ids = set(map(id, self.named.values()))
+        live_ids = set(map(id, self._model.parameters()))
+        if live_ids == expected_ids:
+            return
+        named = (*self._model.named_parameters(), *self.named.items())
+        changed_ids = live_ids ^ expected_ids
+        name = next(name for name, parameter in named if id(parameter) in changed_ids)
+        raise ConfigurationError(
+            f"parameter {name!r} was added, removed or replaced after the Replica was created, "
+            "so the model differs from the saved state; change the model before creating it"
+        )
+
     def check_unmodified(self) -> None:
-        """Raise if a parameter was written or reallocated since `record_versions`."""
+        """Raise if a parameter was replaced, written or reallocated since `record_versions`."""
+        self._check_identities()
         versions = [parameter._version for parameter in self.named.values()]
         addresses = self._get_addresses()
         if (versions, addresses) == (self._versions, self._addresses):

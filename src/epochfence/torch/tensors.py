@@ -1,7 +1,9 @@
 """Views of tensors as the numpy arrays that the core hashes and copies."""
 
 import math
+import mmap
 import sys
+from contextlib import suppress
 from functools import cache
 from typing import TYPE_CHECKING, Any, TypeGuard
 
@@ -10,7 +12,7 @@ import torch
 from torch import Tensor
 
 from epochfence.errors import ConfigurationError
-from epochfence.state.memory import Array
+from epochfence.state.memory import MIN_MAPPED_BYTES, Array
 
 if TYPE_CHECKING:
     from torch.distributed.tensor import DTensor
@@ -50,6 +52,26 @@ def wrap_local_tensor(local: Tensor, template: Tensor) -> Tensor:
     )
 
 
+def _count_storage_uses(tensor: Tensor) -> int:
+    storage = tensor.untyped_storage()
+    return torch._C._storage_Use_Count(storage._cdata)
+
+
+@cache
+def _find_exclusive_use_count() -> int | None:
+    """Return the use count of a storage with one tensor, or None if it does not reveal a view.
+
+    torch has no public count. Without this private one, gradients need a buffer of their own.
+    """
+    tensor = torch.empty(2, device="cpu")
+    try:
+        exclusive_count = _count_storage_uses(tensor)
+        view = tensor.detach()
+        return exclusive_count if _count_storage_uses(view) == exclusive_count + 1 else None
+    except (AttributeError, TypeError, RuntimeError):
+        return None
+
+
 def has_exclusive_storage(tensor: Tensor) -> bool:
     """Return whether `tensor` is all of a private allocation that no other tensor views."""
     storage = tensor.untyped_storage()
@@ -57,8 +79,30 @@ def has_exclusive_storage(tensor: Tensor) -> bool:
         storage.resizable()  # False for the memory of a numpy array or a file.
         and not storage.is_shared()
         and storage.nbytes() == tensor.nbytes
-        and torch._C._storage_Use_Count(storage._cdata) == 2  # `tensor` and `storage`
+        and (exclusive_count := _find_exclusive_use_count()) is not None
+        and _count_storage_uses(tensor) == exclusive_count
     )
+
+
+def allocate_zeros(template: Tensor, dtype: torch.dtype) -> Tensor:
+    """Return `torch.zeros_like(template, dtype=dtype)`, with no resident page until it is written.
+
+    A forked data loader worker retains every resident page that its parent overwrites later.
+    """
+    byte_count = template.numel() * dtype.itemsize
+    if byte_count < MIN_MAPPED_BYTES or is_distributed(template):
+        return torch.zeros_like(template, dtype=dtype)
+    # Unlike the core's buffers, this keeps its content in a forked child, which may save it.
+    mapping = mmap.mmap(-1, byte_count, flags=mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
+    with suppress(OSError):  # The kernel has no transparent huge pages.
+        mapping.madvise(mmap.MADV_HUGEPAGE)
+    strides = get_dense_strides(template)
+    return torch.frombuffer(mapping, dtype=dtype).as_strided(template.shape, strides).detach()
+
+
+def get_dense_strides(tensor: Tensor) -> tuple[int, ...]:
+    """Return the strides of `torch.empty_like(tensor)`."""
+    return tensor.stride() if tensor.is_contiguous() else torch.empty_like(tensor).stride()
 
 
 def validate_tensor(name: str, tensor: Tensor) -> None:

@@ -39,6 +39,7 @@ class TrainingState:
         self.parameters = ModelParameters(model)
         self.buffers = ModelBuffers(model)
         optimized = _find_optimized_parameters(self.parameters.named, optimizer)
+        self._optimized_ids = _list_parameter_ids(optimizer)
         trainable = {name: p for name, p in optimized.items() if p.requires_grad}
         self._frozen = {name: p for name, p in optimized.items() if not p.requires_grad}
         self.gradients = GradientBuckets(trainable, group_size)
@@ -65,6 +66,12 @@ class TrainingState:
         """Take the gradients from the parameters, and add the buffers' new values."""
         self.parameters.reshard_modules()
         self.parameters.check_unmodified()
+        self._optimizer_state.check_unmodified()
+        if _list_parameter_ids(self._optimizer) != self._optimized_ids:
+            raise ConfigurationError(
+                "the optimizer's parameters changed after the Replica was created; to train a "
+                "parameter later, add it first, create the Replica and then freeze it"
+            )
         for name, parameter in self._frozen.items():
             if parameter.grad is not None:
                 raise ConfigurationError(
@@ -97,6 +104,10 @@ class TrainingState:
         self._hyperparameters.store_state()
         self.buffers.apply_changes(update)
         self.parameters.record_versions()
+
+
+def _list_parameter_ids(optimizer: Optimizer) -> list[list[int]]:
+    return [list(map(id, group["params"])) for group in optimizer.param_groups]
 
 
 def _find_optimized_parameters(
