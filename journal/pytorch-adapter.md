@@ -93,6 +93,51 @@ its indexes from the forecast, so a wrong forecast drains the queue but restarts
   plain loop with the samples of each step reversed. In a new run the job was 2.0e-3 from the
   plain loop and the control 1.6e-3, so float32 summation order alone gives that distance.
 
+## Pretrained models
+
+distilgpt2, ResNet-50 and t5-small ran unmodified with AdamW and a cosine schedule. With one group,
+the export equaled a plain loop bit for bit: float32, bf16, autocast, accumulation, channels_last,
+frozen layers, activation checkpointing and loader workers, and LoRA with `max_grad_norm=1`. So did
+t5-small in bf16 with two groups and a kill. With three groups, clipping, a kill, two full stops and
+a drain, the distance after 60 steps was 0.5% of the weights' movement for ResNet-50. For t5-small
+in bf16 it was 46%; that plain loop sums and clips in bf16, and no control was run.
+
+What the trials found:
+
+| Defect | Change |
+|---|---|
+| A new head or `load_state_dict(assign=True)` in the loop was accepted; the job then saved weights that the model no longer used | The parameters' identities are compared in each step |
+| `optimizer.state.clear()` or a write to a moment was accepted, although no replay repeats it | The entries' version counters are compared in each step |
+| `checkpoint_wrapper` and `torch.compile` on submodules put their attribute into the exported names | `load_export` ignores those parts. Renaming the state would change the layout of existing jobs. |
+
+Four threads, one group, batches of 4 x 32 tokens, clipping, two loader workers. Three alternating
+runs on a host with a load average of 30 to 90:
+
+| Figure | Plain loop | Before | After |
+|---|---|---|---|
+| t5-small in bf16, step, ms | 338, 335, 420 | 875, 734, 1,086 | 639, 595, 768 |
+| The same, from `backward` to the next step | 111, 108, 128 | 476, 400, 580 | 289, 281, 345 |
+| The same, workers' PSS, MB | 314 | 548 | 317 |
+| distilgpt2 in float32, workers' PSS, MB | 197 | 826 | 201 |
+
+The time is from giving AdamW on bf16 its threads. Each of its seven operations gave the same bits
+in the scalar and the vector loop on 8 million elements, with AVX-512, AVX2 and neither. A comparison
+of thread counts is much weaker, since it moves only a few dozen elements between the loops. What
+remains is the conversion to float32, the norm, the hash and the sync of the update.
+
+The memory is from the optimizer's slots: they were zeroed before the workers forked, so each
+overwritten page stayed alive in the workers. They are now untouched mappings. The core's
+`allocate_buffer` was rejected, since a forked process that saves the optimizer would read zeros.
+A faster start-up was expected and not seen: for distilgpt2, start-up and first step together took
+4.0 to 10.4 s against 5.4 to 8.9 s before, in six runs each.
+
+## The storage's use count
+
+Reusing the submitted gradient needs proof that no other tensor views it, and torch has only the
+private `_storage_Use_Count`. A weak reference to the storage is public, but it expires only once
+the memory is freed. So the adapter checks once that the count exists and rises with a view, and
+otherwise copies into a buffer of its own.
+
 ## Accelerators
 
 Refused. A host mirror could be tested here only against CPU tensors, which says nothing about
