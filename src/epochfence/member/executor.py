@@ -210,6 +210,7 @@ class RankExecutor:
         """Copy `gradients`, which took `seconds` to compute, on the training thread."""
         if command.verifies_state:
             self.threads.read_state(partial(self._verify_state, command.request_id))
+        self._writer.record_computation(seconds)
         if self._gradients is None:
             self._gradients = GradientBuffer(gradients)
         is_finite, layout = True, self._gradients.layout_digest
@@ -317,6 +318,7 @@ class RankExecutor:
                 command.group_sum,
             )
         self._fetched = None
+        self._writer.pause_background_writes()
 
         def seal_and_store() -> float | None:
             update.seal(link)
@@ -368,6 +370,7 @@ class RankExecutor:
     def _promote_step(self, command: ranks.Promote) -> None:
         value, manifest = command.value, self._applied
         self._head = value
+        self._writer.resume_background_writes()
         self._initial_state.release_copy()
         if self.epoch is not None and not self._has_reserved_pin_memory:
             # Not before an epoch's first commit, when the initial state's copy may still exist.

@@ -14,6 +14,9 @@ from epochfence.state import DiskStore, Shard, Update
 from epochfence.state.saved_copy import CorruptPinError
 
 logger = logging.getLogger(__name__)
+MAX_PAUSE_SECONDS = 1.0
+MAX_PAUSE_SHARE = 0.5
+"""Of the step's computation, so that checkpoints have the disk for at least half of the time."""
 
 
 class StripeWriter:
@@ -29,6 +32,21 @@ class StripeWriter:
         self._threads, self._send_reply = threads, send_reply
         self.job_id: str | None = None
         """The job to which the next write binds the disk."""
+        self._pause_seconds = 0.0
+
+    def record_computation(self, seconds: float) -> None:
+        self._pause_seconds = min(MAX_PAUSE_SECONDS, MAX_PAUSE_SHARE * seconds)
+
+    def pause_background_writes(self) -> None:
+        """Reserve the disk for the syncs of a commit, at most once per computation.
+
+        Each sync would wait behind checkpoints and deletions. See journal/kill-stall.md.
+        """
+        pause_seconds, self._pause_seconds = self._pause_seconds, 0.0
+        self._store.background_gate.close_gate(pause_seconds)
+
+    def resume_background_writes(self) -> None:
+        self._store.background_gate.open_gate()
 
     def bind_job(self, job_id: str) -> None:
         """Mark a learner's disk, so that it never takes part in starting the job anew."""

@@ -132,8 +132,12 @@ def read_at(descriptor: int, offset: int, views: Sequence[memoryview]) -> None:
     _transfer_at(os.preadv, descriptor, offset, views)
 
 
-def delete_incrementally(path: Path) -> None:
-    """Delete `path` if it exists. Freeing many blocks at once delays every sync on that disk."""
+def delete_incrementally(path: Path, wait_for_disk: Callable[[], None] = lambda: None) -> None:
+    """Delete `path` if it exists. Freeing many blocks at once delays every sync on that disk.
+
+    `wait_for_disk` is called before each part is freed.
+    """
+    wait_for_disk()
     if not os.access(path, os.W_OK):
         path.unlink(missing_ok=True)
     with suppress(FileNotFoundError), open_descriptor(path, os.O_WRONLY) as descriptor:
@@ -143,6 +147,7 @@ def delete_incrementally(path: Path) -> None:
         for size in range(status.st_size - TRUNCATE_STEP_BYTES, 0, -TRUNCATE_STEP_BYTES):
             os.ftruncate(descriptor, size)
             sync_data(descriptor)
+            wait_for_disk()
 
 
 def sync_directory(directory: Path) -> None:

@@ -18,6 +18,7 @@ from epochfence.state.manifest import Manifest, get_stripe_chunks
 from epochfence.state.record_file import RecordFile
 from epochfence.state.saved_copy import CorruptPinError, Pin, PinEvictedError
 from epochfence.state.stripe_file import StripeFile, encode_header
+from epochfence.state.write_gate import WriteGate
 
 logger = logging.getLogger(__name__)
 SLOT_BATCH_COUNT = 32
@@ -25,7 +26,7 @@ MIN_DIRECT_WRITE_BYTES = 1 << 20
 """Allocating page cache for a new slot can take longer than the write and the sync."""
 MANIFEST_CACHE_BYTES = 1 << 20
 """A learner walks the chain of manifests, and those written directly are not in the page cache."""
-CHECKPOINT_SYNC_BYTES = 4 << 20
+CHECKPOINT_SYNC_BYTES = 1 << 20
 """Bounds the dirty checkpoint data that a concurrent sync of an update can wait for."""
 
 
@@ -41,6 +42,8 @@ class DiskStore:
         self._cached_manifests: dict[str, Manifest] = {}
         self._free_slots: list[Path] = []
         self._is_closed = False
+        self.background_gate = WriteGate()
+        """While it is closed, checkpoints and deletions pause. Updates are written regardless."""
         self._cleaner = ThreadPoolExecutor(1, "epochfence-retain")
         try:
             if not is_read_only:
@@ -200,6 +203,7 @@ class DiskStore:
     def _write_pinned_chunks(self, descriptor: int, pin: Pin, entry: StripeFile) -> None:
         synced_offset = 0
         for index in get_stripe_chunks(pin.manifest.chunk_count, pin.stripe):
+            self.background_gate.wait_until_open()
             chunk, is_valid = None, False
             # A save that detaches the pin during the write replaces the entry; write it again.
             while (current := pin.chunks.get(index)) is not chunk and current is not None:
@@ -251,12 +255,13 @@ class DiskStore:
                 self._free_slots = self._free_slots[-SLOT_BATCH_COUNT:] + slots
         for path in deleted:
             try:
-                files.delete_incrementally(path)
+                files.delete_incrementally(path, self.background_gate.wait_until_open)
             except OSError as error:
                 logger.warning("cannot delete %s: %s", path, error)
 
     def close(self) -> None:
         self._is_closed = True
+        self.background_gate.open_gate()
         self._cleaner.shutdown()
         with suppress(OSError):
             self._delete_free_slots()
