@@ -58,5 +58,6 @@ The median kill stall is 30 ms worse than the baseline's. It is the longest of a
 mostly lies in the rejoin, not in the removal; I did not find the cause. Traces show commits that
 wait 20 to 50 ms for one member's sync on the shared disk. Goodput fell from 0.70 to 0.68 beside a
 step that was 7 ms longer on that host; the two versions' steps were equal when they alternated.
+[kill-stall.md](kill-stall.md) has the cause and the fix.
 
 Table C ran at 256 groups of 1 only, since a run at 256 x 8 did not fit the remaining machine time.
