@@ -173,6 +173,28 @@ def test_queueing_delay_limits_the_streams():
         (0.5, pacing.MAX_STREAM_COUNT),
     ]:
         for _ in range(30):
-            link.record_latency(latency_seconds)
+            link.record_latency(latency_seconds, is_reducing=False)
             link.record_request(1 << 20, 2.0, is_shared=False)
         assert link.stream_count == expected_count
+
+
+@pytest.mark.parametrize(("source_count", "expected_count"), [(2, 6), (8, 24), (255, 24)])
+def test_queueing_delay_of_an_all_reduce_raises_the_bytes_in_flight(source_count, expected_count):
+    link = pacing.LinkEstimate()
+    link.record_reduce(source_count)
+
+    def complete_requests(latency_seconds, *, is_reducing):
+        for _ in range(30):
+            link.record_latency(latency_seconds, is_reducing=is_reducing)
+            seconds = latency_seconds + link.batch_bytes / (1 << 20)
+            link.record_request(link.batch_bytes, seconds, is_shared=False)
+
+    complete_requests(0.01, is_reducing=False)
+    idle_batch_bytes = link.batch_bytes
+    complete_requests(0.5, is_reducing=True)
+    assert link.stream_count == expected_count
+    assert link.batch_bytes > idle_batch_bytes
+    complete_requests(0.01, is_reducing=False)
+    assert link.stream_count == pacing.MAX_STREAM_COUNT
+    complete_requests(0.5, is_reducing=False)
+    assert link.stream_count == pacing.MIN_STREAM_COUNT

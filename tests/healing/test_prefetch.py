@@ -61,6 +61,20 @@ def test_only_chunks_whose_every_element_is_final_are_offered(job):
     assert output.find_finished_chunks() is None
 
 
+def test_source_reports_a_large_all_reduce_while_it_runs(job):
+    catalog, update, spans = job.holders[0].server.catalog, job.create_update(2), []
+    assert not catalog.is_reducing()
+    catalog.publish_reduction(2, update, spans)
+    spans.append((0, 0, GRADIENT_SIZE - 1))
+    assert catalog.is_reducing()
+    spans.append((0, GRADIENT_SIZE - 1, 1))
+    assert not catalog.is_reducing()
+    job.gradient_size //= 2
+    update = job.create_update(3)
+    catalog.publish_reduction(3, update, [])
+    assert not catalog.is_reducing()
+
+
 @pytest.mark.parametrize("chunk_count", [0, 20, CHUNK_COUNT])
 def test_prefetched_chunks_are_not_needed_again(job, learner, chunk_count):
     update = job.create_update(2)

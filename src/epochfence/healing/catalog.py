@@ -11,6 +11,7 @@ from epochfence.state.stripe_file import StripeFile
 
 MAX_RECENT_UPDATE_COUNT = 64
 MIN_RECENT_UPDATE_BYTES = 16 << 20
+MIN_QUEUE_FILLING_BYTES = 1 << 20
 
 
 class Copy(NamedTuple):
@@ -58,6 +59,15 @@ class Catalog:
     def publish_reduction(self, step: int, update: Update, finished_spans: FinishedSpans) -> None:
         """Offer the finished chunks of `update`, the output of a running all-reduce."""
         self._reduction = ReductionOutput(step, update, finished_spans)
+
+    def is_reducing(self) -> bool:
+        """Return whether an all-reduce is running that is large enough to fill a link's queue."""
+        reduction = self._reduction
+        return (
+            reduction is not None
+            and reduction.manifest.byte_count >= MIN_QUEUE_FILLING_BYTES
+            and reduction.is_running()
+        )
 
     def find_update(self, checksum: str) -> Update | None:
         with self._lock:

@@ -341,6 +341,8 @@ class Download:
         )
         source.least_served = expand_ranges(response.least_served, chunk_count)
         source.is_learner, source.is_contended = response.is_learner, response.is_contended
+        if response.is_reducing and not response.is_contended:
+            self._link.record_reduce(len(self._sources))
         if exchange.verified or (not exchange.request.chunks and source.available - previous):
             source.backoff_seconds = MIN_BACKOFF_SECONDS
             source.probe_time = now + MIN_BACKOFF_SECONDS
@@ -367,7 +369,7 @@ class Download:
             return
         self._last_chunk_time = time.monotonic()
         if not exchange.has_failed and (response := exchange.response):
-            self._link.record_latency(exchange.latency_seconds)
+            self._link.record_latency(exchange.latency_seconds, is_reducing=response.is_reducing)
             is_shared = response.is_learner or response.is_contended
             self._link.record_request(
                 exchange.received_bytes, exchange.duration_seconds, is_shared=is_shared

@@ -55,6 +55,8 @@ class Response(Record, frozen=True, omit_defaults=True):
     is_learner: bool = False
     is_contended: bool = False
     """The source is sending to other clients."""
+    is_reducing: bool = False
+    """The source is in a large all-reduce, which fills the queues of its link."""
 
 
 def expand_ranges(ranges: Ranges, chunk_count: int) -> set[int]:

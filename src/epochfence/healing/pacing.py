@@ -6,6 +6,9 @@ import time
 from collections import deque
 
 MIN_STREAM_COUNT, SHARED_STREAM_COUNT, MAX_STREAM_COUNT = 2, 3, 12
+MAX_REDUCE_STREAM_COUNT, REDUCE_STREAMS_PER_SOURCE = 24, 3
+"""In the queues of an all-reduce, each TCP flow gets an equal share. A learner needs about two
+flows per source to fill its link; many more would only slow the all-reduce."""
 MAX_QUEUE_SECONDS = 0.15
 """Heartbeats and the all-reduce wait in the same queues as the chunks."""
 MIN_BATCH_BYTES, MAX_BATCH_BYTES = 64 << 10, 32 << 20
@@ -50,29 +53,49 @@ class LinkEstimate:
         self.overdue_seconds = 2 * MIN_OVERDUE_SECONDS
         self.median_seconds = math.inf
         self._is_fast = False
+        self._reduce_stream_count = self.stream_count
         self._durations: deque[float] = deque(maxlen=9)
-        self._latencies: deque[float] = deque(maxlen=9)
+        self._latencies: deque[tuple[float, bool]] = deque(maxlen=9)
         self._min_latency_seconds = math.inf
 
-    def record_latency(self, seconds: float) -> None:
-        self._latencies.append(seconds)
+    def record_latency(self, seconds: float, *, is_reducing: bool) -> None:
+        """`is_reducing`: the source's all-reduce, not this learner, has filled the queues."""
+        self._latencies.append((seconds, is_reducing))
         self._min_latency_seconds = min(self._min_latency_seconds, seconds)
 
-    def _get_queue_seconds(self) -> float:
-        latencies = self._latencies.copy()
-        return statistics.median(latencies) - self._min_latency_seconds if latencies else 0.0
+    def record_reduce(self, source_count: int) -> None:
+        """A source is in an all-reduce, beside which the initial streams cannot fill the link."""
+        stream_count = REDUCE_STREAMS_PER_SOURCE * source_count
+        self._reduce_stream_count = min(MAX_REDUCE_STREAM_COUNT, stream_count)
+        if not self._durations:
+            self.stream_count = max(self.stream_count, self._reduce_stream_count // 2)
+
+    def _get_queue_seconds(self, *, is_reducing: bool) -> float:
+        """Return the queueing delay that is due to an all-reduce, or the one that is not."""
+        delays = [
+            seconds - self._min_latency_seconds if was_reducing == is_reducing else 0.0
+            for seconds, was_reducing in self._latencies.copy()
+        ]
+        return statistics.median(delays) if delays else 0.0
 
     def record_request(self, byte_count: int, seconds: float, *, is_shared: bool) -> None:
         """`is_shared`: the source also serves other learners, or is one."""
         self._durations.append(seconds)
         median_seconds = self.median_seconds = statistics.median(self._durations.copy())
         self.overdue_seconds = max(MIN_OVERDUE_SECONDS, OVERDUE_FACTOR * median_seconds)
-        if median_seconds > SLOW_REQUEST_SECONDS:
+        reduce_queue_seconds = self._get_queue_seconds(is_reducing=True)
+        if max(seconds, median_seconds) < 2 * reduce_queue_seconds:  # The request mostly waited.
+            self.batch_bytes = min(MAX_BATCH_BYTES, max(self.batch_bytes, 2 * byte_count))
+        elif median_seconds > SLOW_REQUEST_SECONDS + 4 * reduce_queue_seconds:
             self.batch_bytes = max(MIN_BATCH_BYTES, self.batch_bytes // 2)
         # Among learners, few streams finish a chunk sooner, so that it can be forwarded. A lone
         # learner needs many, since each gets a small share of a link that an all-reduce fills.
-        if (queue_seconds := self._get_queue_seconds()) > MAX_QUEUE_SECONDS:
+        if (queue_seconds := self._get_queue_seconds(is_reducing=False)) > MAX_QUEUE_SECONDS:
             self.stream_count = max(MIN_STREAM_COUNT, self.stream_count - 1)
+        elif reduce_queue_seconds > MAX_QUEUE_SECONDS / 2:
+            self.stream_count = self._reduce_stream_count
+        elif self.stream_count > MAX_STREAM_COUNT:
+            self.stream_count -= 1
         elif is_shared and median_seconds > SLOW_REQUEST_SECONDS:
             self.stream_count = max(SHARED_STREAM_COUNT, self.stream_count - 1)
         elif (not is_shared or median_seconds < SLOW_REQUEST_SECONDS / 2) and (

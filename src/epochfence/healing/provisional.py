@@ -44,7 +44,12 @@ class ReductionOutput:
         self.manifest = create_provisional_manifest(step, update.byte_count)
         self._update = weakref.ref(update)
         self._finished_spans = finished_spans
+        self._element_count = sum(segment.size for segment in update.segments)
         self._chunk_set: ChunkSet | None = None
+
+    def is_running(self) -> bool:
+        finished_count = sum(count for _, _, count in self._finished_spans[:])
+        return self._update() is not None and finished_count < self._element_count
 
     def find_finished_chunks(self) -> tuple[ChunkSet, dict[int, memoryview]] | None:
         """Return the set of all chunks, and those of its entries whose every byte is final."""

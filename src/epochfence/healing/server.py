@@ -161,6 +161,7 @@ class ChunkServer:
                 least_served=tuple(group_ranges(least_served)),
                 is_learner=any(isinstance(copy.holder, Staging) for copy in copies),
                 is_contended=is_contended,
+                is_reducing=self.catalog.is_reducing(),
             )
             connection.sendall(encode_frame(response))
             if granted:
