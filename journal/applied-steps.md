@@ -64,3 +64,22 @@ acknowledgement is enough, so a job-wide decision would carry more steps than a 
 | The repair checkpoint waits for the epoch's first commit | Time lost per kill and rejoin: 0.28 and 0.38 s to 0.15 and 0.07 s, on a disturbed machine |
 
 The kill stall of the peer workload did not improve overall; see [baseline.md](baseline.md).
+
+## A corrupt gradient that a recovery keeps
+
+The promise check saved a wrong step in 11 of about 1,300 jobs: a group had corrupt weights, and it
+and the service failed after the others had acknowledged. A service cannot trust its disk, so it
+must keep such a step. No setting prevented this, because the second checksum ran beside the
+all-reduce and only informed the service.
+
+| Option | Result |
+|---|---|
+| A second commit round, in which groups sync "all checksums were equal" | Closes the gap for every group, but doubles a round whose p99 is 22 ms against a target of 30. Not built. |
+| Trust a service log that looks current | Replaces a saved step when that log is one step old, which the simulator injects. Not built. |
+| Drop a step that a restarted member's disk lacks | Helps only if the corrupt group returns in time, and weakens P7. Not built. |
+| Verify before the all-reduce | Puts the whole checksum on the critical path. Not built. |
+| Withhold one block until the checksum has ended | Chosen. The checksum still overlaps the rest of the all-reduce. |
+
+Without the withholding, the process test saves 13.81 where 3.39 is expected, and the simulator,
+which now crashes the service with a corrupt group that verifies, fails 1 of 2,000 seeds. The gap
+remains for a group that skips the second checksum because it is expensive.

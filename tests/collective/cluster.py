@@ -47,6 +47,7 @@ class Round:
             np.mean(parts, axis=0) for parts in zip(*self.inputs.values(), strict=True)
         ]
         self.futures: dict[int, Future[None]] = {}
+        self.verifications: dict[int, Future[bool]] = {}
 
     def check_group(self, group: int) -> None:
         self.futures[group].result(TIMEOUT_SECONDS)
@@ -104,8 +105,9 @@ class Cluster:
     ) -> Round:
         for group in arrays.groups if groups is None else groups:
             inputs, outputs = arrays.inputs.get(group), arrays.outputs[group]
+            verification = arrays.verifications.get(group)
             arrays.futures[group] = self.members[group].start_reduce(
-                step, attempt, inputs, outputs, arrays.contributors, layout_digest
+                step, attempt, inputs, outputs, arrays.contributors, layout_digest, verification
             )
         return arrays
 

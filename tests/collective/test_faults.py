@@ -3,7 +3,7 @@
 import random
 import time
 from collections.abc import Iterator
-from concurrent.futures import FIRST_EXCEPTION, wait
+from concurrent.futures import FIRST_COMPLETED, FIRST_EXCEPTION, Future, wait
 from contextlib import closing, contextmanager
 
 import numpy as np
@@ -209,3 +209,20 @@ def abort_and_overwrite(cluster: Cluster, arrays: Round, generator: random.Rando
     for group, future in arrays.futures.items():
         if not future.cancelled() and future.exception() is None:
             arrays.check_group(group)
+
+
+@pytest.mark.parametrize("topology", Topology)
+@pytest.mark.parametrize("sizes", [(1,), (3_000_000, 1000)], ids=["one block", "many blocks"])
+def test_no_group_completes_before_a_verification(topology: Topology, sizes) -> None:
+    with closing(Cluster(range(5), Tuning(topology))) as cluster:
+        cluster.set_epoch(1)
+        for attempt, is_intact in enumerate((False, True)):
+            arrays = Round(range(5), sizes)
+            verification = arrays.verifications[3] = Future()
+            cluster.start_round(arrays, 1, attempt)
+            if not is_intact:
+                verification.set_result(False)
+            assert not wait(arrays.futures.values(), 0.3, FIRST_COMPLETED).done
+        verification.set_result(True)
+        arrays.check_results()
+        cluster.start_round(arrays, 2).check_results()

@@ -121,7 +121,7 @@ def is_verification_of_one_rank_withheld() -> bool:
     """The other rank may die before it reports its corrupt state."""
     context = GroupContext(0, 2, MembershipMemory(), ProgressMemory(), 0)
     context.joined_ranks, context.final_step = (0, 1), 1000
-    context.session, context.is_synchronized = 1, True
+    context.session, context.is_synchronized, context.verification = 1, True, "always"
     directory = dict.fromkeys(GROUPS, ADDRESSES * 2)
     driver = StepDriver(context, EPOCH, directory, Directive(EPOCH.number, 0, COMMIT))
     driver.advance()
@@ -241,8 +241,8 @@ REVERTED_FIXES = {
     ),
     is_verification_of_one_rank_withheld: (
         StepDriver._report_verification,
-        "gradient.verified.is_complete",
-        "gradient.verified.replies",
+        "verified.is_complete",
+        "verified.replies",
     ),
     is_replay_beyond_a_recovered_head_stopped: (
         GroupMachine._handle_exclusion,

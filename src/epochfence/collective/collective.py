@@ -75,11 +75,15 @@ class Collective:
         outputs: list[Array],
         contributors: frozenset[int],
         layout_digest: str,
+        verification: Future[bool] | None = None,
     ) -> Future[None]:
         """Start writing the mean of the `inputs` of `contributors` to `outputs`.
 
         The future is cancelled by an abort, or fails with CollectiveError. Once it is done, the
         arrays are no longer accessed.
+
+        One block of `inputs` is withheld until `verification` has the result True, so that no
+        group can complete the operation earlier.
         """
         self._check_arguments(inputs, outputs, contributors)
         self.abort()
@@ -101,10 +105,18 @@ class Collective:
         self._reduction = reduction
         for index, lane in enumerate(self._lanes[:lane_count]):
             share = blocks[index::lane_count]
-            call = partial(lane.start_operation, reduction, share, window_blocks)
+            is_withheld = verification is not None and index == 0
+            call = partial(lane.start_operation, reduction, share, window_blocks, is_withheld)
             if not lane.poller.post_call(call):
                 reduction.release_lane(False)
+        if verification is not None:
+            verification.add_done_callback(partial(self._release_last_block, reduction))
         return reduction.future
+
+    def _release_last_block(self, reduction: Reduction, verification: Future[bool]) -> None:
+        if verification.exception() is None and verification.result():
+            lane = self._lanes[0]
+            lane.poller.post_call(partial(lane.release_last_block, reduction))
 
     def abort(self) -> None:
         """Cancel the running operation. On return, its arrays are no longer accessed."""

@@ -76,7 +76,9 @@ class Lane:
         for connection in list(self._mesh.connections):
             self._send_control(connection, Kind.KEEPALIVE)
 
-    def start_operation(self, reduction: Reduction, blocks: list[Block], window: int) -> None:
+    def start_operation(
+        self, reduction: Reduction, blocks: list[Block], window: int, withholds_last_block: bool
+    ) -> None:
         self._end_operation()
         self._set_key(reduction.key, reduction.layout)
         if reduction.is_aborted:
@@ -84,7 +86,9 @@ class Lane:
             self._resume_parked()
             return
         try:
-            self._operation = Operation(reduction, blocks, window, self._scratch)
+            self._operation = Operation(
+                reduction, blocks, window, self._scratch, withholds_last_block
+            )
         except Exception as error:
             reduction.release_lane(False, CollectiveError((), f"cannot start: {error!r}"))
             return
@@ -92,6 +96,11 @@ class Lane:
         self._queue_frames(self._operation)
         self._send_frames()
         self._resume_parked()
+
+    def release_last_block(self, reduction: Reduction) -> None:
+        if (operation := self._operation) is not None and operation.reduction is reduction:
+            operation.release_last_block()
+            self._queue_frames(operation)
 
     def abort_operation(self, reduction: Reduction) -> None:
         if self._operation is not None and self._operation.reduction is reduction:

@@ -65,7 +65,12 @@ class Operation:
     """
 
     def __init__(
-        self, reduction: Reduction, blocks: list[Block], window_blocks: int, scratch: Scratch
+        self,
+        reduction: Reduction,
+        blocks: list[Block],
+        window_blocks: int,
+        scratch: Scratch,
+        withholds_last_block: bool,
     ) -> None:
         self.reduction = reduction
         self.outbox: list[tuple[int, Payload]] = []
@@ -84,6 +89,11 @@ class Operation:
         self._progress: dict[int, _BlockProgress] = {}
         self._completed_count = 0
         self._started_count = 0
+        self._startable_count = len(blocks) - withholds_last_block
+        self._advance_window()
+
+    def release_last_block(self) -> None:
+        self._startable_count = len(self._blocks)
         self._advance_window()
 
     def is_complete(self) -> bool:
@@ -140,7 +150,7 @@ class Operation:
                     del self._progress[self._completed_count]
                     self._completed_count += 1
                     continue
-            limit = min(len(self._blocks), self._completed_count + self._window_blocks)
+            limit = min(self._startable_count, self._completed_count + self._window_blocks)
             if self._started_count == limit:
                 return
             self._started_count += 1

@@ -67,6 +67,8 @@ class RankExecutor:
         self.has_unsaved_step = False
         self.is_speculation_valid = False
         self._gradients: GradientBuffer | None = None
+        self._verification: Future[bool] | None = None
+        """Whether the state was intact after the computation of the stored gradient."""
         self._update_write: Future[float | None] | None = None
         # Of the event loop.
         self._head: StepValue | None = None
@@ -208,8 +210,10 @@ class RankExecutor:
         self, gradients: Gradients, command: ranks.Compute, seconds: float
     ) -> None:
         """Copy `gradients`, which took `seconds` to compute, on the training thread."""
-        if command.verifies_state:
-            self.threads.read_state(partial(self._verify_state, command.request_id))
+        verify_state = partial(self._verify_state, command.request_id)
+        self._verification = (
+            self.threads.read_state(verify_state) if command.verifies_state else None
+        )
         self._writer.record_computation(seconds)
         if self._gradients is None:
             self._gradients = GradientBuffer(gradients)
@@ -220,9 +224,10 @@ class RankExecutor:
             is_finite = self._gradients.store(gradients)
         self._send_reply(ranks.Computed(command.request_id, is_finite, seconds, layout))
 
-    def _verify_state(self, request_id: int) -> None:
+    def _verify_state(self, request_id: int) -> bool:
         is_intact = self.shard.compute_manifest().checksum == self.shard.position[1]
         self._send_reply(ranks.StateVerified(request_id, is_intact))
+        return is_intact
 
     def _enter_epoch(self, command: ranks.EnterEpoch) -> None:
         self._healer.stop()
@@ -283,6 +288,7 @@ class RankExecutor:
             update.segments,
             frozenset(get_batch_indexes(self.epoch.schedule, command.step)),
             gradients.layout_digest,
+            self._verification if command.is_contributor else None,
         ).add_done_callback(finish_reduce)
         self._server.catalog.publish_reduction(
             command.step, update, self._collective.finished_spans

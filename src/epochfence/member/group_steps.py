@@ -49,7 +49,8 @@ class Gradient:
     batch_index: int | None
     """None for a warm-up step."""
     computed: Gather[ranks.Computed]
-    verified: Gather[ranks.StateVerified]
+    verified: Gather[ranks.StateVerified] | None
+    """None if the ranks do not verify their states after this computation."""
 
 
 class StepDriver:
@@ -96,7 +97,11 @@ class StepDriver:
         """Return whether only other groups or the service keep this group from progressing."""
         if self._stage is Stage.COMPUTING:
             return self._is_held and are_ranks_blocked
-        return self.is_reducing or (self._stage is Stage.REPORTED and are_ranks_blocked)
+        if self.is_reducing:
+            # A rank withholds a part of its gradient until it has verified its state.
+            verified = self._gradient.verified if self._gradient else None
+            return verified is None or verified.is_complete
+        return self._stage is Stage.REPORTED and are_ranks_blocked
 
     def _get_carried_value(self) -> StepValue | None:
         carried = self.epoch.carried
@@ -196,7 +201,7 @@ class StepDriver:
             verifies_state=should_verify and batch_index is not None,
         )
         self._context.broadcast_command(command)
-        return Gradient(step, batch_index, computed, verified)
+        return Gradient(step, batch_index, computed, verified if command.verifies_state else None)
 
     def _plan_verification(self, replies: list[ranks.Reduced]) -> None:
         """Verify the next gradient if, in this step, that would have been cheap and useful."""
@@ -209,8 +214,8 @@ class StepDriver:
         )
 
     def _report_verification(self) -> None:
-        gradient = self._gradient
-        if gradient and gradient.verified.is_complete and self._stage is not Stage.COMPUTING:
+        verified = self._gradient.verified if self._gradient else None
+        if verified and verified.is_complete and self._stage is not Stage.COMPUTING:
             self._context.send_message(GradientVerified(*self.attempt_order))
 
     def advance(self) -> None:
@@ -284,7 +289,7 @@ class StepDriver:
 
     def handle_reply(self, rank: int, reply: ranks.RankReply) -> None:
         match reply:
-            case ranks.StateVerified() if self._gradient:
+            case ranks.StateVerified() if self._gradient and self._gradient.verified:
                 if self._gradient.verified.add_reply(rank, reply.request_id, reply):
                     self._report_verification()
             case ranks.ReduceError() if self._reduced and self.is_reducing:

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 
+from epochfence.protocol.rank_messages import Compute
 from epochfence.protocol.records import LogRecord
 from epochfence.protocol.service_messages import Leave
 from epochfence.quorum.settings import AppliedSteps
@@ -224,23 +225,37 @@ class FaultInjector:
             member.state = compute_digest("flipped", member.name, self._world.now)
 
     def _crash_after_reduce(self) -> None:
-        """Kill a member when it next applies an update. Often it, or another one, is corrupt."""
+        """Kill a member when it next applies an update. Often it, or another one, is corrupt.
+
+        If the corrupt member verifies its state, the service may crash too.
+        """
 
         def kill_member(member: MemberProcess) -> None:
             member.on_apply = None
             kill = partial(self._kill_members, [member], is_silent=False)
             member.schedule_action(self._world.draw_delay() / 2, self._bind_while_active(kill))
 
-        def prepare_crash(member: MemberProcess) -> None:
+        def crash_with_service(member: MemberProcess) -> None:
+            self._kill_members([member], is_silent=False)
+            self._crash_service()
+
+        def prepare_crash(member: MemberProcess, command: Compute) -> None:
+            if not self.is_active:
+                return
             # The gradient reads the state at the start of its computation.
             (victim,) = self._random.choice(([member], self._choose_member()))
             if self._random.random() < 0.7:
+                flipped_step = self._flipped_step
                 self._corrupt_state(member)
+                if command.verifies_state and self._random.random() < 0.5:
+                    self._flipped_step = flipped_step
+                    crash = self._bind_while_active(partial(crash_with_service, member))
+                    member.on_verified = crash
             arm = partial(setattr, victim, "on_apply", kill_member)
             self._world.schedule_action(self._job.compute_seconds / 2, arm)
 
         for member in self._choose_member():
-            member.on_compute = self._bind_while_active(partial(prepare_crash, member))
+            member.on_compute = partial(prepare_crash, member)
 
     def _poison_gradient(self) -> None:
         for member in self._choose_member():

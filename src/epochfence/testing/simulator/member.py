@@ -28,9 +28,10 @@ class MemberProcess(Process):
         self.job, self.group, self.rank = job, group, rank
         self.disk = job.disks[group][rank]
         self.is_machine_off = self.is_hung = self.has_exited_cleanly = False
-        self.has_non_finite_gradient = False
+        self.has_non_finite_gradient = self.is_gradient_withheld = False
         self.on_apply: Callable[[MemberProcess], None] | None = None
-        self.on_compute: Callable[[], object] | None = None
+        self.on_compute: Callable[[ranks.Compute], object] | None = None
+        self.on_verified: Callable[[], object] | None = None
         self.state = self.saved_state = self._initial_state = initial_state
         self.saved_step = 0
         self._is_step_zero_saved = False
@@ -172,7 +173,7 @@ class MemberProcess(Process):
     def _start_compute(self, command: ranks.Compute) -> None:
         if on_compute := self.on_compute:
             self.on_compute = None
-            on_compute()
+            on_compute(command)
         self._is_computing, state = True, self.state
 
         def submit_gradient() -> None:
@@ -180,10 +181,12 @@ class MemberProcess(Process):
                 self.gradient = (command.batch_index, state)
                 is_finite, self.has_non_finite_gradient = not self.has_non_finite_gradient, False
                 self.send_reply(ranks.Computed(command.request_id, is_finite, seconds))
+                self.is_gradient_withheld = command.verifies_state
                 if command.verifies_state:
                     is_intact = self.state == self.saved_state
                     self._verification = ranks.StateVerified(command.request_id, is_intact)
-                    self.schedule_action(self.world.draw_delay(), self._finish_verification)
+                    seconds_to_verify = self.world.draw_delay() * (20 if self.on_verified else 1)
+                    self.schedule_action(seconds_to_verify, self._finish_verification)
 
         def finish_compute() -> None:
             self._is_computing, self._speculation = False, submit_gradient
@@ -195,7 +198,12 @@ class MemberProcess(Process):
     def _finish_verification(self) -> None:
         if verification := self._verification:
             self._verification = None
+            if on_verified := self.on_verified:
+                self.on_verified = None
+                on_verified()
             self.send_reply(verification)
+            self.is_gradient_withheld &= not verification.is_intact
+            self._reducer.send_gradient()
 
     def _apply_update(self, command: ranks.Apply, update: str) -> None:
         self._finish_verification()

@@ -52,6 +52,15 @@ class ReduceModel:
         key = (command.epoch, command.step, command.attempt, member.rank)
         self._participants = job.reductions.setdefault(key, {})
         require(member.group not in self._participants, "P3", f"{member.name} repeats {key}")
+        self.send_gradient()
+
+    def send_gradient(self) -> None:
+        """Take part in the running all-reduce, unless the gradient is withheld."""
+        member, command = self._member, self._command
+        if not isinstance(command, ranks.Reduce) or member.group in self._participants:
+            return
+        if command.is_contributor and member.is_gradient_withheld:
+            return
         gradient = member.gradient if command.is_contributor else None
         self._participants[member.group] = (self, gradient)
         if member.epoch and len(self._participants) == len(member.epoch.peers):
