@@ -44,7 +44,7 @@ class QuorumSettings:
     VERIFIED keeps it if the group checksummed its state again during the all-reduce, which groups
     do if the all-reduce takes far longer. ABORT saves the CPU time of those checksums.
 
-    ALWAYS_VERIFIED bounds every such stall, and keeps all gradients of corrupt weights out of steps.
+    ALWAYS_VERIFIED bounds every such stall, and lets no gradient of corrupt weights into a step.
     It is off because it can lengthen every step by a checksum; turn it on if that matters less.
     CARRY always keeps the step, and is off because that may include the gradient of corrupt
     weights; turn it on if crashes are frequent and those are not. See journal/applied-steps.md.
