@@ -41,6 +41,17 @@ def test_shard_has_uneven_tensors_of_mixed_dtypes() -> None:
     assert max(array.nbytes for array in arrays) > 100 * min(array.nbytes for array in arrays)
 
 
+def test_constant_tensors_do_not_change() -> None:
+    settings = msgspec.structs.replace(SETTINGS, tensor_sizes=(16, 16, 16), constant_tensors=(1,))
+    workload = Workload(settings, 0, 0)
+    before = read_bytes(workload)
+    workload.apply_update(workload.state, workload.compute_mean_gradients([1]), 1)
+    assert list(read_bytes(workload) == before) == [False] * 8 + [True] * 8 + [False] * 8
+    for indexes in [(3,), (-1,), (0, 1, 2)]:
+        with pytest.raises(ConfigurationError, match="constant_tensors"):
+            msgspec.structs.replace(settings, constant_tensors=indexes)
+
+
 @pytest.mark.parametrize("tensor_sizes", [(), (2, 14, 65536, 9_000_002)])
 def test_every_byte_changes_and_stays_finite(tensor_sizes: tuple[int, ...]) -> None:
     workload = Workload(msgspec.structs.replace(SETTINGS, tensor_sizes=tensor_sizes), 0, 0)

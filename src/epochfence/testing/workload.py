@@ -2,7 +2,7 @@
 
 A gradient repeats a short sequence of small integers, so float32 sums are exact in any order. The
 sequence is seeded by the batch index, the rank and a sample of every page of the state. An update
-hashes the whole mean gradient into a pattern of non-zero bytes and XORs it over the whole state.
+hashes the whole mean gradient into a pattern of non-zero bytes and XORs it over the state.
 """
 
 import math
@@ -46,6 +46,8 @@ class WorkloadSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     tensor_count: int = 24
     tensor_sizes: tuple[int, ...] = ()
     """The bytes of each tensor. Overrides `state_bytes` and `tensor_count`."""
+    constant_tensors: tuple[int, ...] = ()
+    """The indexes of the tensors that no update changes."""
     compute_seconds: float = 0.2
     compute_jitter: float = 0.0
     """Each computation takes `compute_seconds` times a random factor of 1 +- this value."""
@@ -68,6 +70,12 @@ class WorkloadSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
                 )
         if not 0 <= self.compute_jitter <= 1:
             raise ConfigurationError(f"compute_jitter={self.compute_jitter} is outside 0..1")
+        tensor_count = len(self.tensor_sizes) or self.tensor_count
+        if not {*self.constant_tensors} < {*range(tensor_count)}:
+            raise ConfigurationError(
+                f"constant_tensors={list(self.constant_tensors)} must name some but not all of the "
+                f"tensors 0..{tensor_count - 1}"
+            )
         if self.tensor_sizes and min(self.tensor_sizes) < self.group_size:
             raise ConfigurationError(
                 f"tensor_sizes has the entry {min(self.tensor_sizes)}, "
@@ -169,13 +177,14 @@ class Workload:
     def apply_update(
         self, state: Mapping[str, Array], gradients: Mapping[str, Array], step_index: int
     ) -> None:
-        """Change every byte of `state` as a function of every byte of the gradient."""
+        """Change every variable byte of `state` as a function of every byte of the gradient."""
         digest = xxhash.xxh3_128_intdigest(_view_bytes(gradients[GRADIENT_NAME]).data)
         words = _create_generator(digest, step_index).bit_generator.random_raw(PATTERN_BYTES // 8)
         pattern = _view_bytes(words) & FINITE_MASK | 1
         blocks = [
             data[start : start + BLOCK_BYTES]
-            for data in map(_view_bytes, state.values())
+            for index, data in enumerate(map(_view_bytes, state.values()))
+            if index not in self.settings.constant_tensors
             for start in range(0, len(data), BLOCK_BYTES)
         ]
         map_parallel(lambda block: _xor_pattern(block, pattern), blocks, self._parallel_bytes)
@@ -202,7 +211,7 @@ class Workload:
         return {GRADIENT_NAME: self._gradient}
 
     def _sample_state(self) -> int:
-        """Hash one byte per page. Every step changes every byte, so any torn chunk shows."""
+        """Hash one byte per page. A step changes every variable byte, so a torn chunk shows."""
         samples = (_view_bytes(array)[::SAMPLE_STRIDE_BYTES] for array in self.state.values())
         return xxhash.xxh3_128_intdigest(b"".join(sample.tobytes() for sample in samples))
 
