@@ -151,3 +151,16 @@ training thread a first step, and each member asks for its step's faults. The sc
 
 My first reproduction used `phase = "apply"` and passed on the old code, since that breakpoint holds
 every member. The second repeats the fault with `jitter` and no computation.
+
+## Tests that failed by chance
+
+After that CI failure, the suite ran repeatedly in random order on machines with 1.5 to 2 times CI's
+load. The first 30 runs had 5 failures, so one CI run in six would have failed.
+
+| Test | Cause | Change |
+|---|---|---|
+| Pending batches of an export; a learner at the final step | A product defect. A report that waited for its sync overwrote a newer final step, so the first epoch started without that group. | The heartbeat with the new step follows the report. |
+| The checker notices an early commit | The passed-over groups always acknowledged within a millisecond, which is the history of a correct job. | One group never acknowledges. |
+| `status --watch` across a restart | That machine's ephemeral ports began at 16384, and a connection took the service's port. | Test ports are below the machine's own range. |
+| `--batch-lookahead 12` keeps 12 predictions | The lookahead counts from the first unsaved step, which was the one before the blocked computation. | The docs say so, and the test waits until that step is saved. |
+| `power-loss` | No loss hit an unsynced write, so `reverted_files` was 0. | One more loss, at the new phase `write`. |

@@ -116,6 +116,7 @@ def test_batch_lookahead(start_job, lookahead, is_prediction_kept):
     job = start_job(PrefetchingTrainer, service_options={"batch_lookahead": lookahead})
     step_index = job.block_trainer("compute", *job.get_members(2))
     predicted = job.wait_for_event("predicted", group=0, index=step_index).batches
+    job.wait_for_step(step_index - 1)  # The lookahead counts from the first unsaved step.
     job.remove_group(2)
     saved = [job.wait_for_event("saved", index=step_index + offset) for offset in range(12)]
     assert ([event.batch_indexes["0"] for event in saved] == predicted) is is_prediction_kept

@@ -14,7 +14,9 @@ Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e6)]
 Duration = Annotated[float, msgspec.Meta(ge=0)]
 """`inf` lasts until the end of the run."""
 Rate = Annotated[float, msgspec.Meta(gt=0, le=1e15)]
-Phase = Literal["compute", "reduce", "reduced", "apply", "acknowledge", "commit", "checkpoint"]
+Phase = Literal[
+    "compute", "reduce", "reduced", "apply", "write", "acknowledge", "commit", "checkpoint"
+]
 ChannelName = Literal["service", "group", "collective", "chunks"]
 DiskState = Literal["kept", "empty", "old", "corrupt", "truncated"]
 HEAL_ROLES = ("joiner", "source", "bystander")

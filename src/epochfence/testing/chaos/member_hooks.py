@@ -121,7 +121,9 @@ class MemberHooks:
             agent.check_write(offset + byte_count > os.fstat(descriptor).st_size)
             if undo_log:
                 undo_log.record_write(descriptor, offset, byte_count)
-            return write_vector(descriptor, views, offset)
+            written_bytes = write_vector(descriptor, views, offset)
+            self._enter_phase("write")
+            return written_bytes
 
         def sync_with_faults(descriptor: int) -> None:
             agent.delay_sync()
