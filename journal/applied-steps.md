@@ -83,3 +83,6 @@ all-reduce and only informed the service.
 Without the withholding, the process test saves 13.81 where 3.39 is expected, and the simulator,
 which now crashes the service with a corrupt group that verifies, fails 1 of 2,000 seeds. The gap
 remains for a group that skips the second checksum because it is expensive.
+
+An independent model review found a way past the first version: a rank with an empty gradient, such
+as a frozen pipeline stage, had no block to withhold. It now reports its computation only once verified.

@@ -152,6 +152,11 @@ training thread a first step, and each member asks for its step's faults. The sc
 My first reproduction used `phase = "apply"` and passed on the old code, since that breakpoint holds
 every member. The second repeats the fault with `jitter` and no computation.
 
+An independent model review reproduced the race (2 removals in 60 against none), and found that
+mutants of each detection rule still fail their scenarios. It also found that a fault never began
+while one step was being retried, which is fixed. It judged the early-commit test below as strict,
+and the 0.3 s computation of `gray-diverged-verified` stricter than the earlier one.
+
 ## Tests that failed by chance
 
 After that CI failure, the suite ran repeatedly in random order on machines with 1.5 to 2 times CI's

@@ -60,3 +60,9 @@ def test_hang_ends_within_its_step(server: ControlServer) -> None:
     assert start_computation(server, "member", 1) == [hang]
     server.remove_fault(0)
     assert start_computation(server, "member", 1) == []
+
+
+def test_fault_begins_in_a_repeated_step(server: ControlServer) -> None:
+    assert start_computation(server, "member", 7) == []
+    server.add_fault(0, SLOW, {"member"})
+    assert start_computation(server, "member", 7) == [SLOW]

@@ -47,7 +47,8 @@ def read_events(directory: Path, kind: str, **fields: object) -> list[Any]:
 def iter_free_ports() -> Iterator[int]:
     """Yield ports below the ephemeral range, so that no outgoing connection takes them."""
     first_ephemeral_port = int(EPHEMERAL_PORTS_PATH.read_text().split()[0])
-    for port in random.SystemRandom().sample(range(10_000, first_ephemeral_port), 100):
+    ports = range(10_000, max(first_ephemeral_port, 12_000))  # That range may cover all ports.
+    for port in random.SystemRandom().sample(ports, 100):
         with suppress(OSError):
             with socket.socket() as probe:
                 probe.bind(("0.0.0.0", port))  # Also fails if another local address has the port.

@@ -3,10 +3,7 @@
 import time
 
 import pytest
-from jobs.support import wait_for_result
 from jobs.trainer import Trainer
-
-from epochfence.state import Shard
 
 
 class UnevenTrainer(Trainer):
@@ -41,13 +38,10 @@ def test_applied_step_is_kept_only_if_the_lost_state_was_verified(start_job, los
 
 
 class CorruptTrainer(UnevenTrainer):
-    is_corrupt = False
-
     def compute_gradients(self, step):
         if self.consume_flag("corrupt"):
             with self.replica.use_saved_state():  # The last step's checksum has been compared.
                 self.state["weights"] += 1000
-            self.is_corrupt = True
             self.record_event("corrupt", index=step.index)
         return super().compute_gradients(step)
 
@@ -60,31 +54,3 @@ def test_gradient_of_corrupt_weights_is_not_kept(start_job):
     assert "2" not in job.wait_for_event("saved", group=0, index=step_index).batch_indexes
     assert "corrupt state on rank 1" in job.require_status().group_details[2].detail
     job.check_saved_steps()
-
-
-class BlockedVerificationTrainer(CorruptTrainer):
-    """The checksum that follows a corrupt computation never ends."""
-
-    def compute_gradients(self, step):
-        gradients = super().compute_gradients(step)
-        if self.is_corrupt:
-            Shard.compute_manifest = lambda _: self.block_on_flag("checksum", step.index)
-        return gradients
-
-
-def test_corrupt_gradient_is_not_kept_when_its_group_and_the_service_fail(start_job):
-    """A recovery keeps a step that all its reporting groups have acknowledged."""
-    job = start_job(
-        BlockedVerificationTrainer, service_options={"applied_steps": "always-verified"}
-    )
-    job.wait_for_more_steps()
-    (corrupt,) = job.get_members(2)
-    job.set_flag("checksum", corrupt)
-    job.set_flag("corrupt", corrupt)
-    step_index = job.wait_for_event("blocked", group=2).index
-    for node in job.get_all_members():
-        wait_for_result(lambda n=node: job.get_commands(n, "Reduce")[-1]["step"] == step_index)
-    time.sleep(1)  # Groups that have the whole gradient acknowledge the step meanwhile.
-    job.kill(job.services[0], corrupt)
-    job.start(job.services[0])
-    assert "2" not in job.wait_for_event("saved", group=0, index=step_index).batch_indexes

@@ -222,7 +222,9 @@ class RankExecutor:
             self._gradients.validate_gradients(gradients)
         else:
             is_finite = self._gradients.store(gradients)
-        self._send_reply(ranks.Computed(command.request_id, is_finite, seconds, layout))
+        # An empty gradient has no block to withhold, but other ranks have read this state.
+        if self._gradients.byte_count or not self._verification or self._verification.result():
+            self._send_reply(ranks.Computed(command.request_id, is_finite, seconds, layout))
 
     def _verify_state(self, request_id: int) -> bool:
         is_intact = self.shard.compute_manifest().checksum == self.shard.position[1]

@@ -113,6 +113,12 @@ class _StepFault:
     first_step: int
     last_step: float = math.inf
 
+    def is_active(self, step: int, is_repeated: bool) -> bool:
+        """A job that retries one step indefinitely never reaches `first_step`."""
+        if is_repeated:
+            return self.last_step == math.inf
+        return self.first_step <= step <= self.last_step
+
 
 class ControlServer:
     def __init__(
@@ -174,11 +180,12 @@ class ControlServer:
 
     def _get_trainer_faults(self, node: str, step: int) -> dict[int, AnyAgentFault]:
         with self._lock:
-            self._started_steps[node] = step
+            started_step = self._get_started_step([node])
+            self._started_steps[node] = max(step, started_step)
             return {
                 fault_id: entry.fault
                 for fault_id, entry in self._step_faults.items()
-                if node in entry.nodes and entry.first_step <= step <= entry.last_step
+                if node in entry.nodes and entry.is_active(step, step <= started_step)
             }
 
     def add_breakpoint(self, breakpoint_id: int, point: Breakpoint) -> None:
