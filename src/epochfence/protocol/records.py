@@ -35,12 +35,23 @@ Directory = dict[int, tuple[Address, ...]]
 """The listening address of each rank, by group."""
 
 
+def _is_valid_host(host: str) -> bool:
+    try:
+        host.encode("idna")  # As the socket functions do.
+    except UnicodeError:
+        return False
+    return "/" not in host and host.split() == [host]
+
+
 def parse_address(text: str) -> Address:
     """Parse `HOST:PORT` or `[IPV6]:PORT`."""
     host, _, port = text.strip().rpartition(":")
     if not host or not port.isdecimal() or int(port) > 65535:
         raise ConfigurationError(f"address {text!r} is not HOST:PORT with a port in 0..65535")
-    return Address(host.strip("[]"), int(port))
+    host = host.strip("[]")
+    if not _is_valid_host(host):
+        raise ConfigurationError(f"host {host!r} of address {text!r} is not a name or IP address")
+    return Address(host, int(port))
 
 
 def parse_addresses(text: str) -> tuple[Address, ...]:
