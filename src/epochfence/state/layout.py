@@ -174,6 +174,11 @@ class Layout:
         # Threads only contend for the GIL on tensors that are processed while it is held.
         sizes = [tensor.byte_count for tensor in self._tensors]
         self._parallel_bytes = sum(size for size in sizes if size >= MIN_UNLOCKED_COPY_BYTES)
+        # All splits share these. More objects per tensor would trigger more garbage collections.
+        self._whole_pieces = [
+            _Piece(tensor.data, slice(*span), tensor, 0, tensor.byte_count)
+            for tensor, span in zip(self._tensors, pairwise(self._offsets), strict=True)
+        ]
         self._chunks = self._split_pieces(self.chunk_bytes)
         # Few large ranges per thread: few GIL acquisitions, and memcpy bypasses the cache.
         range_count = 2 * count_threads(self._parallel_bytes) - 1
@@ -193,12 +198,13 @@ class Layout:
             pieces = []
             while position < end:
                 index = bisect_right(self._offsets, position) - 1
-                tensor, offset = self._tensors[index], self._offsets[index]
-                flat_range = slice(position, min(end, self._offsets[index + 1]))
-                start, stop = position - offset, flat_range.stop - offset
-                data = tensor.data and tensor.data[start:stop]
-                pieces.append(_Piece(data, flat_range, tensor, start, stop))
-                position = flat_range.stop
+                piece, offset = self._whole_pieces[index], self._offsets[index]
+                if position > offset or end < offset + piece.stop:
+                    start, stop = position - offset, min(end - offset, piece.stop)
+                    data = piece.data and piece.data[start:stop]
+                    piece = _Piece(data, slice(position, offset + stop), piece.tensor, start, stop)
+                pieces.append(piece)
+                position = offset + piece.stop
             ranges.append(pieces)
         return ranges
 
