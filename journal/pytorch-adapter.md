@@ -138,6 +138,17 @@ private `_storage_Use_Count`. A weak reference to the storage is public, but it 
 the memory is freed. So the adapter checks once that the count exists and rises with a view, and
 otherwise copies into a buffer of its own.
 
+## A fault test that was changed after it failed
+
+`test_job_with_faults_equals_a_plain_loop[fsdp-2]` failed in 4 of 4 runs on 4 cores beside 4 busy
+loops and 3 other test workers: "no survivor repeated an update". Weights, norms and losses were
+right. The test is older than carried steps. Under load a computation takes over 50 ms, so groups
+take the second checksum, and the next epoch carries the interrupted step, as documented.
+
+The default case keeps its workload, timing and bounds, and now requires a repeated update or an
+epoch record with a carried step. That alone would be weaker, so a second case runs with
+`--applied-steps abort` and requires the repeated update.
+
 ## Accelerators
 
 Refused. A host mirror could be tested here only against CPU tensors, which says nothing about

@@ -12,7 +12,7 @@ from torch_adapter import recording_worker as worker
 from epochfence.testing.cluster import Cluster
 
 
-def run_job(directory, mode, group_size):
+def run_job(directory, mode, group_size, applied_steps):
     command = [sys.executable, worker.__file__, str(directory), mode]
     with Cluster(
         directory,
@@ -20,6 +20,7 @@ def run_job(directory, mode, group_size):
         group_size=group_size,
         command=command,
         environment={"OMP_NUM_THREADS": "1"},
+        service_options={"applied_steps": applied_steps},
     ) as cluster:
 
         def start_group(group):
@@ -42,6 +43,14 @@ def run_job(directory, mode, group_size):
         assert set(exit_codes) == {0}, "\n".join(node.read_log() for node in members)
     paths = sorted(directory.glob("records-*.jsonl"))
     return [json.loads(line) for path in paths for line in path.read_text().splitlines()]
+
+
+def has_carried_step(directory):
+    (path,) = directory.glob("history/service-*.jsonl")
+    lines = [line for line in path.read_text().splitlines(keepends=True) if line.endswith("\n")]
+    bodies = [json.loads(line).get("body", {}) for line in lines]
+    carried = [body.get("carried") for body in bodies if body.get("type") == "EpochRecord"]
+    return any(step["value"]["step"] > 0 for step in carried if step)  # Epoch 1 carries step 0.
 
 
 def index_records(records, kind, *keys):
@@ -86,8 +95,9 @@ def train_reference(saved_steps, batches, group_size):
 
 
 @pytest.mark.parametrize(("mode", "group_size"), [("plain", 1), ("fsdp", 2), ("ddp", 2)])
-def test_job_with_faults_equals_a_plain_loop(tmp_path, mode, group_size):
-    records = run_job(tmp_path, mode, group_size)
+@pytest.mark.parametrize("applied_steps", [None, "abort"], ids=["default", "abort"])
+def test_job_with_faults_equals_a_plain_loop(tmp_path, mode, group_size, applied_steps):
+    records = run_job(tmp_path, mode, group_size, applied_steps)
     saved_steps = index_records(records, "saved", "step")
     batches = index_records(records, "batch", "batch", "rank")
     losses = index_records(records, "loss", "step")
@@ -109,7 +119,10 @@ def test_job_with_faults_equals_a_plain_loop(tmp_path, mode, group_size):
 
     survivor_steps = [r["step"] for r in updates if (r["group"], r["rank"]) == (2, 0)]
     survivor_steps += [-r["step"] for r in updates if (r["group"], r["rank"]) == (1, 0)]
-    assert len(survivor_steps) > len(set(survivor_steps)), "no survivor repeated an update"
+    if len(survivor_steps) == len(set(survivor_steps)):
+        # By default, a computation of over 50 ms lets the next epoch carry the interrupted step.
+        assert applied_steps is None, "no survivor repeated an update"
+        assert has_carried_step(tmp_path), "no step was repeated or carried"
 
     consumed = sorted(index for record in saved_steps.values() for index in record["batches"])
     assert len(consumed) == len(set(consumed))
