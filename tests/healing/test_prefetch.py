@@ -138,6 +138,15 @@ def test_prefetch_continues_in_the_next_transfer_and_behind_a_later_target(job, 
     assert learner.applied_steps == [1, 2, 3, 4]
 
 
+def test_slow_fetch_is_forgotten_by_a_learner_that_only_prefetches(job, learner):
+    """The service plans no hold for a learner that reports slow fetches."""
+    update_feed = learner.healer._session._feed
+    update_feed.fetch_seconds = 1000.0
+    learner.healer.follow(job.run_steps(1))
+    learner.wait_for_step(job.value)
+    assert update_feed.fetch_seconds < 1000.0
+
+
 def test_only_the_first_prefetch_reports_an_avoidable_hold(job, learner):
     assert learner.healer.get_progress().avoidable_hold_seconds > 0
     learner.healer.follow(job.run_steps(1))

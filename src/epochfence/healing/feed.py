@@ -45,7 +45,7 @@ class UpdateFeed:
         self._is_base_complete = self._has_prefetched = False
         self._prefetched_chunks: Sized = ()
         self.fetch_seconds = 0.0
-        """The duration of the last fetch of an update that started after its commit."""
+        """The duration of the last fetch of a saved update, unless a later prefetch was faster."""
         self._threads = [
             threading.Thread(target=self._fetch_updates, name="epochfence-updates", daemon=True)
             for _ in range(FETCH_THREAD_COUNT)
@@ -127,14 +127,15 @@ class UpdateFeed:
             publish(staging)
 
         publish = self._catalog.publish_chunks
-        if (checksum := find_checksum()) is None:
+        checksum, start_time = find_checksum(), time.monotonic()
+        if checksum is None:
             assert self._last_manifest is not None
             update, staging = self._fetcher.prefetch_update(
                 self._last_manifest, step, self._scope, publish_prefetched, find_checksum
             )
             self._has_prefetched, self._prefetched_chunks = True, ()
+            self.fetch_seconds = min(self.fetch_seconds, time.monotonic() - start_time)
         else:
-            start_time = time.monotonic()
             update, staging = self._fetcher.fetch_update(checksum, step, self._scope, publish)
             self.fetch_seconds = time.monotonic() - start_time
         self._last_manifest = update.manifest
