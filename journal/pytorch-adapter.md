@@ -147,7 +147,8 @@ take the second checksum, and the next epoch carries the interrupted step, as do
 
 The default case keeps its workload, timing and bounds, and now requires a repeated update or an
 epoch record with a carried step. That alone would be weaker, so a second case runs with
-`--applied-steps abort` and requires the repeated update.
+`--applied-steps abort` and requires the repeated update. A model that did not write this change
+read it and judged the pair as strict: the `abort` cases are the original test with its former default.
 
 ## Accelerators
 

@@ -58,7 +58,7 @@ MUTATIONS = {
         carrying._find_unverified_contributors, "== AppliedSteps.CARRY", "", ("P1",), 56
     ),
     "carry a step on an earlier attempt's verification": Mutation(
-        carrying._find_unverified_contributors, "!= order", "is None", ("P1",), 180
+        carrying._find_unverified_contributors, "!= order", "is None", ("P1",), 1403
     ),
     "carry a step with an unverified survivor": Mutation(
         carrying.resolve_applied_step, "== 1 and all(", "== 1 or False and all(", ("P1",), 879
@@ -81,6 +81,7 @@ MUTATIONS = {
         "order = message.acknowledgement.order",
         "return group.is_member",
         ("P1",),
+        260,
     ),
     "accept a lower term": Mutation(
         machine.QuorumMachine._handle_hello, "if hello.term > state.term", "if False", ("P5",)
