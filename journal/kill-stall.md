@@ -18,8 +18,8 @@ A kill and its rejoin write two checkpoints of 768 MiB and delete two. A commit 
 sequence, and each waited behind that traffic. The next interval is shorter by as much, so it cost
 little goodput, but the stall is the longest interval.
 
-It was no regression. On this host the baseline's medians were 0.046, 0.057 and 0.043 s, with the same
-waits, and those of 008ed70 were 0.042, 0.049 and 0.042 s. The figure follows the host's disk.
+I could not reproduce a regression. On this host the baseline's medians were 0.046, 0.057 and 0.043 s, with the same
+waits, and those of 008ed70 were 0.042, 0.049 and 0.042 s. The figure probably follows the host's disk.
 
 ## Options
 
@@ -36,14 +36,29 @@ Median stall in ms of 5 kills, three runs each on one host:
 
 Five kills do not separate the last five rows. The pause alone brought the two syncs to 1 or 2 ms in
 every kind of step, and the two checkpoint steps from 285-309 ms to 261-276. The smaller sync interval is
-for syncs outside the pause, those of an epoch change. It affects only shards under 512 MiB, since a
+for syncs outside the pause, those of an epoch change. It affects only shards up to 256 MiB, since a
 chunk is written whole.
 
 The two kept changes, alternating with their parent, 8 kills per run: 53, 54 and 53 ms before; 28, 24 and
-24 ms after. A checkpoint stays open for about a third of a step longer.
+24 ms after.
 
 The pause lasts at most half of the step's computation and at most 1 s, once per computation. So
 checkpoints keep at least half of the time, and a job without computation is unaffected.
+
+## Result
+
+`peer_workload.py --goodput-seconds 60 --seed S` for S = 1, 2, 3, alternating with the parent commit. The
+host took CPU time from the machine in the later runs of 280f9c8, most in the third.
+
+| Figure | f639d0c | 280f9c8 |
+|---|---|---|
+| Kill stall, s: median; max; over 0.1 s | 0.054; 0.30; 8 of 30 | 0.025; 0.31; 7 of 30 |
+| Goodput | 0.687, 0.690, 0.673 | 0.696, 0.674, 0.678 |
+| Fault-free step in those runs, ms | 260, 259, 263 | 255, 272, 261 |
+| 1 GiB in a job, GB/s, on another host | 2.4 (1.5-3.5) | 2.3 (1.5-3.6) |
+
+Goodput did not change. It follows the fault-free step, and seeds 2 and 3 each have a late kill. On the
+first host, 280f9c8 copied 1 GiB at only 1.4 GB/s (1.1-2.9); its parent did not run that case there.
 
 ## Wrong guesses, and what remains
 
@@ -65,3 +80,9 @@ the computation therefore stalls by the rest of that second, and a third of all 
 In 10 freezes spread over the step, the epoch changed within 35 ms of the end of the computation for
 the first seven, and 0.14, 0.47 and 0.72 s after it for the last three. Only a shorter
 `--heartbeat-timeout` reduces that, and it removes groups that pause briefly.
+
+The last 2% of the step are worse. A freeze between the end of the all-reduce and the
+acknowledgement aborts an applied step, so the survivors lose a whole computation, as after a late kill.
+One of nine freezes on the idle machine fell there and stalled 3.09 s. The two others in the last second
+stalled 0.17 and 0.30 s, and the remaining six 0.02 to 0.13 s. `--applied-steps always-verified` is meant
+for that case; I did not measure it here.
