@@ -63,7 +63,7 @@ def run_member(options: argparse.Namespace) -> None:
 
     def apply_and_store(executor: RankExecutor, update: Any, link: Any) -> None:
         call_apply_update(executor, update, link)
-        update.seal(link)
+        update.seal_chunks(link)
         executor._writer.write_update(update, stripe)  # The background write then finds it synced.
 
     def create_slot(disk: DiskStore) -> Path:

@@ -35,7 +35,7 @@ REPLY_TIMEOUT_SECONDS = 300
 def create_update(buffer: GradientBuffer, link: UpdateLink) -> Update:
     update = buffer.create_update()
     update.segments[0].fill(link.step)
-    update.seal(link)
+    update.seal_chunks(link)
     return update
 
 
@@ -53,7 +53,7 @@ class Worker:
     def __init__(self, directory: Path, seed: int, options: argparse.Namespace, host: str) -> None:
         self.member = Member(directory, create_state(seed, count_rows(options.size_mib)), host=host)
         self.buffer = create_gradient_buffer(options.update_kib << 10)
-        self.member.shard.save(self.member.shard.compute_manifest(), 0)
+        self.member.shard.save_step(self.member.shard.compute_manifest(), 0)
         self.update_checksum = ""
         self.replied = threading.Condition()
         self.member.on_reply = self.notify_reply
@@ -67,7 +67,7 @@ class Worker:
 
     def write_checkpoint(self, stripe: Stripe) -> StepValue:
         shard = self.member.shard
-        self.member.store.write_checkpoint(shard.pin(shard.position[1], stripe), 0)
+        self.member.store.write_checkpoint(shard.pin_stripe(shard.position[1], stripe), 0)
         return StepValue(0, (shard.position[1],), ("",))
 
     def run_step(self, stripe: Stripe) -> StepValue:
@@ -79,13 +79,13 @@ class Worker:
         self.member.server.add_update(update)
         self.member.store.write_update(update, stripe)
         apply_gradients(self.member.state, update.gradients, step)
-        shard.save(shard.compute_manifest(), step)
+        shard.save_step(shard.compute_manifest(), step)
         return StepValue(step, (shard.position[1],), (self.update_checksum,))
 
     def reach_target(self, command: Heal | StepValue) -> float:
         start_time, healer = time.perf_counter(), self.member.healer
         target = command.target if isinstance(command, Heal) else command
-        healer.start(command) if isinstance(command, Heal) else healer.follow(command)
+        healer.start_heal(command) if isinstance(command, Heal) else healer.follow_target(command)
         with self.replied:
             self.replied.wait_for(lambda: self.member.has_reported(target), REPLY_TIMEOUT_SECONDS)
         seconds = time.perf_counter() - start_time
@@ -193,15 +193,15 @@ def measure_state(options: argparse.Namespace) -> dict[str, Any]:
     update = create_update(buffer, link := UpdateLink(1, "", "", 1))
     result = {
         "hash_ms": time_calls(shard.compute_manifest),
-        "save_ms": time_calls(lambda: shard.save(manifest, 0)),
-        "restore_ms": time_calls(shard.restore),
-        "store_gradients_ms": time_calls(lambda: buffer.store(state)),
-        "seal_ms": time_calls(lambda: update.seal(link)),
+        "save_ms": time_calls(lambda: shard.save_step(manifest, 0)),
+        "restore_ms": time_calls(shard.restore_state),
+        "store_gradients_ms": time_calls(lambda: buffer.store_gradients(state)),
+        "seal_ms": time_calls(lambda: update.seal_chunks(link)),
     }
     hasher = threading.Thread(
         target=lambda: result.update(
             hash_beside_python_ms=time_calls(shard.compute_manifest, 5),
-            seal_beside_python_ms=time_calls(lambda: update.seal(link), 5),
+            seal_beside_python_ms=time_calls(lambda: update.seal_chunks(link), 5),
         )
     )
     hasher.start()
@@ -213,7 +213,7 @@ def measure_state(options: argparse.Namespace) -> dict[str, Any]:
 def measure_disk(options: argparse.Namespace) -> dict[str, Any]:
     buffer, stripe = create_gradient_buffer(options.update_kib << 10), Stripe(0, options.sources)
     shard = Shard(create_state(0, count_rows(options.size_mib)))
-    shard.save(shard.compute_manifest(), 0)
+    shard.save_step(shard.compute_manifest(), 0)
     steps = iter(range(1, 1 << 30))
     with tempfile.TemporaryDirectory() as directory:
         store = DiskStore(Path(directory))
@@ -225,12 +225,12 @@ def measure_disk(options: argparse.Namespace) -> dict[str, Any]:
                 start_time = time.perf_counter()
                 store.write_update(update, stripe)
                 latencies.append(time.perf_counter() - start_time)
-            store.retain([0], 1 << 30).result()
+            store.retain_objects([0], 1 << 30).result()
             return summarize_latencies(latencies)
 
         result: dict[str, Any] = {"new_slots": write_updates(lambda count: count < 64)}
         result["reused_slots"] = write_updates(lambda count: count < 32)
-        pin = shard.pin(shard.position[1], Stripe(0, 1))
+        pin = shard.pin_stripe(shard.position[1], Stripe(0, 1))
         writer = threading.Thread(target=store.write_checkpoint, args=(pin, 0))
         start_time = time.perf_counter()
         writer.start()

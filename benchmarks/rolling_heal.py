@@ -70,7 +70,7 @@ class Source:
     def _update_partition(self, weights: np.ndarray) -> tuple[str, str]:
         update = self._buffer.create_update()
         self._generator.random(dtype=np.float32, out=update.segments[0])
-        update.seal(UpdateLink(len(self.commits), "", "", 1))
+        update.seal_chunks(UpdateLink(len(self.commits), "", "", 1))
         apply_update(weights, update)
         chunk_set = ChunkSet(update.manifest, dict(enumerate(update.chunks)))
         return compute_checksum(weights), self._publish_chunks(chunk_set)

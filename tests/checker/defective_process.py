@@ -49,14 +49,14 @@ def skip_rollback() -> None:
             original(state, value)
 
     wrap_function(commit, "_commit_step", retry_once)
-    wrap_function(Shard, "restore", lambda original, shard: True)
+    wrap_function(Shard, "restore_state", lambda original, shard: True)
 
 
 def double_gradient() -> None:
     def store_doubled(original: Any, buffer: GradientBuffer, gradients: Any) -> Any:
         return original(buffer, {name: 2 * array for name, array in gradients.items()})
 
-    wrap_function(GradientBuffer, "store", store_doubled)
+    wrap_function(GradientBuffer, "store_gradients", store_doubled)
 
 
 def admit_without_checksum_match() -> None:

@@ -121,7 +121,7 @@ class Job:
         self.members: list[Member] = []
         self.holders = [self.add_member(group, seed=0) for group in range(holder_count)]
         for holder in self.holders:
-            holder.shard.save(holder.shard.compute_manifest(), 0)
+            holder.shard.save_step(holder.shard.compute_manifest(), 0)
         self.value = StepValue(0, (self.holders[0].shard.position[1],), ("",))
         self.snapshot = Snapshot(0, self.value.checksums)
 
@@ -142,19 +142,19 @@ class Job:
         for step in range(self.value.step + 1, self.value.step + step_count + 1):
             update = self.create_update(step)
             link = UpdateLink(step, self.value.checksums[0], self.value.update_checksums[0], 1)
-            update_checksum = update.seal(link).checksum
+            update_checksum = update.seal_chunks(link).checksum
             for index, holder in enumerate(self.holders):
                 holder.server.add_update(update)
                 holder.store.write_update(update, Stripe(index, len(self.holders)))
             for member in (*self.holders, *others):
                 apply_gradients(member.state, update.gradients, step)
-                member.shard.save(member.shard.compute_manifest(), step)
+                member.shard.save_step(member.shard.compute_manifest(), step)
             self.value = StepValue(step, (self.holders[0].shard.position[1],), (update_checksum,))
         return self.value
 
     def write_checkpoint(self) -> Snapshot:
         for index, holder in enumerate(self.holders):
-            pin = holder.shard.pin(self.value.checksums[0], Stripe(index, len(self.holders)))
+            pin = holder.shard.pin_stripe(self.value.checksums[0], Stripe(index, len(self.holders)))
             holder.store.write_checkpoint(pin, self.value.step)
         self.snapshot = Snapshot(self.value.step, self.value.checksums)
         return self.snapshot

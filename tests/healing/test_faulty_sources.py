@@ -41,15 +41,15 @@ def test_faulty_source_costs_only_its_chunks(create_job, fault):
     faulty, learner = job.holders[0], job.add_member(9)
     triggered, released = threading.Event(), threading.Event()
     faulty.wrap_connection = lambda each: FaultySocket(each, fault, triggered, released)
-    learner.healer.start(job.create_command(sources=[faulty]))
+    learner.healer.start_heal(job.create_command(sources=[faulty]))
     assert triggered.wait(60)
     if fault == "corrupt":
         wait_until(lambda: learner.healer.get_progress().rejected_chunk_count)
-    learner.healer.start(job.create_command())
+    learner.healer.start_heal(job.create_command())
     learner.wait_for_step(job.value)
     released.set()
     assert learner.healer.get_progress().received_bytes < 2 * learner.shard.byte_count
-    assert learner.shard.restore()
+    assert learner.shard.restore_state()
 
 
 def test_save_does_not_spoil_the_chunks_of_a_slow_request(create_job, monkeypatch):
@@ -79,7 +79,7 @@ def test_dead_source_is_skipped(create_job):
     job.run_steps(2)
     learner = job.add_member(9)
     job.holders[1].close()
-    learner.healer.start(job.create_command())
+    learner.healer.start_heal(job.create_command())
     learner.wait_for_step(job.value)
 
 
@@ -132,7 +132,7 @@ def test_source_that_times_out_is_awaited_before_its_data_counts_as_missing(
     source, unanswered = job.holders[0], []
     accept, source.server.accept = source.server.accept, unanswered.append
     learner = job.add_member(9)
-    learner.healer.start(job.create_command())
+    learner.healer.start_heal(job.create_command())
     wait_until(lambda: len(unanswered) >= 2)
     assert not learner.healer.get_progress().missing
 

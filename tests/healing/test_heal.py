@@ -13,7 +13,7 @@ from epochfence.protocol.service_messages import TransferFailed
 
 
 def start_heal(job, member, **options):
-    member.healer.start(job.create_command(**options))
+    member.healer.start_heal(job.create_command(**options))
     return member
 
 
@@ -25,16 +25,16 @@ def test_learner_copies_replays_and_follows(create_job):
     learner = start_heal(job, job.add_member(9))
     learner.wait_for_step(job.value)
     for step_count in (1, 3):
-        learner.healer.follow(job.run_steps(step_count))
+        learner.healer.follow_target(job.run_steps(step_count))
         learner.wait_for_step(job.value)
     assert learner.applied_steps == list(range(3, 87))
     progress = learner.healer.get_progress()
     assert (progress.step, progress.verified_bytes) == (86, learner.shard.byte_count)
     assert (progress.rejected_chunk_count, progress.missing) == (0, "")
-    learner.healer.stop()
+    learner.healer.stop_heal()
     learner.shard.ensure_saved()
     learner.state["weights"] += 1
-    assert learner.shard.restore() and learner.healer.get_progress() is None
+    assert learner.shard.restore_state() and learner.healer.get_progress() is None
 
 
 @pytest.mark.parametrize("missed_count", [0, 4])
@@ -53,12 +53,12 @@ def test_recent_state_is_only_replayed(create_job, missed_count):
 def test_unusable_own_state_falls_back_to_the_snapshot(create_job, cause):
     job = create_job(3)
     learner = job.add_member(9, seed=int(cause == "foreign_state"))
-    learner.shard.save(learner.shard.compute_manifest(), 0)
+    learner.shard.save_step(learner.shard.compute_manifest(), 0)
     job.run_steps(3)
     job.write_checkpoint()
     if cause == "truncated_log":
         for holder in job.holders:
-            holder.store.retain([3], 2).result()
+            holder.store.retain_objects([3], 2).result()
             holder.server.catalog.clear_updates()
     start_heal(job, learner).wait_for_step(job.value)
     assert learner.applied_steps == []
@@ -99,7 +99,7 @@ def test_equal_chunks_of_the_saved_copy_are_reused(create_job):
     job.write_checkpoint()
     learner = job.add_member(9, seed=0)
     learner.state["weights"][0, 0] = -1
-    learner.shard.save(learner.shard.compute_manifest(), 0)
+    learner.shard.save_step(learner.shard.compute_manifest(), 0)
     start_heal(job, learner).wait_for_step(job.value)
     assert 0 < learner.healer.get_progress().received_bytes < learner.shard.byte_count / 10
 
@@ -126,13 +126,13 @@ def test_stop_cancels_a_queued_install(create_job):
     job = create_job(1)
     learner, warmed_up = job.add_member(9), threading.Event()
     manifest = learner.shard.compute_manifest()
-    learner.shard.save(manifest, 0)
+    learner.shard.save_step(manifest, 0)
     learner.trainer.submit(warmed_up.wait, 60)
     start_heal(job, learner)
     wait_until(lambda: learner.healer.get_progress().verified_bytes == manifest.byte_count)
-    learner.healer.stop()
+    learner.healer.stop_heal()
     warmed_up.set()
-    assert learner.trainer.submit(learner.shard.restore).result()
+    assert learner.trainer.submit(learner.shard.restore_state).result()
     assert (learner.shard.position, learner.replies) == ((0, manifest.checksum), [])
 
 
@@ -235,7 +235,7 @@ def test_learners_converge_under_aborts_restarts_and_new_snapshots(create_job, s
             start_heal(job, learner, transfer_id=f"t{epoch}", epoch=epoch, sources=job.members)
         for _ in range(generator.integers(3)):
             job.run_steps(1)
-            learners[generator.integers(2)].healer.follow(job.value)
+            learners[generator.integers(2)].healer.follow_target(job.value)
         time.sleep(generator.random() / 50)
         for member in job.members:
             member.healer.abort_transfers([f"t{epoch}"])
@@ -243,7 +243,7 @@ def test_learners_converge_under_aborts_restarts_and_new_snapshots(create_job, s
         if generator.random() < 0.2:
             job.write_checkpoint()
         if generator.random() < 0.2:
-            learners[0].healer.stop()
+            learners[0].healer.stop_heal()
             learners[0].trainer.submit(learners[0].shard.ensure_saved).result()
     for learner in learners:
         start_heal(job, learner, transfer_id="last", epoch=31).wait_for_step(job.value)
@@ -261,5 +261,5 @@ def test_update_above_the_memory_budget_is_served_from_disk(create_job, monkeypa
         holder.server.catalog.release_updates()
         assert holder.server.catalog.find_update(value.update_checksums[0]) is None
     learner = job.add_member(9)
-    learner.healer.start(job.create_command())
+    learner.healer.start_heal(job.create_command())
     learner.wait_for_step(value)

@@ -33,7 +33,7 @@ def job(create_job, monkeypatch):
 def learner(job):
     """Holds step 1, and polls the sources for the update of step 2."""
     learner = job.add_member(9)
-    learner.healer.start(job.create_command())
+    learner.healer.start_heal(job.create_command())
     learner.wait_for_step(job.value)
     wait_until(lambda: learner.server.catalog.find_copies(PROVISIONAL_MANIFEST))
     return learner
@@ -89,7 +89,7 @@ def test_prefetched_chunks_are_not_needed_again(job, learner, chunk_count):
             entry.unreadable |= set(range(chunk_count))
         for index in range(chunk_count):
             holder.server.catalog.find_update(checksum).chunk_set.chunks.pop(index, None)
-    learner.healer.follow(value)
+    learner.healer.follow_target(value)
     learner.wait_for_step(value)
 
 
@@ -97,7 +97,7 @@ def test_chunks_of_an_aborted_attempt_are_discarded(job, learner):
     update = job.create_update(ABORTED_SEED)
     publish_reduction(job, update, CHUNK_COUNT)
     wait_for_prefetch(learner, CHUNK_COUNT)
-    learner.healer.follow(job.run_steps(1))
+    learner.healer.follow_target(job.run_steps(1))
     learner.wait_for_step(job.value)
     assert learner.applied_steps == [1, 2]
     assert learner.healer.get_progress().rejected_chunk_count == 0
@@ -122,18 +122,18 @@ def test_response_that_arrives_after_the_commit_is_verified(job, learner, monkey
     update = job.create_update(seed)
     publish_reduction(job, update, CHUNK_COUNT)
     assert is_requested.wait(60)
-    learner.healer.follow(job.run_steps(1))
+    learner.healer.follow_target(job.run_steps(1))
     learner.wait_for_step(job.value)
     assert learner.applied_steps == [1, 2]
 
 
 def test_prefetch_continues_in_the_next_transfer_and_behind_a_later_target(job, learner):
     learner.healer.abort_transfers(["t1"])
-    learner.healer.start(job.create_command("t2", epoch=2))
+    learner.healer.start_heal(job.create_command("t2", epoch=2))
     update = job.create_update(2)
     publish_reduction(job, update, 20)
     wait_for_prefetch(learner, 20)
-    learner.healer.follow(job.run_steps(3))
+    learner.healer.follow_target(job.run_steps(3))
     learner.wait_for_step(job.value)
     assert learner.applied_steps == [1, 2, 3, 4]
 
@@ -142,14 +142,14 @@ def test_slow_fetch_is_forgotten_by_a_learner_that_only_prefetches(job, learner)
     """The service plans no hold for a learner that reports slow fetches."""
     update_feed = learner.healer._session._feed
     update_feed.fetch_seconds = 1000.0
-    learner.healer.follow(job.run_steps(1))
+    learner.healer.follow_target(job.run_steps(1))
     learner.wait_for_step(job.value)
     assert update_feed.fetch_seconds < 1000.0
 
 
 def test_only_the_first_prefetch_reports_an_avoidable_hold(job, learner):
     assert learner.healer.get_progress().avoidable_hold_seconds > 0
-    learner.healer.follow(job.run_steps(1))
+    learner.healer.follow_target(job.run_steps(1))
     learner.wait_for_step(job.value)
     assert learner.healer.get_progress().avoidable_hold_seconds == 0
 

@@ -24,7 +24,7 @@ def create_gradients():
 def test_update_has_the_stored_values_as_read_only_views():
     gradients = create_gradients()
     buffer = GradientBuffer(gradients)
-    assert buffer.store(gradients)
+    assert buffer.store_gradients(gradients)
     update = buffer.create_update()
     assert [segment.dtype for segment in update.segments] == [np.float32, np.float64]
     for destination, source in zip(update.segments, buffer.segments, strict=True):
@@ -35,7 +35,9 @@ def test_update_has_the_stored_values_as_read_only_views():
         assert isinstance(view, np.ndarray)
     assert list(update.gradients) == sorted(gradients)
     assert update.gradients["narrow"].dtype == np.float32
-    checksums = {update.seal(UpdateLink(1, "a", "", 2, each)).checksum for each in (None, 1, 1.0)}
+    checksums = {
+        update.seal_chunks(UpdateLink(1, "a", "", 2, each)).checksum for each in (None, 1, 1.0)
+    }
     assert len(checksums) == 2
 
 
@@ -53,8 +55,8 @@ def test_non_finite_or_overflowing_value_is_reported(name, value):
     gradients = create_gradients()
     buffer = GradientBuffer(gradients)
     gradients[name].flat[-1] = value
-    assert not buffer.store(gradients)
-    assert buffer.store(create_gradients())
+    assert not buffer.store_gradients(gradients)
+    assert buffer.store_gradients(create_gradients())
 
 
 @pytest.mark.parametrize(
@@ -62,7 +64,7 @@ def test_non_finite_or_overflowing_value_is_reported(name, value):
 )
 def test_other_layout_names_the_tensor(gradients):
     with pytest.raises(ConfigurationError, match="'a'"):
-        GradientBuffer({"a": np.zeros(2)}).store(gradients)
+        GradientBuffer({"a": np.zeros(2)}).store_gradients(gradients)
 
 
 def test_buffer_is_reused_only_when_no_view_references_it():
@@ -79,7 +81,7 @@ def test_buffer_is_reused_only_when_no_view_references_it():
 def test_chunk_set_is_emptied_when_its_update_is_collected(element_count):
     update = GradientBuffer({"a": np.zeros(element_count, np.float32)}).create_update()
     update.segments[0][:] = np.arange(element_count)
-    manifest, chunk_set = update.seal(UpdateLink(1, "a", "", 2)), update.chunk_set
+    manifest, chunk_set = update.seal_chunks(UpdateLink(1, "a", "", 2)), update.chunk_set
     assert len(chunk_set.chunks) == manifest.chunk_count
     assert all(manifest.verify_chunk(*entry) for entry in chunk_set.chunks.items())
     del update
@@ -98,7 +100,7 @@ def test_byte_range_locates_the_elements_of_each_segment():
 def test_chunk_in_an_upload_does_not_prevent_reuse_of_the_buffer():
     buffer = GradientBuffer({"a": np.zeros(1 << 18, np.float32)})
     update = buffer.create_update()
-    update.seal(UpdateLink(1, "a", "", 2))
+    update.seal_chunks(UpdateLink(1, "a", "", 2))
     chunk = update.chunk_set.chunks[0]
     del update
     assert np.shares_memory(buffer.create_update().segments[0], np.asarray(chunk))
@@ -107,12 +109,12 @@ def test_chunk_in_an_upload_does_not_prevent_reuse_of_the_buffer():
 def test_released_gradient_is_freed_and_cannot_be_reduced():
     gradients = create_gradients()
     buffer = GradientBuffer(gradients)
-    buffer.store(gradients)
+    buffer.store_gradients(gradients)
     expected = [segment.copy() for segment in buffer.segments]
     memory = weakref.ref(buffer.segments[0].base)
     buffer.release_memory()
     assert memory() is None
     with pytest.raises(AssertionError, match="no gradient is stored"):
         _ = buffer.segments
-    assert buffer.store(gradients)
+    assert buffer.store_gradients(gradients)
     assert all(map(np.array_equal, buffer.segments, expected))

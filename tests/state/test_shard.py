@@ -30,7 +30,7 @@ def create_mixed_state():
 
 def save_shard(state, step=0):
     shard = Shard(state)
-    shard.save(shard.compute_manifest(), step)
+    shard.save_step(shard.compute_manifest(), step)
     return shard
 
 
@@ -39,7 +39,7 @@ def test_restore_recovers_every_kind_of_array():
     shard = save_shard(state)
     for array in state.values():
         array[...] = np.ones((), array.dtype)
-    assert shard.restore()
+    assert shard.restore_state()
     for name, array in state.items():
         assert np.array_equal(array, expected[name]), name
 
@@ -76,7 +76,7 @@ def test_unsupported_tensor_is_named(value):
 def test_restore_detects_a_corrupt_saved_copy():
     shard = save_shard({"a": np.zeros(10)}, step=4)
     shard.find_chunk_sets(shard.position[1])[0].chunks[0][3] ^= 1
-    assert not shard.restore()
+    assert not shard.restore_state()
     assert shard.position == (4, "")
 
 
@@ -102,10 +102,10 @@ def test_restore_of_dense_arrays_verifies_every_block(chunk_index):
     shard = save_shard(state)
     for array in state.values():
         array += 1
-    assert shard.restore()
+    assert shard.restore_state()
     assert all(np.array_equal(state[name], each) for name, each in create_dense_state(0).items())
     shard.find_chunk_sets(shard.position[1])[0].chunks[chunk_index][-1] ^= 1
-    assert not shard.restore()
+    assert not shard.restore_state()
 
 
 def test_install_refuses_arrays_that_overlap_unlike_the_source():
@@ -139,10 +139,10 @@ def test_layout_change_is_refused(change):
 def test_pin_keeps_its_stripe_across_saves():
     state = {"a": np.arange(500_000.0)}
     shard = save_shard(state)
-    assert shard.pin("0" * 32, Stripe(0, 1)) is None
-    pin = shard.pin(shard.position[1], Stripe(1, 8))
+    assert shard.pin_stripe("0" * 32, Stripe(0, 1)) is None
+    pin = shard.pin_stripe(shard.position[1], Stripe(1, 8))
     state["a"] += 1
-    shard.save(shard.compute_manifest(), 1)
+    shard.save_step(shard.compute_manifest(), 1)
     assert sorted(pin.chunks) == get_stripe_chunks(pin.manifest.chunk_count, Stripe(1, 8))
     assert all(pin.manifest.verify_chunk(*entry) for entry in pin.chunks.items())
 
@@ -153,10 +153,10 @@ def test_partial_saves_keep_the_saved_copy_and_every_pin_exact():
     shard, generator, pins = save_shard(state), np.random.default_rng(0), []
     chunk_bytes = shard.compute_manifest().chunk_bytes
     for step in range(1, 100):
-        pins = [*pins[-3:], shard.pin(shard.position[1], Stripe(step % 4, 4))]
+        pins = [*pins[-3:], shard.pin_stripe(shard.position[1], Stripe(step % 4, 4))]
         spanning_index = generator.integers(1, 19) * chunk_bytes // 8 - 1
         state["b"][spanning_index] += np.uint64(1 << int(generator.choice([0, 56])))
-        shard.save(shard.compute_manifest(), step)
+        shard.save_step(shard.compute_manifest(), step)
         for chunk_set in (*pins, *shard.find_chunk_sets(shard.position[1])):
             assert chunk_set.chunks
             assert all(chunk_set.manifest.verify_chunk(*each) for each in chunk_set.chunks.items())
@@ -169,8 +169,8 @@ def test_saves_repair_a_flipped_bit_in_an_unchanged_chunk():
         chunk[0] ^= 1
     for step in range(1, 1 + saved_copy.REFRESH_PERIOD_SAVES):
         state["step"] += 1
-        shard.save(shard.compute_manifest(), step)
-    assert shard.restore()
+        shard.save_step(shard.compute_manifest(), step)
+    assert shard.restore_state()
 
 
 def test_pins_hold_at_most_one_shard(monkeypatch):
@@ -178,9 +178,9 @@ def test_pins_hold_at_most_one_shard(monkeypatch):
     state = {"a": np.arange(500_000.0)}
     shard, pins = save_shard(state), []
     for step in (1, 2):
-        pins.append(shard.pin(shard.position[1], Stripe(0, 1)))
+        pins.append(shard.pin_stripe(shard.position[1], Stripe(0, 1)))
         state["a"] += 1
-        shard.save(shard.compute_manifest(), step)
+        shard.save_step(shard.compute_manifest(), step)
     assert [bool(pin.chunks) for pin in pins] == [False, True]
 
 
@@ -190,12 +190,12 @@ def test_staging_leaves_the_position_valid_and_is_revoked_by_a_save():
     staging = shard.begin_staging(Shard({"a": np.ones(100_000)}).compute_manifest(), lambda: False)
     staging.targets[0][0] = 9
     assert not shard.install_staging(staging, 5)
-    assert shard.restore() and not state["a"].any()
+    assert shard.restore_state() and not state["a"].any()
     shard.ensure_saved()
     with pytest.raises(InterruptedError), staging.register_writer(lambda: None):
         pass
     state["a"] += 1
-    assert shard.restore() and not state["a"].any()
+    assert shard.restore_state() and not state["a"].any()
 
 
 @pytest.mark.parametrize("holder_count", [1, 2, 3, 4, 7, 256])

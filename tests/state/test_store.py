@@ -16,7 +16,7 @@ from epochfence.state.record_file import MIN_REGION_BYTES
 def create_update(step, value=1.0, size=50_000):
     update = GradientBuffer({"a": np.zeros(size, np.float32)}).create_update()
     update.segments[0][:] = np.arange(size) * value
-    update.seal(UpdateLink(step, "base", "", 1))
+    update.seal_chunks(UpdateLink(step, "base", "", 1))
     return update
 
 
@@ -32,7 +32,7 @@ def read_valid_chunks(store, checksum):
 
 def create_saved_shard(state):
     shard = Shard(state)
-    shard.save(shard.compute_manifest(), 0)
+    shard.save_step(shard.compute_manifest(), 0)
     return shard
 
 
@@ -105,10 +105,10 @@ def test_retain_bounds_disk_use_and_keeps_newer_data(store):
         store.write_update(update, Stripe(0, 1))
         if step % 10 == 0:
             state["a"] += 1
-            shard.save(shard.compute_manifest(), step)
+            shard.save_step(shard.compute_manifest(), step)
             checksums[step] = shard.position[1]
-            store.write_checkpoint(shard.pin(shard.position[1], Stripe(0, 1)), step)
-            store.retain((10, step - 10), step - 10).result()
+            store.write_checkpoint(shard.pin_stripe(shard.position[1], Stripe(0, 1)), step)
+            store.retain_objects((10, step - 10), step - 10).result()
     assert [step for step in checksums if store.read_manifest(checksums[step])] == [10, 90, 100]
     assert store.read_manifest(create_update(90).manifest.checksum) is None
     assert len(read_valid_chunks(store, create_update(91).manifest.checksum)) == 13
@@ -124,7 +124,7 @@ def test_recent_manifests_need_no_disk_read_and_end_with_their_files(store, monk
         flip_bit(store.find_stripe_files(update.manifest.checksum)[0].path, 0)
     manifests = [update.manifest for update in updates]
     assert [store.read_manifest(each.checksum) for each in manifests] == [None, *manifests[1:]]
-    store.retain([], 2).result()
+    store.retain_objects([], 2).result()
     assert store.read_manifest(manifests[1].checksum) is None
 
 
@@ -172,14 +172,14 @@ def test_full_disk_leaves_no_garbage(store, monkeypatch):
     with pytest.raises(OSError, match="No space"):
         store.write_update(create_update(1), Stripe(0, 1))
     with pytest.raises(OSError, match="No space"):
-        store.write_checkpoint(shard.pin(shard.position[1], Stripe(0, 1)), 0)
+        store.write_checkpoint(shard.pin_stripe(shard.position[1], Stripe(0, 1)), 0)
     assert count_file_bytes(store.directory) == 0
     assert store.find_stripe_files(shard.position[1]) == []
 
 
 def test_corrupt_saved_copy_is_not_checkpointed(store):
     shard = create_saved_shard({"a": np.zeros(10_000)})
-    pin = shard.pin(shard.position[1], Stripe(0, 1))
+    pin = shard.pin_stripe(shard.position[1], Stripe(0, 1))
     pin.chunks[2][0] ^= 1
     with pytest.raises(OSError, match="chunk 2"):
         store.write_checkpoint(pin, 0)
@@ -189,12 +189,12 @@ def test_corrupt_saved_copy_is_not_checkpointed(store):
 def test_checkpoint_is_intact_when_a_save_interrupts_a_write(store, monkeypatch):
     state = {"a": np.arange(10_000.0)}
     shard = create_saved_shard(state)
-    pin, write_at = shard.pin(shard.position[1], Stripe(0, 1)), files.write_at
+    pin, write_at = shard.pin_stripe(shard.position[1], Stripe(0, 1)), files.write_at
 
     def save_then_write(descriptor, offset, views):
         if offset:
             state["a"] += 1
-            shard.save(shard.compute_manifest(), 1)
+            shard.save_step(shard.compute_manifest(), 1)
         write_at(descriptor, offset, views)
 
     monkeypatch.setattr(files, "write_at", save_then_write)

@@ -32,17 +32,20 @@ def executor(store):
 
 def create_pin(step):
     shard = Shard({"weights": np.full(100_000, step, np.float32)})
-    shard.save(shard.compute_manifest(), step)
-    return shard.pin(shard.position[1], WHOLE_STRIPE)
+    shard.save_step(shard.compute_manifest(), step)
+    return shard.pin_stripe(shard.position[1], WHOLE_STRIPE)
 
 
 def test_closed_gate_pauses_checkpoints_and_deletions_but_not_updates(store, executor):
     store.write_checkpoint(create_pin(1), 1)
     (obsolete,) = store.list_stripe_files()
     store.background_gate.close_gate(CLOSED_SECONDS)
-    futures = [executor.submit(store.write_checkpoint, create_pin(3), 3), store.retain([2], 0)]
+    futures = [
+        executor.submit(store.write_checkpoint, create_pin(3), 3),
+        store.retain_objects([2], 0),
+    ]
     update = GradientBuffer({"weights": np.zeros(10, np.float32)}).create_update()
-    update.seal(UpdateLink(4, "base", "", 1))
+    update.seal_chunks(UpdateLink(4, "base", "", 1))
     store.write_update(update, WHOLE_STRIPE)
     assert not wait(futures, 0.1).done and obsolete.path.exists()
 
@@ -56,7 +59,7 @@ def test_closed_gate_pauses_checkpoints_and_deletions_but_not_updates(store, exe
 def test_closing_the_store_does_not_wait_for_the_deadline(store, executor):
     store.write_checkpoint(create_pin(1), 1)
     store.background_gate.close_gate(CLOSED_SECONDS)
-    deleted = store.retain([2], 0)
+    deleted = store.retain_objects([2], 0)
     executor.submit(store.close).result(TIMEOUT_SECONDS)
     assert deleted.done()
 

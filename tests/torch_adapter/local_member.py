@@ -27,10 +27,10 @@ class LocalMember:
         return self.shard.compute_manifest().checksum
 
     def save_step(self) -> None:
-        self.shard.save(self.shard.compute_manifest(), 0)
+        self.shard.save_step(self.shard.compute_manifest(), 0)
 
     def roll_back(self) -> None:
-        assert self.shard.restore()
+        assert self.shard.restore_state()
 
     def copy_state(self, source: "LocalMember") -> None:
         assert self.shard.layout_digest == source.shard.layout_digest
@@ -45,7 +45,7 @@ class LocalMember:
         contribution = self.state.collect_contribution()
         assert self.get_checksum() == checksum, "the state changed outside apply_update"
         buffer = GradientBuffer(contribution)
-        assert buffer.store(contribution), "the contribution is not finite"
+        assert buffer.store_gradients(contribution), "the contribution is not finite"
         return buffer
 
     def apply_mean(self, *buffers: GradientBuffer) -> None:

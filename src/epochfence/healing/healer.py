@@ -56,7 +56,7 @@ class Healer:
         )
         self._session: HealSession | None = None
 
-    def start(self, command: Heal) -> None:
+    def start_heal(self, command: Heal) -> None:
         """Start a heal, or continue it with another transfer, snapshot or set of sources."""
         self._server.set_epoch(command.job_id, command.epoch)
         if self._session is None:
@@ -64,7 +64,7 @@ class Healer:
         else:
             self._session.adopt_transfer(command)
 
-    def follow(self, target: StepValue) -> None:
+    def follow_target(self, target: StepValue) -> None:
         if self._session is not None:
             self._session.follow_target(target)
 
@@ -74,7 +74,7 @@ class Healer:
             if self._session is not None:
                 self._session.abort_transfer(transfer_id)
 
-    def stop(self) -> None:
+    def stop_heal(self) -> None:
         """End the heal. A closure that is already running finishes and verifies its updates."""
         session, self._session = self._session, None
         if session is not None:
@@ -106,6 +106,6 @@ class Healer:
 
     def close(self) -> None:
         session = self._session
-        self.stop()
+        self.stop_heal()
         if session is not None:
             session.join_thread(CLOSE_TIMEOUT_SECONDS)

@@ -177,13 +177,13 @@ class RankExecutor:
             case ranks.Reaffirm():
                 self._reaffirm_step(command)
             case ranks.Rollback():
-                self._healer.stop()
+                self._healer.stop_heal()
                 self.queue.remove_step(command.skipped_request_id)
                 self.threads.run_on_trainer(partial(self._roll_back, command))
             case ranks.Heal():
                 self._start_heal(command)
             case messages.Follow():
-                self._healer.follow(command.target)
+                self._healer.follow_target(command.target)
             case messages.AbortTransfers():
                 self._server.abort_transfers(command.transfer_ids)
                 self._healer.abort_transfers(command.transfer_ids)
@@ -191,9 +191,9 @@ class RankExecutor:
                 written = messages.CheckpointWritten(command.checkpoint_id)
                 self._writer.start_checkpoint(command.snapshot, command.stripe, written)
             case messages.Retain():
-                self.store.retain(command.checkpoint_steps, command.log_floor)
+                self.store.retain_objects(command.checkpoint_steps, command.log_floor)
             case messages.PrepareSource():
-                self._healer.stop()
+                self._healer.stop_heal()
                 self.threads.read_state(self.shard.ensure_saved)
             case messages.DescribeState():
                 digest = self.shard.compute_tensor_digests
@@ -221,7 +221,7 @@ class RankExecutor:
         if command.is_warmup:  # It is never reduced, and a learner needs the memory for updates.
             self._gradients.validate_gradients(gradients)
         else:
-            is_finite = self._gradients.store(gradients)
+            is_finite = self._gradients.store_gradients(gradients)
         # An empty gradient has no block to withhold, but other ranks have read this state.
         if self._gradients.byte_count or not self._verification or self._verification.result():
             self._send_reply(ranks.Computed(command.request_id, is_finite, seconds, layout))
@@ -232,7 +232,7 @@ class RankExecutor:
         return is_intact
 
     def _enter_epoch(self, command: ranks.EnterEpoch) -> None:
-        self._healer.stop()
+        self._healer.stop_heal()
         self.epoch, self._head, self._writer.job_id = command, command.value, command.job_id
         self._server.set_epoch(command.job_id, command.epoch)
         self._collective.set_epoch(command.job_id, command.epoch, command.peers)
@@ -329,7 +329,7 @@ class RankExecutor:
         self._writer.pause_background_writes()
 
         def seal_and_store() -> float | None:
-            update.seal(link)
+            update.seal_chunks(link)
             self._server.add_update(update)
             return self._writer.write_update(update, command.stripe)
 
@@ -389,7 +389,7 @@ class RankExecutor:
             return
         assert self.epoch is not None
         schedule, self._applied = self.epoch.schedule, None
-        self.threads.read_state(partial(self.shard.save, manifest, value.step))
+        self.threads.read_state(partial(self.shard.save_step, manifest, value.step))
 
         def announce_step() -> None:
             self.has_unsaved_step = False
@@ -411,14 +411,14 @@ class RankExecutor:
         else:
             self.threads.read_state(self._initial_state.release_copy)
             self.threads.run_in_pool(partial(self._writer.bind_job, command.job_id))
-        self._healer.start(command)
+        self._healer.start_heal(command)
 
     def _roll_back(self, command: ranks.Rollback) -> None:
         shard = self.shard
         if shard.position[0] == NO_STEP:
             self._initial_state.record_checksum()
         elif self.has_unsaved_step or shard.compute_manifest().checksum != shard.position[1]:
-            shard.restore()
+            shard.restore_state()
         if command.restores_initial_state:
             self._initial_state.restore_copy()
         if self.has_unsaved_step:

@@ -21,7 +21,7 @@ class InitialState:
         return self._shard.position[1] != self._checksum
 
     def _save_as_step_zero(self) -> None:
-        self._shard.save(self._shard.compute_manifest(), 0)
+        self._shard.save_step(self._shard.compute_manifest(), 0)
 
     def record_checksum(self) -> None:
         self._save_as_step_zero()

@@ -85,7 +85,7 @@ class StripeWriter:
         def pin_stripe() -> None:
             if stripe is None:
                 self._send_reply(reply)
-            elif pin := self._shard.pin(snapshot.checksums[self._rank], stripe):
+            elif pin := self._shard.pin_stripe(snapshot.checksums[self._rank], stripe):
                 write = partial(self._store.write_checkpoint, pin, snapshot.step)
                 written = self._threads.run_in_pool(partial(write_pin, write))
                 written.add_done_callback(lambda _: pin.release())

@@ -82,7 +82,7 @@ class _Packing:
 
 
 class Update:
-    """The mean gradient of one step. `segments` must not change after `seal`."""
+    """The mean gradient of one step. `segments` must not change after `seal_chunks`."""
 
     def __init__(self, packing: _Packing, buffer: Array) -> None:
         self._packing = packing
@@ -151,7 +151,7 @@ class Update:
             return dict(self.gradients)
         return {**self.gradients, GROUP_SUM_KEY: np.array(link.group_sum)}
 
-    def seal(self, link: UpdateLink) -> Manifest:
+    def seal_chunks(self, link: UpdateLink) -> Manifest:
         """Hash the segments and set `manifest`."""
         if link.group_sum is not None:
             # An int or a numpy scalar would decode to another type than survivors applied.
@@ -247,7 +247,7 @@ class GradientBuffer:
                 )
         return arrays
 
-    def store(self, gradients: Mapping[str, Array]) -> bool:
+    def store_gradients(self, gradients: Mapping[str, Array]) -> bool:
         """Copy `gradients`. Returns False if a value is not finite or could overflow a sum."""
         arrays = self.validate_gradients(gradients)
         if self._buffer is None:

@@ -49,7 +49,7 @@ class Shard:
             self._manifest, self._is_saved = None, False
             self.position = (self.position[0], "")
 
-    def save(self, manifest: Manifest, step: int) -> None:
+    def save_step(self, manifest: Manifest, step: int) -> None:
         """Set the position and copy the live arrays to the saved copy."""
         with self._lock:
             self.set_position(manifest, step)
@@ -69,7 +69,7 @@ class Shard:
                 self._is_saved = False
                 self._saved.discard_content()
 
-    def restore(self) -> bool:
+    def restore_state(self) -> bool:
         """Make the live arrays equal the position. On failure the position becomes invalid."""
         with self._lock:
             if self._manifest is None:
@@ -114,7 +114,7 @@ class Shard:
             self._arrays[name][...] = array
             self._state[name] = self._arrays[name]
 
-    def pin(self, checksum: str, stripe: Stripe) -> Pin | None:
+    def pin_stripe(self, checksum: str, stripe: Stripe) -> Pin | None:
         """Return `stripe` of the saved copy, or None if `checksum` is not the position."""
         with self._lock:
             if not checksum or checksum != self.position[1]:
@@ -136,7 +136,7 @@ class Shard:
     def begin_staging(self, manifest: Manifest, is_cancelled: Callable[[], bool]) -> Staging | None:
         """Turn the saved copy into a staging buffer. The live arrays must equal the position.
 
-        `is_cancelled` is evaluated under the lock of `save`, so a heal that was stopped cannot
+        `is_cancelled` is evaluated under the lock of `save_step`, so a stopped heal cannot
         overwrite a later saved copy.
         """
         if manifest.tensors != self._layout.specs:

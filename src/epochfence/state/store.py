@@ -226,7 +226,7 @@ class DiskStore:
                 synced_offset = entry.end_offset
         files.sync_data(descriptor)
 
-    def retain(self, checkpoint_steps: Collection[int], log_floor: int) -> Future[None]:
+    def retain_objects(self, checkpoint_steps: Collection[int], log_floor: int) -> Future[None]:
         """Delete, in the background, updates up to `log_floor` and superseded checkpoints."""
         try:
             return self._cleaner.submit(self._delete_obsolete, set(checkpoint_steps), log_floor)

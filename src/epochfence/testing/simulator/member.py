@@ -109,7 +109,7 @@ class MemberProcess(Process):
             case ranks.EnterEpoch():
                 is_newer = self.epoch is None or command.epoch > self.epoch.epoch
                 require(is_newer, "P3", f"{self.name} enters the old epoch {command.epoch}")
-                self._healer.stop()
+                self._healer.stop_heal()
                 self.epoch, self.saved_step = command, command.value.step
                 self.head = command.value
             case ranks.Reduce() | ranks.FetchUpdate():
@@ -123,7 +123,7 @@ class MemberProcess(Process):
             case ranks.Promote():
                 self._promote_step(command)
             case ranks.Rollback():
-                self._healer.stop()
+                self._healer.stop_heal()
                 for item in list(self._queue):
                     if (
                         isinstance(item, ranks.Compute)

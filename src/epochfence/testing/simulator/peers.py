@@ -126,7 +126,7 @@ class HealModel:
         self._copy: tuple[Snapshot, int] | None = None
         self._missing_since: float | None = None
 
-    def stop(self) -> None:
+    def stop_heal(self) -> None:
         self._heal = self._copy = None
 
     def handle_command(self, command: ranks.Heal | Follow | AbortTransfers) -> None:
