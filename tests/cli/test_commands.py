@@ -28,6 +28,7 @@ def test_service_logs_json_and_exits_cleanly_without_numpy(workspace, number):
     )
     status = workspace.run_command("status", "--json", EPOCHFENCE_QUORUM=service.wait_for_address())
     assert json.loads(status.stdout)["min_replicas"] == 2
+    service.wait_for_matches("recovering")
     service.process.send_signal(number)
     assert service.wait_for_exit() == 0
     assert "uvloop" in service.stderr and "numpy" not in service.stderr
