@@ -1,6 +1,7 @@
 """Settings and fixtures that all tests share."""
 
 import os
+import signal
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from itertools import count
@@ -12,6 +13,8 @@ from hypothesis import HealthCheck, settings
 
 # Each test worker would otherwise spin one OpenMP thread per core.
 os.environ["OMP_NUM_THREADS"] = "1"
+# A shell starts background commands with SIGINT ignored, and child processes would inherit that.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 pytest.register_assert_rewrite("jobs")
 
 from jobs.job import Job  # noqa: E402
