@@ -61,3 +61,18 @@ step that was 7 ms longer on that host; the two versions' steps were equal when 
 [kill-stall.md](kill-stall.md) has the cause and the fix.
 
 Table C ran at 256 groups of 1 only, since a run at 256 x 8 did not fit the remaining machine time.
+
+## The final commit
+
+3e9c032 ran alternately with the baseline on an idle host, three times each, with 6 kills per run.
+
+| `peer_workload.py` | Baseline | 3e9c032 |
+|---|---|---|
+| Step, ms | 270 (265-273) | 258 (257-260) |
+| Over the bare loop | 5.6% (4.9-6.0) | 3.4% (2.4-5.5) |
+| Kill stall, s: median; max; over 0.1 s | 0.046; 0.33; 3 of 18 | 0.017; 0.29; 3 of 18 |
+| Goodput | 0.671 (0.669-0.674) | 0.699 (0.687-0.700) |
+| Join stall, s | | 0.025 (0.014-0.057) |
+| Start-up with 4,000 tensors, ms | | 122 (114-134); it was 218 |
+
+docs/performance.md pools these runs with the three of 280f9c8 on a busy host.

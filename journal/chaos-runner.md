@@ -169,3 +169,8 @@ load. The first 30 runs had 5 failures, so one CI run in six would have failed.
 | `status --watch` across a restart | That machine's ephemeral ports began at 16384, and a connection took the service's port. | Test ports are below the machine's own range. |
 | `--batch-lookahead 12` keeps 12 predictions | The lookahead counts from the first unsaved step, which was the one before the blocked computation. | The docs say so, and the test waits until that step is saved. |
 | `power-loss` | No loss hit an unsynced write, so `reverted_files` was 0. | One more loss, at the new phase `write`. |
+| The service's JSON log | The test stopped the service before its first log line, which follows after 0.5 s. | It waits for that line. |
+| Three tests of SIGINT | Started in a shell's background, every process ignored that signal. | The suite restores the default handler. |
+
+The next 55 runs had 4 failures, those of the lookahead and the power loss, and the 35 after them 2,
+both of the JSON log.
