@@ -4,7 +4,7 @@ BIN := $(VENV)/bin
 # The tested release. Pass TORCH=torch for the newest one.
 TORCH ?= torch==2.13.0
 # A multi-process test keeps about four cores busy.
-TEST_WORKERS ?= $(shell cores=$$(nproc); echo $$((cores < 8 ? 1 : cores > 32 ? 8 : cores / 4)))
+TEST_WORKERS ?= $(shell cores=$$(env -u OMP_NUM_THREADS nproc); echo $$((cores < 8 ? 1 : cores > 32 ? 8 : cores / 4)))
 
 .PHONY: demo test lint setup
 
