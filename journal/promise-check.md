@@ -1,7 +1,7 @@
 # The independent promise check
 
 The checkers are models that wrote none of the code. Their jobs used only the public interface.
-[The check of version 0.2.0](#the-check-of-version-020) has the current verdicts.
+[The check of 3e9c032](#the-check-of-3e9c032) has the current verdicts.
 
 ## What is promised
 
@@ -233,3 +233,50 @@ The product's author ran the checker's harness unchanged, with all its scripted 
 | 0a0554d, the last change to the product | 140 | None. It used the same seeds on fewer cores, so the limit is unchanged and was only not reached. |
 
 Of the scripted scenarios, only those of documented limits showed a violation.
+
+## The check of 3e9c032
+
+A fourth checker added profiles for the prefetch of a running all-reduce, deferred admissions, the
+withheld gradient block and the pause of background writes. It ran them on a merge of those changes,
+and found no wrong answer or data loss. A fifth ran the same harness on the final code, with new seeds.
+
+| Code | Jobs | Faults | Saved steps | Flagged |
+|---|---|---|---|---|
+| the merge | 243 | 4,900 | 19,544 | Four false alarms: one error in the harness and three slow process starts. |
+| 3e9c032, earlier profiles | 330, from 249 seeds | 5,725 | 23,210 | Seed 70011, a documented limit. |
+| 3e9c032, new profiles | 98 | 1,775 | 7,465 | None. |
+
+| Rare paths reached | The merge | 3e9c032 |
+|---|---|---|
+| Prefetches | 2,213 in 126 jobs | 905 in 51 jobs |
+| Those that outlived an aborted attempt | at least 88 | at least 44 |
+| Combined faults under `always-verified` | at least 379 | 157 injected |
+
+The harness detected all three mutations of the merge. The fourth checker found one defect: a learner
+that prefetched every update kept the duration of one slow fetch, and could stay outside the epoch
+indefinitely. df01206 fixes it. Its scenario failed 2 of 3 runs before, and passes 6 of 6 on 3e9c032.
+
+In seed 70011 a standby service on an empty directory took over just after four of five groups had
+finished, so the fifth waited. The job ended once the harness restarted the four. Of the 42 scripted
+scenarios, four showed their documented limits and no other was flagged: `--applied-steps carry`, a
+hang of all contributors, SIGTERM on a rank without a link, and `is_warmup` if only one rank evaluates.
+
+| Promise | Verdict at 3e9c032 |
+|---|---|
+| P1, P2, P4, P6, P7, P8 | Held in every random job. |
+| P3 | Held, by indirect evidence. |
+| P5, API | Held within the documented limits. |
+
+Not covered: separate machines, partitions between members, clock jumps, full disks, and a power loss
+that drops unsynced writes, which only the project's own scenario injects.
+
+### Independent model review of three more test changes
+
+| Change | At least as strict? |
+|---|---|
+| `power-loss` has one more loss, at the phase `write`. | Stricter: the other faults and the expectation are unchanged. That loss alone reverted 4 to 8 files in each of 10 runs. With the syncs of `overwrite_durably` removed, the scenario fails. |
+| `test_batch_lookahead` waits until the previous step is saved. | Equal for the documented contract: a lookahead of one step fewer fails 3 of 3 runs. The contract became narrower, though. Only `--batch-lookahead` minus 1 predictions from the current step are certain. P8 is unaffected. |
+| The JSON log test waits for the service's first line. | Equal: it has the same assertions. It no longer signals a service that has just started; 20 signals directly after `listening on` all gave exit code 0. |
+| The suite restores the default SIGINT handler. | Equal: that is the handler of a foreground run. The tests of `serve` and `run` pass without it. A member or `status --watch` that inherits an ignored SIGINT keeps ignoring it, as POSIX programs do. |
+
+None of them hides a defect in the product.
