@@ -174,3 +174,7 @@ load. The first 30 runs had 5 failures, so one CI run in six would have failed.
 
 The next 55 runs had 4 failures, those of the lookahead and the power loss, and the 35 after them 2,
 both of the JSON log.
+
+The last 43 runs had one failure, in the new `constant-tensors`: it copied 3.4 MB where it expects 5.
+Its wiped group 0 restarted with the job's own constant tensors and rightly copied only 0.6 MB, so
+the power loss had usually supplied the rest. It now wipes group 3, which has to copy all 6 MB.

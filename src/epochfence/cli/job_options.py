@@ -20,7 +20,7 @@ _DESCRIPTIONS = {
     "progress_timeout": "How long most groups wait for a group that still heartbeats.",
     "link_timeout": "How long two groups may report each other as unreachable.",
     "reconfiguration_hold": "How long a voluntary epoch change waits for open transfers.",
-    "batch_lookahead": "Steps for which a group keeps its batches across an epoch change.",
+    "batch_lookahead": "Unsaved steps for which a group keeps its batches across an epoch change.",
     "checkpoint_interval": "The most steps between checkpoints.",
     "applied_steps": (
         "For a step that survivors have applied when a group fails: `abort` repeats it, `verified` "

@@ -251,7 +251,8 @@ class Replica:
     def predict_batch_indexes(self, first_step: int, count: int) -> list[int]:
         """Return this group's batches in `count` steps from `first_step`, for prefetching.
 
-        An epoch change may alter the entries beyond the service's `--batch-lookahead`.
+        An epoch change may alter the entries beyond the service's `--batch-lookahead`, which
+        counts from the first unsaved step.
         """
         epoch = self._executor.epoch
         if epoch is None:

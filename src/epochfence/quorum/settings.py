@@ -34,7 +34,7 @@ class QuorumSettings:
     reconfiguration_hold: float = 1.0
     """Seconds for which a voluntary epoch change waits for open transfers."""
     batch_lookahead: int = 4
-    """Steps for which a continuing group keeps its batches across an epoch change."""
+    """Unsaved steps for which a continuing group keeps its batches across an epoch change."""
     checkpoint_interval: int = 256
     """The most steps between checkpoints."""
     applied_steps: AppliedSteps = AppliedSteps.VERIFIED
