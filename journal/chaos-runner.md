@@ -178,3 +178,5 @@ both of the JSON log.
 The last 43 runs had one failure, in the new `constant-tensors`: it copied 3.4 MB where it expects 5.
 Its wiped group 0 restarted with the job's own constant tensors and rightly copied only 0.6 MB, so
 the power loss had usually supplied the rest. It now wipes group 3, which has to copy all 6 MB.
+An independent model review accepted that (24 of 24 runs pass), but found that a saved copy which skips
+a changed chunk can pass too, after over 100 removals instead of 9. The scenario now limits them to 20.
