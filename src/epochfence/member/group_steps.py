@@ -93,14 +93,17 @@ class StepDriver:
     def is_reducing(self) -> bool:
         return self._stage is Stage.REDUCING
 
+    @property
+    def _verified(self) -> Gather[ranks.StateVerified] | None:
+        return self._gradient.verified if self._gradient else None
+
     def is_waiting(self, are_ranks_blocked: bool) -> bool:
         """Return whether only other groups or the service keep this group from progressing."""
         if self._stage is Stage.COMPUTING:
             return self._is_held and are_ranks_blocked
         if self.is_reducing:
             # A rank withholds a part of its gradient until it has verified its state.
-            verified = self._gradient.verified if self._gradient else None
-            return verified is None or verified.is_complete
+            return self._verified is None or self._verified.is_complete
         return self._stage is Stage.REPORTED and are_ranks_blocked
 
     def _get_carried_value(self) -> StepValue | None:
@@ -214,8 +217,7 @@ class StepDriver:
         )
 
     def _report_verification(self) -> None:
-        verified = self._gradient.verified if self._gradient else None
-        if verified and verified.is_complete and self._stage is not Stage.COMPUTING:
+        if self._verified and self._verified.is_complete and self._stage is not Stage.COMPUTING:
             self._context.send_message(GradientVerified(*self.attempt_order))
 
     def advance(self) -> None:
@@ -289,8 +291,8 @@ class StepDriver:
 
     def handle_reply(self, rank: int, reply: ranks.RankReply) -> None:
         match reply:
-            case ranks.StateVerified() if self._gradient and self._gradient.verified:
-                if self._gradient.verified.add_reply(rank, reply.request_id, reply):
+            case ranks.StateVerified() if self._verified:
+                if self._verified.add_reply(rank, reply.request_id, reply):
                     self._report_verification()
             case ranks.ReduceError() if self._reduced and self.is_reducing:
                 if reply.request_id == self._reduced.request_id:
