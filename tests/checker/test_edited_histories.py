@@ -249,7 +249,11 @@ def acknowledge_other_batch(history: History) -> None:
 
 @breaks_promise("P8", "name different batches")
 def announce_other_batch(history: History) -> None:
-    get_event(history, LEADER, "saved", None)["body"]["batch_indexes"]["0"] = 0
+    body = get_event(history, LEADER, "saved", None)["body"]
+    if "batch_runs" in body:
+        body["batch_runs"][0][1] = 0
+    else:
+        body["batch_indexes"]["0"] = 0
 
 
 @breaks_promise("P8", "skips 5 batches")
@@ -462,7 +466,7 @@ def test_valid_further_epoch_passes(history: History, tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize(
-    "line", ["garbage", '{"time": 1, "kind": "command", "body": {}}', '{"time": 1, "format": 2}']
+    "line", ["garbage", '{"time": 1, "kind": "command", "body": {}}', '{"time": 1, "format": 3}']
 )
 def test_invalid_line_is_an_error(history: History, tmp_path: Path, line: str) -> None:
     path = history.write_files(tmp_path) / f"{history.get_names(LEADER)[0]}.jsonl"

@@ -20,9 +20,10 @@ def run_check(
     """
     import msgspec
 
+    from epochfence.state.memory import get_thread_limit
     from epochfence.testing.checker import check_history, format_report
 
-    report = check_history(history)
+    report = check_history(history, max_process_count=get_thread_limit())
     typer.echo(
         escape_json(msgspec.json.encode(report)) if as_json else escape_lines(format_report(report))
     )

@@ -9,13 +9,26 @@ from typing import Literal
 import msgspec
 
 from epochfence.errors import ConfigurationError
+from epochfence.rank.steps import SavedStep
 from epochfence.transport.handshake import PROTOCOL_VERSION
 
 logger = logging.getLogger(__name__)
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 EventKind = Literal["log", "sent", "received", "command", "reply", "saved", "counters"]
 """A log record of the service; a leader's traffic with the service; a rank's traffic with its
 leader; a SavedStep; the stale peer messages that a rank has rejected."""
+
+
+def _encode_runs(batch_indexes: dict[int, int]) -> list[list[int]]:
+    """Return the first group, first index and length of each run in which both count up by one."""
+    runs: list[list[int]] = []
+    next_group = next_index = None
+    for group, index in batch_indexes.items():
+        if group != next_group or index != next_index:
+            runs.append([group, index, 0])
+        runs[-1][2] += 1
+        next_group, next_index = group + 1, index + 1
+    return runs
 
 
 class HistoryWriter:
@@ -55,6 +68,10 @@ class HistoryWriter:
 
     def write_event(self, kind: EventKind, body: object) -> None:
         self._write_line({"kind": kind, "body": body})
+
+    def write_saved_step(self, saved: SavedStep) -> None:
+        body = {"index": saved.index, "epoch": saved.epoch, "checksum": saved.checksum}
+        self.write_event("saved", body | {"batch_runs": _encode_runs(saved.batch_indexes)})
 
     def close(self) -> None:
         os.close(self._descriptor)

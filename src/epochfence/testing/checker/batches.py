@@ -2,14 +2,23 @@
 
 from collections import defaultdict
 from dataclasses import dataclass
-from itertools import product
+from typing import NamedTuple
 
 from epochfence.testing.checker.completeness import is_loss_explained
-from epochfence.testing.checker.evidence import Commit, Epoch, Evidence
+from epochfence.testing.checker.evidence import Epoch, Evidence, ReportedBatches
 
 Batches = dict[int, int]
 MAX_LISTED_BATCHES = 8
 QUARANTINE_ATTEMPT_COUNT = 3
+
+
+class _Assignment(NamedTuple):
+    """The batches of a step according to an epoch that saved it."""
+
+    step: int
+    epoch: Epoch
+    is_adopted: bool
+    batches: Batches
 
 
 def _assign_batches(epoch: Epoch, step: int) -> Batches:
@@ -85,9 +94,9 @@ def _check_pool(
 
 
 def _check_adopted_gradients(
-    evidence: Evidence, step: int, group_size: int, assigned: Batches
+    evidence: Evidence, step: int, group_size: int, group: int, index: int
 ) -> None:
-    for (group, index), rank in product(assigned.items(), range(group_size)):
+    for rank in range(group_size):
         members, time = evidence.members.get((group, rank), []), evidence.get_saved_time(step)
         gradients = [
             gradient
@@ -106,47 +115,55 @@ def _check_adopted_gradients(
             evidence.add_absence("P8", f"{subject} never contributed it")
 
 
-def _check_contributions(
-    evidence: Evidence, commit: Commit, epoch: Epoch, assigned: Batches
-) -> None:
-    step = commit.value.step
-    key = (epoch.number, step)
+def _check_contribution(evidence: Evidence, assignment: _Assignment, group: int) -> None:
+    step, epoch, is_adopted, assigned = assignment
+    key, expected = (epoch.number, step), assigned.get(group)
     # The contributors of an adopted step may have left since.
-    if epoch.has_adopted(commit.value):
+    if is_adopted and expected is not None:
         if epoch.has_data_plane:
-            _check_adopted_gradients(evidence, step, epoch.group_size, assigned)
-        elif assigned:  # A lightweight member obtains an update without its peers.
-            evidence.counts["unverified_adopted_batches"] += len(assigned)
-    elif outsiders := sorted(assigned.keys() - set(epoch.groups)):
-        text = f"step {step} counts batches of groups {outsiders} outside epoch {epoch.number}"
+            _check_adopted_gradients(evidence, step, epoch.group_size, group, expected)
+        else:  # A lightweight member obtains an update without its peers.
+            evidence.counts["unverified_adopted_batches"] += 1
+    if group not in epoch.groups:
+        return
+    indexes = {
+        sent.batch_index
+        for leader in evidence.find_participants(epoch, group, 0)
+        for sent in leader.acknowledgements.get(key, ())
+    } | {
+        application.gradient.batch_index if application.gradient else None
+        for rank in range(epoch.group_size)
+        for member in evidence.find_participants(epoch, group, rank)
+        for application in member.applications.get(key, ())
+        if application.attempt is not None
+    }
+    for index in indexes - {expected}:
+        text = f"group {group} put batch {index} into step {step}, expected {expected}"
         evidence.add_violation("P8", text)
-    for group in epoch.groups:
-        indexes = {
-            sent.batch_index
-            for leader in evidence.find_participants(epoch, group, 0)
-            for sent in leader.acknowledgements.get(key, ())
-        } | {
-            application.gradient.batch_index if application.gradient else None
-            for rank in range(epoch.group_size)
-            for member in evidence.find_participants(epoch, group, rank)
-            for application in member.applications.get(key, ())
-            if application.attempt is not None
-        }
-        for index in indexes - {assigned.get(group)}:
-            text = (
-                f"group {group} put batch {index} into step {step}, expected {assigned.get(group)}"
-            )
-            evidence.add_violation("P8", text)
 
 
-def _find_batches(evidence: Evidence, step: int) -> Batches | None:
-    """Return the batches of saved step `step`, on which all records must agree."""
+def _list_assignments(evidence: Evidence, step: int) -> list[_Assignment]:
     assignments = []
     for commit in evidence.get_commits(step):
         if epoch := evidence.epochs.get(commit.epoch):
-            assignments.append(_assign_batches(epoch, step))
-            _check_contributions(evidence, commit, epoch, assignments[-1])
-    assignments += evidence.reported_batches.get(step, ())
+            assigned, is_adopted = _assign_batches(epoch, step), epoch.has_adopted(commit.value)
+            assignments.append(_Assignment(step, epoch, is_adopted, assigned))
+            if not is_adopted and (outsiders := sorted(assigned.keys() - set(epoch.groups))):
+                text = f"counts batches of groups {outsiders} outside epoch {epoch.number}"
+                evidence.add_violation("P8", f"step {step} {text}")
+    return assignments
+
+
+def _expand_runs(reported: ReportedBatches) -> Batches:
+    if isinstance(reported, dict):
+        return reported
+    return {group + n: index + n for group, index, length in reported for n in range(length)}
+
+
+def _find_batches(evidence: Evidence, step: int, scheduled: list[_Assignment]) -> Batches | None:
+    """Return the batches of saved step `step`, on which all records must agree."""
+    assignments = [assignment.batches for assignment in scheduled]
+    assignments += map(_expand_runs, evidence.reported_batches.get(step, ()))
     if any(assignment != assignments[0] for assignment in assignments):
         evidence.add_violation("P8", f"the records of step {step} name different batches")
     return assignments[0] if assignments else None
@@ -158,11 +175,14 @@ def check_batches(evidence: Evidence) -> list[Batches]:
     for epoch in evidence.epochs.values():
         starting_epochs[epoch.first_step].append(epoch)
     steps: list[Batches] = []
+    assignments: list[_Assignment] = []
     used: dict[int, int] = {}
     highest, earlier = -1, _EarlierBatches()
     while len(steps) in evidence.commits:
         step = len(steps)
-        if (batches := _find_batches(evidence, step)) is None:
+        scheduled = _list_assignments(evidence, step)
+        assignments += scheduled
+        if (batches := _find_batches(evidence, step, scheduled)) is None:
             break
         for index in batches.values():
             if index in used:
@@ -175,6 +195,10 @@ def check_batches(evidence: Evidence) -> list[Batches]:
             if epoch.base is None:
                 earlier = _find_earlier_batches(evidence, epoch)
             _check_pool(evidence, epoch, earlier, used, highest)
+    groups = {group for a in assignments for group in (*a.epoch.groups, *a.batches)}
+    for group in evidence.load_groups(groups):
+        for assignment in assignments:
+            _check_contribution(evidence, assignment, group)
     evidence.counts["batches"] = len(used)
     evidence.counts["outstanding_batches"] = (
         max(highest + 1, earlier.end_index) - earlier.count - len(used)

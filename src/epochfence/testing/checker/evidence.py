@@ -1,16 +1,23 @@
 """What the files say, indexed for the checks that span several processes."""
 
 import math
+import pickle
 from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
+from pathlib import Path
 from typing import NamedTuple
+
+import msgspec
 
 from epochfence.testing.checker import messages
 from epochfence.testing.checker.faults import FaultLog
 from epochfence.testing.checker.files import HistoryFile
 from epochfence.testing.checker.messages import Json, Snapshot, Stripe, Term, Value
 from epochfence.testing.checker.report import Gap, Promise, TransferSummary, Violation
+
+ReportedBatches = messages.BatchRuns | dict[int, int]
 
 
 class Commit(NamedTuple):
@@ -20,7 +27,7 @@ class Commit(NamedTuple):
     """None if only a rank's CommitStep command is recorded."""
 
 
-class SentAcknowledgement(NamedTuple):
+class SentAcknowledgement(msgspec.Struct, gc=False):
     value: Value
     attempt: int
     batch_index: int | None
@@ -28,8 +35,7 @@ class SentAcknowledgement(NamedTuple):
     time: float
 
 
-@dataclass(slots=True)
-class Gradient:
+class Gradient(msgspec.Struct, gc=False):
     step: int
     batch_index: int
     is_intact: bool | None
@@ -39,8 +45,7 @@ class Gradient:
     """It was not computed on the preceding step."""
 
 
-@dataclass(slots=True)
-class Application:
+class Application(msgspec.Struct, gc=False):
     """An Apply or StoreStep, and the rank's reply."""
 
     epoch: int
@@ -98,7 +103,8 @@ class Member:
     )
     """Like `acknowledgements`, by epoch and step."""
     contributions: dict[int, list[Gradient]] = field(default_factory=lambda: defaultdict(list))
-    """By step, the gradients that went into an all-reduce."""
+    """By step, the gradients that went into an all-reduce. After the files are read, this and
+    `applications` are empty outside of `Evidence.load_groups`."""
     epoch: int = 0
     saved_step: int = -1
     committed_step: int = -1
@@ -125,7 +131,12 @@ class Service:
 
 
 class Evidence:
-    def __init__(self) -> None:
+    """A field whose values are not sets or lists needs a rule in `merging.py`."""
+
+    def __init__(self, spill_directory: Path) -> None:
+        self.spill_directory = spill_directory
+        self.values: dict[Value, Value] = {}
+        """One shared object for all equal acknowledged values."""
         self.violations: dict[Violation, None] = {}
         self.counts: Counter[str] = Counter()
         self.members: dict[tuple[int, int], list[Member]] = defaultdict(list)
@@ -151,8 +162,8 @@ class Evidence:
         self.written_stripes: dict[tuple[Snapshot, int], set[Stripe]] = defaultdict(set)
         """By checkpoint and rank."""
         self.retentions: set[tuple[tuple[int, ...], int]] = set()
-        self.reported_batches: dict[int, list[dict[int, int]]] = defaultdict(list)
-        """The distinct `batch_indexes` that the training programs were told, by step."""
+        self.reported_batches: dict[int, list[ReportedBatches]] = defaultdict(list)
+        """The distinct batches that the training programs were told, by step."""
         self.batch_positions: set[tuple[int, frozenset[int]]] = set()
         """The batch count and the pending batches from which a leader asked the job to start."""
         self.command_contexts: dict[tuple[int, int], tuple[Json, Json | None, Member]] = {}
@@ -189,6 +200,29 @@ class Evidence:
         self.admitted_transfers: dict[str, int] = {}
         """The transfers that were open at their learner when it entered an epoch."""
 
+    def _list_group_members(self, group: int) -> list[Member]:
+        return [m for key, members in self.members.items() if key[0] == group for m in members]
+
+    def spill_group(self, group: int) -> None:
+        """Move the records that `group` has for each rank and step to a file."""
+        members = self._list_group_members(group)
+        records = [(member.applications, member.contributions) for member in members]
+        (self.spill_directory / str(group)).write_bytes(pickle.dumps(records))
+        self.command_contexts.clear()
+        for member in members:
+            member.applications, member.contributions = {}, {}
+
+    def load_groups(self, groups: Iterable[int]) -> Iterator[int]:
+        """Yield each of `groups` while its spilled records are in memory."""
+        for group in sorted(groups):
+            if members := self._list_group_members(group):
+                records = pickle.loads((self.spill_directory / str(group)).read_bytes())
+                for member, record in zip(members, records, strict=True):
+                    member.applications, member.contributions = record
+            yield group
+            for member in members:
+                member.applications, member.contributions = {}, {}
+
     def add_violation(self, promise: Promise, text: str) -> None:
         self.violations[Violation(promise, text)] = None
 
@@ -211,6 +245,10 @@ class Evidence:
 
     def add_announcement(self, step: int, time: float) -> None:
         self.announced_at[step] = min(time, self.announced_at.get(step, math.inf))
+
+    def add_reported_batches(self, step: int, batches: ReportedBatches) -> None:
+        if batches not in self.reported_batches[step]:
+            self.reported_batches[step].append(batches)
 
     def add_epoch(self, record: messages.EpochRecord, time: float) -> None:
         known = self.epochs.get(record.number)

@@ -10,7 +10,7 @@ import msgspec
 from epochfence.errors import ConfigurationError
 from epochfence.testing.checker.messages import Json
 
-SUPPORTED_FORMAT = 1
+SUPPORTED_FORMATS = (1, 2)
 CLOCK_JUMP_SECONDS = 0.1
 CHAOS_FILE_NAME = "chaos.jsonl"
 MEMBER_NAME = re.compile(r"group-(\d+)-rank-(\d+)-[0-9a-f]+")
@@ -23,7 +23,7 @@ class Event(msgspec.Struct, gc=False):
     time: float
     kind: str = ""
     body: Json = {}
-    format: int = SUPPORTED_FORMAT
+    format: int = 1
     pid: int | None = None
     protocol: int = 0
 
@@ -57,8 +57,8 @@ class HistoryFile:
                     self.is_torn = True
                     return
                 event = _decoder.decode(line)
-                if event.format != SUPPORTED_FORMAT:
-                    raise ValueError(f"format={event.format}, expected {SUPPORTED_FORMAT}")
+                if event.format not in SUPPORTED_FORMATS:
+                    raise ValueError(f"format={event.format}, expected one of {SUPPORTED_FORMATS}")
                 self.has_clock_jump |= event.time < self.ended_at - CLOCK_JUMP_SECONDS
                 self.started_at, self.ended_at = self.started_at or event.time, event.time
                 if event.kind:

@@ -57,8 +57,9 @@ class LeaderReader:
             self._add_violation("P1", text)
         # The term of an acknowledgement that follows its commit says nothing about that commit.
         term = self._promised_term if sent.value.step > self._member.committed_step else ()
+        value = self._evidence.values.setdefault(sent.value, sent.value)
         self._member.acknowledgements[key].append(
-            SentAcknowledgement(sent.value, sent.attempt, sent.batch_index, term, time)
+            SentAcknowledgement(value, sent.attempt, sent.batch_index, term, time)
         )
 
     def _read_report(self, report: messages.Report) -> None:

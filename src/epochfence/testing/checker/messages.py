@@ -3,13 +3,15 @@
 These types are independent of the product's. Unknown tags and fields are ignored.
 """
 
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 
 Json = dict[str, Any]
 Term = tuple[int, ...]
 """A counter and a service id."""
+BatchRuns = tuple[tuple[int, int, Annotated[int, msgspec.Meta(ge=1, le=1 << 20)]], ...]
+"""The first group, first batch index and length of each run in which both count up by one."""
 
 
 class Record(msgspec.Struct, frozen=True, gc=False):
@@ -273,7 +275,13 @@ class CheckpointWritten(Record, frozen=True):
 class SavedStep(Record, frozen=True):
     index: int
     checksum: str
-    batch_indexes: dict[int, int]
+    batch_runs: BatchRuns | None = None
+    batch_indexes: dict[int, int] | None = None
+    """Format 1 has this instead of `batch_runs`."""
+
+    def __post_init__(self) -> None:
+        if (self.batch_runs is None) == (self.batch_indexes is None):
+            raise ValueError("expected exactly one of batch_runs and batch_indexes")
 
 
 # The fault log.

@@ -236,5 +236,4 @@ class RankReader:
         self._announced_step = step
         self._evidence.announced_states[step, member.rank, saved.checksum] = member
         self._evidence.counts["saved_step_callbacks"] += 1
-        if saved.batch_indexes not in (reported := self._evidence.reported_batches[step]):
-            reported.append(saved.batch_indexes)
+        self._evidence.add_reported_batches(step, saved.batch_runs or saved.batch_indexes or ())

@@ -1,10 +1,10 @@
 """P1's "identical but wrong": replays the synthetic workload and compares the checksums."""
 
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Executor
+from functools import partial
 
 from epochfence.errors import ConfigurationError
 from epochfence.state.layout import Layout
-from epochfence.state.memory import get_thread_limit
 from epochfence.testing.checker.batches import Batches
 from epochfence.testing.checker.evidence import Evidence
 from epochfence.testing.checker.messages import Value
@@ -20,21 +20,26 @@ def _find_initial_group(settings: WorkloadSettings, group_count: int, value: Val
     return 0
 
 
-def _count_correct_steps(workload: Workload, checksums: list[str], steps: list[Batches]) -> int:
+def _count_correct_steps(
+    settings: WorkloadSettings, group: int, values: list[Value], steps: list[Batches], rank: int
+) -> int:
+    workload = Workload(settings, group, rank, is_parallel=True)
     layout = Layout(workload.state)
-    for step, (checksum, batches) in enumerate(zip(checksums, steps, strict=True)):
+    for step, (value, batches) in enumerate(zip(values, steps, strict=True)):
         if step > 0:
             if not batches:
                 return step
             gradients = workload.compute_mean_gradients(batches.values())
             workload.apply_update(workload.state, gradients, step)
-        if layout.compute_manifest().checksum != checksum:
+        if layout.compute_manifest().checksum != value.checksums[rank]:
             return step
     return len(steps)
 
 
-def check_states(evidence: Evidence, settings: WorkloadSettings, steps: list[Batches]) -> None:
-    """Ranks are replayed in parallel, and so are the blocks of each update and checksum."""
+def check_states(
+    evidence: Evidence, settings: WorkloadSettings, steps: list[Batches], pool: Executor
+) -> None:
+    """Each rank is a task of `pool`. Threads share the blocks of each update and checksum."""
     values = [value for step in range(len(steps)) if (value := evidence.get_saved_value(step))]
     if not values:
         return
@@ -45,13 +50,8 @@ def check_states(evidence: Evidence, settings: WorkloadSettings, steps: list[Bat
         )
     group_count = max((epoch.group_count for epoch in evidence.epochs.values()), default=1)
     group = _find_initial_group(settings, group_count, values[0])
-
-    def replay_rank(rank: int) -> int:
-        workload = Workload(settings, group, rank, is_parallel=True)
-        return _count_correct_steps(workload, [value.checksums[rank] for value in values], steps)
-
-    with ThreadPoolExecutor(get_thread_limit()) as pool:
-        correct_counts = list(pool.map(replay_rank, range(settings.group_size)))
+    replay_rank = partial(_count_correct_steps, settings, group, values, steps)
+    correct_counts = list(pool.map(replay_rank, range(settings.group_size)))
     for rank, step in enumerate(correct_counts):
         if step < len(steps):
             evidence.add_violation(

@@ -1,5 +1,6 @@
 """Checks of saved steps across processes: P1, P2 and P7."""
 
+from collections import defaultdict
 from itertools import pairwise
 
 from epochfence.testing.checker.completeness import report_missing_record
@@ -16,6 +17,7 @@ def check_steps(evidence: Evidence) -> None:
         if step != previous + 1:
             text = f"step {step} was saved, but no file has steps {previous + 1} to {step - 1}"
             evidence.add_gap(tuple(PROMISE_TITLES), text)
+    valid_commits: dict[Epoch, list[Commit]] = defaultdict(list)
     for step in steps:
         commits = evidence.get_commits(step)
         if len({commit.value for commit in commits}) > 1:
@@ -23,28 +25,39 @@ def check_steps(evidence: Evidence) -> None:
             text = f"step {step} was saved with different results, in epochs {epochs}"
             evidence.add_violation("P1", text)
         for commit in commits:
-            _check_commit(evidence, commit)
+            if epoch := _find_saving_epoch(evidence, commit):
+                valid_commits[epoch].append(commit)
+    for group in evidence.load_groups({g for epoch in valid_commits for g in epoch.groups}):
+        for epoch, commits in valid_commits.items():
+            if group in epoch.groups:
+                _check_group(evidence, commits, epoch, group)
     _check_states(evidence, "P1", evidence.announced_states, "told its program of")
     _check_states(evidence, "P2", evidence.verified_states, "used")
     _check_invalid_entries(evidence)
     _check_inheritance(evidence)
 
 
-def _check_commit(evidence: Evidence, commit: Commit) -> None:
+def _find_saving_epoch(evidence: Evidence, commit: Commit) -> Epoch | None:
+    """Report a missing epoch or a malformed `commit`, and return None for either."""
     epoch = evidence.epochs.get(commit.epoch)
     if epoch is None:
         text = f"steps were saved in epoch {commit.epoch}, which no file has"
         evidence.add_gap(tuple(PROMISE_TITLES), text)
-        return
+        return None
     if {len(commit.value.checksums), len(commit.value.update_checksums)} != {epoch.group_size}:
         text = f"saved step {commit.value.step} lacks one checksum for each of {epoch.group_size}"
         evidence.add_violation("P1", f"{text} ranks")
-        return
-    stripes = {g: Stripe(index, len(epoch.holders)) for index, g in enumerate(epoch.holders)}
-    for group in epoch.groups:
+        return None
+    return epoch
+
+
+def _check_group(evidence: Evidence, commits: list[Commit], epoch: Epoch, group: int) -> None:
+    stripe_index = {holder: index for index, holder in enumerate(epoch.holders)}.get(group)
+    stripe = None if stripe_index is None else Stripe(stripe_index, len(epoch.holders))
+    for commit in commits:
         _check_acknowledgement(evidence, commit, epoch, group)
         for rank in range(epoch.group_size):
-            _check_application(evidence, commit, epoch, group, rank, stripes.get(group))
+            _check_application(evidence, commit, epoch, group, rank, stripe)
 
 
 def _check_acknowledgement(evidence: Evidence, commit: Commit, epoch: Epoch, group: int) -> None:
