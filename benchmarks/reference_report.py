@@ -19,6 +19,7 @@ from reference_schedule import (
     ServiceSample,
 )
 
+from epochfence.state.memory import get_thread_limit
 from epochfence.testing.checker import Report, check_history
 from epochfence.testing.workload import WorkloadSettings, read_workload_file
 
@@ -210,7 +211,7 @@ def measure_phases(directory: Path, report: Report, plan: Plan) -> Figures:
 
 
 def create_report(directory: Path) -> Figures:
-    report = check_history(directory)
+    report = check_history(directory, max_process_count=get_thread_limit())
     figures: Figures = {
         "verdict": report.verdict,
         "violation_count": len(report.violations),

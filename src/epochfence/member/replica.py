@@ -142,7 +142,7 @@ class Replica:
 
     def _announce_saved_step(self, saved: SavedStep) -> None:
         if history := self._get_runtime().client.history:
-            history.write_event("saved", saved)
+            history.write_saved_step(saved)
         if self._on_saved:
             self._on_saved(saved)
 
