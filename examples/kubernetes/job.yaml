@@ -98,6 +98,11 @@ spec:
       restartPolicy: Never
       enableServiceLinks: false
       terminationGracePeriodSeconds: 30
+      # The Job controller delays a replacement by 10 s or more. For a pod on a lost node it counts
+      # from when the pod became unready. Nothing sets this condition, so that is the pod's start.
+      # Members connect by pod IP, which needs no readiness.
+      readinessGates:
+        - conditionType: epochfence/never-ready
       tolerations:
         - key: node.kubernetes.io/unreachable
           operator: Exists
