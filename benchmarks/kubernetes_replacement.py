@@ -83,6 +83,12 @@ def create_node(name: str) -> None:
     patch_status("node", name, capacity=capacity, allocatable=capacity, conditions=[ready])
 
 
+def create_volume() -> None:
+    volume = {"apiVersion": "v1", "kind": "PersistentVolume", "metadata": {"name": "data"}}
+    spec = {"capacity": {"storage": "1Ti"}, "accessModes": ["ReadWriteMany"]}
+    run_kubectl("create", "-f-", body={**volume, "spec": {**spec, "hostPath": {"path": "/data"}}})
+
+
 def run_kubelets(nodes: list[str]) -> list[Any]:
     """Renew the leases of `nodes`, and start and return their pods."""
     lease = {"apiVersion": "coordination.k8s.io/v1", "kind": "Lease"}
@@ -100,14 +106,15 @@ def run_kubelets(nodes: list[str]) -> list[Any]:
 
 
 def measure_replacement(nodes: list[str]) -> float:
-    """Lose `nodes[0]` right after a renewal of its lease, which is the worst case."""
+    """Remove member 0's node from `nodes` right after a lease renewal, which is the worst case."""
     deadline = time.monotonic() + RUN_SECONDS
     while time.monotonic() < deadline:
         run_kubelets(nodes)
         time.sleep(2)
     lost_at, pods = time.monotonic(), run_kubelets(nodes)
-    assert any(pod["spec"]["nodeName"] == nodes[0] for pod in pods), f"{nodes[0]} has no pod"
-    while len(run_kubelets(nodes[1:])) < len(pods):
+    (member,) = (pod for pod in pods if "-members-0-" in pod["metadata"]["name"])
+    nodes.remove(member["spec"]["nodeName"])
+    while len(run_kubelets(nodes)) < len(pods):
         if time.monotonic() - lost_at > REPLACEMENT_TIMEOUT_SECONDS:
             raise TimeoutError(f"no replacement within {REPLACEMENT_TIMEOUT_SECONDS} s")
         time.sleep(0.5)
@@ -130,9 +137,11 @@ def main() -> None:
                 break
             run_kubelets(NODES)
             time.sleep(1)
+        create_volume()
+        nodes = list(NODES)
         run_kubectl("apply", f"--filename={manifest}")
         for index in range(arguments.losses):
-            print(f"{NODES[index]}: {measure_replacement(NODES[index:]):.1f} s", flush=True)
+            print(f"loss {index + 1}: {measure_replacement(nodes):.1f} s", flush=True)
 
 
 if __name__ == "__main__":
