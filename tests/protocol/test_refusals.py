@@ -255,37 +255,54 @@ class OtherLayoutTrainer(Trainer):
         return self.extend_tensors("gradient", super().compute_gradients(step))
 
 
-@pytest.mark.parametrize("extended", ["state", "gradient"])
-def test_every_rank_of_a_group_with_another_layout_exits_with_the_reason(create_job, extended):
-    if extended == "state":
-        job = start_job_with_vacancy(create_job(group_size=2))
-    else:  # Only a warm-up shows a gradient's layout before the admission.
-        job = start_job_with_vacancy(create_job(group_size=2, compile_seconds=1))
-        job.wait_for_more_steps()
-    epoch, nodes = job.require_status().epoch, job.get_members(VACANT_GROUP)
-    job.set_trainer(*nodes, trainer=OtherLayoutTrainer, extended=extended)
-    job.restart(*nodes, wipe=True)
+def wait_for_layout_errors(job, nodes, extended):
     for node in nodes:
         node.is_exit_expected = True
     assert job.wait_for_exit(*nodes, timeout=30) == [1, 1]
     for node in nodes:
         error = node.read_log().splitlines()[-1]
         assert "RefusedError" in error and "layout" in error and extended in error
-    assert job.wait_for_more_steps().epoch == epoch
 
 
-def test_other_gradient_layout_reaches_no_saved_step_without_a_warmup(create_job):
-    job = start_job_with_vacancy(create_job(group_size=2))
-    saved_step, nodes = job.wait_for_more_steps().saved_step, job.get_members(VACANT_GROUP)
-    job.set_trainer(*nodes, trainer=OtherLayoutTrainer, extended="gradient")
+def run_group_with_other_layout(job, extended):
+    """Return the epoch in which the job continues."""
+    nodes = job.get_members(VACANT_GROUP)
+    job.set_trainer(*nodes, trainer=OtherLayoutTrainer, extended=extended)
     job.restart(*nodes, wipe=True)
-    for node in nodes:
-        node.is_exit_expected = True
-    assert job.wait_for_exit(nodes[1], timeout=30) == [1]
-    assert "gradient" in nodes[1].read_log().splitlines()[-1]
-    job.wait_for_more_steps()
+    wait_for_layout_errors(job, nodes, extended)
+    return job.wait_for_more_steps().epoch
+
+
+@pytest.mark.parametrize(("extended", "compile_seconds"), [("state", 0), ("gradient", 1)])
+def test_layout_that_is_known_before_the_admission_costs_no_epoch(
+    create_job, extended, compile_seconds
+):
+    job = start_job_with_vacancy(create_job(group_size=2, compile_seconds=compile_seconds))
+    epoch = job.wait_for_more_steps().epoch
+    assert run_group_with_other_layout(job, extended) == epoch
+
+
+def test_other_gradient_layout_without_a_warmup_ends_every_rank_and_is_admitted_once(create_job):
+    job = start_job_with_vacancy(create_job(group_size=2))
+    saved_step = job.wait_for_more_steps().saved_step
+    assert len({run_group_with_other_layout(job, "gradient") for _ in range(3)}) == 1
     later = [event for event in job.get_events("saved") if event.index > saved_step]
     assert later and all(str(VACANT_GROUP) not in event.batch_indexes for event in later)
+    job.set_trainer(*job.get_members(VACANT_GROUP))
+    job.restart(*job.get_members(VACANT_GROUP))
+    job.wait_for_groups(job.all_groups)
+
+
+@pytest.mark.parametrize("min_replicas", [2, 3])
+def test_minority_gradient_layout_in_the_first_step_ends_every_rank(create_job, min_replicas):
+    job = create_job(group_size=2, min_replicas=min_replicas)
+    nodes = job.get_members(0)
+    job.set_trainer(*nodes, trainer=OtherLayoutTrainer, extended="gradient")
+    job.start_all()
+    wait_for_layout_errors(job, nodes, "gradient")
+    job.set_trainer(*nodes)
+    job.restart(*nodes)
+    job.wait_for_groups(job.all_groups)
 
 
 @pytest.mark.parametrize("rank", [0, 1])

@@ -328,6 +328,9 @@ class GroupMachine:
             case messages.Stop() if not context.stop.is_requested:
                 context.stop = reply
                 context.send_message(reply)
+            case messages.GradientMismatch():
+                context.send_message(reply)
+                context.broadcast_command(Refusal(reply.reason, is_fatal=True))
             case Leave():
                 self._handle_leave(reply)
             case messages.StorageFailed():

@@ -21,6 +21,7 @@ from epochfence.protocol.service_messages import (
     CheckpointWritten,
     DescribeState,
     Follow,
+    GradientMismatch,
     KeepAlive,
     Leave,
     LinksProbed,
@@ -265,5 +266,5 @@ RankCommand = (
 RankReply = (
     Join | RankHeartbeat | KeepAlive | SetFinalStep | Computed | Reduced | ReduceError | Applied
     | RankPosition | StorageFailed | CheckpointWritten | TensorDigests | TransferFailed | Leave
-    | Declaration | Stop | LinksProbed | ProcessExited | StateVerified
+    | Declaration | Stop | LinksProbed | ProcessExited | StateVerified | GradientMismatch
 )  # fmt: skip

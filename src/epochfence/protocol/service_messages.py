@@ -189,6 +189,12 @@ class GradientLayouts(Message, frozen=True):
     layouts: tuple[str, ...]
 
 
+class GradientMismatch(Message, frozen=True):
+    """A rank's first gradient does not fit the layout that it has fetched from its peers."""
+
+    reason: str
+
+
 class TensorDigests(Message, frozen=True):
     digests: dict[str, str]
 
@@ -484,7 +490,7 @@ ToService = (
     | ProcessExited | Recover | ClaimExports
     | RequestSnapshot | UpdateAbsent | LinksProbed | Declaration
     | RequeueBatches | StateModified
-    | ReportConfirmed
+    | GradientMismatch | ReportConfirmed
     | Stop
 )  # fmt: skip
 FromService = (

@@ -21,6 +21,7 @@ from epochfence.quorum import (
     forced_recovery,
     initial_state,
     inputs,
+    layouts,
     membership,
     quarantine,
     recovery,
@@ -124,6 +125,8 @@ class QuorumMachine:
                     sessions.synchronize_group(state, group)
         if state.is_recovered:
             detector.detect_failures(state)
+            if state.attempt.retry_at is not None:  # Different layouts fail the all-reduce.
+                layouts.check_members(state)
             commit.retry_failed_attempt(state)
             commit.review_results(state)
             inputs.review_declarations(state)
@@ -240,13 +243,15 @@ class QuorumMachine:
                 state.run_start.record_position(state.now)
                 if state.is_at_head(group):
                     state.change.arrivals.record_change(state.now)
-                sessions.check_gradient_layouts(state, group)
+                layouts.check_learner(state, group)
                 state.request_advance()
             case Declaration():
                 state.declarations.record_declaration(group.id, message)
                 state.request_advance()
             case messages.GradientLayouts():
                 group.session.record_gradient_layouts(message.layouts)
+            case messages.GradientMismatch():
+                layouts.refuse_gradient(state, group, message.reason)
             case messages.UpdateAbsent():
                 state.attempt.record_absent_update(group.id)
                 state.request_advance()

@@ -20,7 +20,7 @@ from epochfence.quorum import adoption, quarantine, transfers
 from epochfence.quorum.removal import require_epoch_change
 from epochfence.quorum.state import Counter, Group, JobState, format_groups
 from epochfence.quorum.state.epoch_change import Proposal
-from epochfence.quorum.warmup import find_gradient_layouts
+from epochfence.quorum.warmup import find_gradient_layouts, must_warm_up
 
 LOSS_QUIET_SECONDS = 0.1
 LOSS_LIMIT_SECONDS = 1.0
@@ -32,6 +32,8 @@ MAX_LISTED_CAUSES = 8
 
 def is_admissible(state: JobState, group: Group) -> bool:
     """Return whether a learner may be admitted once it is at the head."""
+    if must_warm_up(state, group):
+        return False
     return (
         group.is_learner
         and state.is_responsive(group)

@@ -107,7 +107,7 @@ def end_incarnation(state: JobState, group: Group, cause: str, *, has_exited: bo
     group.end_incarnation()
 
 
-def _compare_layouts(
+def compare_layouts(
     subject: str, group: Group, layouts: tuple[str, ...], expected: tuple[str, ...]
 ) -> str | None:
     ranks = [rank for rank, (a, b) in enumerate(zip_longest(layouts, expected)) if a != b]
@@ -120,18 +120,11 @@ def _compare_layouts(
     )
 
 
-def check_gradient_layouts(state: JobState, group: Group) -> None:
-    """Refuse a learner that could never take part in the job's all-reduce."""
-    layouts, expected = group.session.gradient_layouts, state.declarations.gradient_layouts
-    if layouts and expected and (reason := _compare_layouts("gradient", group, layouts, expected)):
-        refuse_group(state, group, reason)
-
-
 def _check_report(state: JobState, group: Group, report: Report) -> str | None:
     assert state.job is not None
     if reason := _check_job_id(state, group.id, report.job_id):
         return reason
-    if reason := _compare_layouts("state", group, report.layouts, state.job.layouts):
+    if reason := compare_layouts("state", group, report.layouts, state.job.layouts):
         return reason
     return recovery.find_conflict(state, group.id, report)
 

@@ -10,19 +10,32 @@ from epochfence.quorum.state import Group, JobState
 
 
 def plan_warmup(state: JobState) -> Warmup | None:
-    """A warm-up delays a rejoin, so it must spare a running job a slow first computation."""
+    """A warm-up delays a rejoin, so it must spare a running job a slow first computation.
+
+    It also shows the gradient layouts of a group that was refused for them.
+    """
     if state.epoch is None or state.commit is None or state.change.causes:
         return None
     slow_starts = [
         group.steps.has_slow_start for group in state.get_members() if group.steps.compute_seconds
     ]
-    if not slow_starts or 2 * sum(slow_starts) < len(slow_starts):
+    is_checked = any(state.groups[g].heal.transfer for g in state.declarations.mismatched_groups)
+    if not is_checked and (not slow_starts or 2 * sum(slow_starts) < len(slow_starts)):
         return None
     schedule, step = state.epoch.schedule, state.saved_step + 1
     return Warmup(
         count_contributors(schedule, step),
         count_batches_before(schedule, step),
         select_warmup_batch(schedule, step),
+    )
+
+
+def must_warm_up(state: JobState, group: Group) -> bool:
+    """Return whether `group` may still have the gradient layouts for which it was refused."""
+    return (
+        group.id in state.declarations.mismatched_groups
+        and not group.session.gradient_layouts
+        and sum(map(state.is_responsive, state.get_members())) >= state.settings.min_replicas
     )
 
 

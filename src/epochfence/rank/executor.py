@@ -9,12 +9,12 @@ import sys
 import threading
 import time
 import traceback
-from collections.abc import Callable
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from functools import partial
 
 from epochfence.collective import Collective
-from epochfence.errors import MemberReleased, ProtocolError
+from epochfence.errors import MemberReleased, ProgramRefusedError, ProtocolError
 from epochfence.group.session import ImplicitData
 from epochfence.healing import ChunkServer, Healer
 from epochfence.protocol import rank_messages as ranks
@@ -30,12 +30,13 @@ from epochfence.rank.threads import RankThreads
 from epochfence.rank.trainer import Trainer
 from epochfence.rank.update_worker import UpdateWorker
 from epochfence.state import Shard
-from epochfence.state.gradients import Gradients
+from epochfence.state.gradients import GradientLayoutError, Gradients
 from epochfence.storage import DiskStore
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import Channel
 
 logger = logging.getLogger(__name__)
+REFUSAL_TIMEOUT_SECONDS = 5.0
 
 
 class RankExecutor:
@@ -233,11 +234,29 @@ class RankExecutor:
         verify_state = partial(self._states.verify_state, command.request_id)
         self.threads.read_state(verify_state)
         self._writer.record_computation(seconds)
-        self._updates.finish_gradients(gradients, command, seconds)
+        with self._report_layout_mismatch():
+            self._updates.finish_gradients(gradients, command, seconds)
 
     def submit_partial_gradients(self, gradients: Gradients, command: ranks.Compute) -> None:
         may_store = self.trainer.is_base_saved(command)
-        self._updates.add_gradients(gradients, command, may_store=may_store)
+        with self._report_layout_mismatch():
+            self._updates.add_gradients(gradients, command, may_store=may_store)
+
+    @contextmanager
+    def _report_layout_mismatch(self) -> Iterator[None]:
+        """End all ranks of the group if its program does not fit the job's gradient layout."""
+        try:
+            yield
+        except GradientLayoutError as error:
+            if self._machine.computed_layout is not None:
+                raise
+            reason = (
+                f"the gradient of rank {self._rank} has another layout than the job's: {error}; "
+                "restore the program, or start a new job with new data directories"
+            )
+            self._send_reply(messages.GradientMismatch(reason))
+            self.released.wait(REFUSAL_TIMEOUT_SECONDS)  # An exit could overtake the message.
+            raise ProgramRefusedError(reason) from None
 
     def withdraw_gradients(self, command: ranks.Compute) -> None:
         self._updates.withdraw_gradients(command)

@@ -32,6 +32,10 @@ _HALF_DTYPES = ("float16", "bfloat16")
 _DIGITS = re.compile(r"\d+")
 
 
+class GradientLayoutError(ConfigurationError):
+    """A submission has other names, shapes or dtypes than the job's first one."""
+
+
 class ElementRange(NamedTuple):
     segment: int
     start: int
@@ -191,7 +195,7 @@ class GradientBuffer:
         if len(names) == len(self._slots) and tuple(names) in self._plans:
             return
         if missing := self._slots.keys() - names:
-            raise ConfigurationError(f"gradient {min(missing)!r} is missing")
+            raise GradientLayoutError(f"gradient {min(missing)!r} is missing")
 
     def validate_gradients(self, gradients: Gradients) -> dict[str, Array]:
         """Return `gradients` as arrays. Raises ConfigurationError unless the layout has each."""
@@ -202,9 +206,11 @@ class GradientBuffer:
         arrays = {name: np.asarray(value) for name, value in arrays.items()}
         for name, array in arrays.items():
             if (slot := self._slots.get(name)) is None:
-                raise ConfigurationError(f"gradient {name!r} was not in the job's first submission")
+                raise GradientLayoutError(
+                    f"gradient {name!r} was not in the job's first submission"
+                )
             if array.shape != slot.shape or array.dtype != slot.submitted_dtype:
-                raise ConfigurationError(
+                raise GradientLayoutError(
                     f"gradient {name!r} is {array.dtype}{list(array.shape)}, but was "
                     f"{slot.submitted_dtype}{list(slot.shape)} in the job's first submission"
                 )

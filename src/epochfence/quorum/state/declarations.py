@@ -13,6 +13,14 @@ class DeclarationTable:
         """By group, since when the declaration waits for those of other groups."""
         self.gradient_layouts: tuple[str, ...] = ()
         """Those of the last saved step."""
+        self.mismatched_groups: set[int] = set()
+        """The groups whose last known gradient layouts were refused."""
+
+    def record_layout_check(self, group: int, *, is_match: bool) -> None:
+        if is_match:
+            self.mismatched_groups.discard(group)
+        else:
+            self.mismatched_groups.add(group)
 
     def record_gradient_layouts(self, layouts: tuple[str, ...]) -> None:
         self.gradient_layouts = layouts or self.gradient_layouts
