@@ -7,7 +7,7 @@ from importlib.metadata import version
 import typer
 from launcher.commands import REPOSITORY
 
-from epochfence.cli import app
+from epochfence.cli import create_app
 
 PACKAGE = REPOSITORY / "src/epochfence"
 
@@ -34,7 +34,7 @@ def test_version(workspace):
 
 def test_reference_names_every_command_and_option():
     reference = (REPOSITORY / "docs/commands.md").read_text()
-    commands = typer.main.get_command(app).commands
+    commands = typer.main.get_command(create_app()).commands
     names = [f"## {name}" for name in commands]
     names += [
         f"`{option}"

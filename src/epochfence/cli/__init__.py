@@ -1,30 +1,29 @@
 """The command line. Each command imports its heavy dependencies when it runs."""
 
+import importlib
+import sys
+from collections.abc import Iterable
 from typing import Annotated
 
 import typer
 
-from epochfence.cli.batches import manage_batches
-from epochfence.cli.chaos import run_chaos
-from epochfence.cli.check import run_check
-from epochfence.cli.demo import run_demo
-from epochfence.cli.drain import drain_group
 from epochfence.cli.errors import exit_on_error
-from epochfence.cli.export import export_step
-from epochfence.cli.recover import recover_job
-from epochfence.cli.run import run_members
-from epochfence.cli.serve import run_service
-from epochfence.cli.simulate import run_simulation
-from epochfence.cli.status import show_status
 from epochfence.monitoring.streams import reserve_standard_descriptors
 
-app = typer.Typer(
-    add_completion=False,
-    no_args_is_help=True,
-    pretty_exceptions_enable=False,
-    rich_markup_mode=None,
-    context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},
-)
+COMMAND_FUNCTIONS = {
+    "run": "run_members",
+    "serve": "run_service",
+    "status": "show_status",
+    "drain": "drain_group",
+    "batches": "manage_batches",
+    "recover": "recover_job",
+    "export": "export_step",
+    "demo": "run_demo",
+    "chaos": "run_chaos",
+    "check": "run_check",
+    "simulate": "run_simulation",
+}
+"""Each function is in the module that has the name of its command."""
 
 
 def _print_version(is_requested: bool) -> None:
@@ -35,7 +34,6 @@ def _print_version(is_requested: bool) -> None:
         raise typer.Exit
 
 
-@app.callback()
 def parse_global_options(
     version: Annotated[
         bool,
@@ -47,20 +45,24 @@ def parse_global_options(
     """Membership and recovery for large synchronous training jobs."""
 
 
-app.command("run", context_settings={"allow_interspersed_args": False})(run_members)
-app.command("serve")(run_service)
-app.command("status")(show_status)
-app.command("drain")(drain_group)
-app.command("batches")(manage_batches)
-app.command("recover")(recover_job)
-app.command("export")(export_step)
-app.command("demo")(run_demo)
-app.command("chaos")(run_chaos)
-app.command("check")(run_check)
-app.command("simulate")(run_simulation)
+def create_app(command_names: Iterable[str] = COMMAND_FUNCTIONS) -> typer.Typer:
+    app = typer.Typer(
+        add_completion=False,
+        no_args_is_help=True,
+        pretty_exceptions_enable=False,
+        rich_markup_mode=None,
+        context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},
+    )
+    app.callback()(parse_global_options)
+    for name in command_names:
+        function = getattr(importlib.import_module(f"{__name__}.{name}"), COMMAND_FUNCTIONS[name])
+        app.command(name, context_settings={"allow_interspersed_args": name != "run"})(function)
+    return app
 
 
 def main() -> None:
     reserve_standard_descriptors()
+    # Importing the other commands and building their parsers would delay a restarted service.
+    requested = [name for name in sys.argv[1:2] if name in COMMAND_FUNCTIONS]
     with exit_on_error():
-        app(prog_name="epochfence")
+        create_app(requested or COMMAND_FUNCTIONS)(prog_name="epochfence")
