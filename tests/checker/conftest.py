@@ -5,7 +5,7 @@ import pytest
 from checker.recorded_runs import History, record_history
 
 
-@pytest.fixture(scope="session", params=["current", "0.2.0"])
+@pytest.fixture(scope="session", params=["current", "0.2.0", "0.3.0"])
 def recorded_directory(request, tmp_path_factory):
     """The output of `record_history`, from this version or from the archive of an earlier one."""
     directory = tmp_path_factory.mktemp("run")

@@ -19,11 +19,13 @@ from epochfence.testing.checker import check_history
 
 GROUP_SIZE = 2
 EXPORTED_STEP, LAST_STEP, RESUMED_STEP = 5, 9, 14
+VERSIONS = ("0.1.0", "0.2.0", "0.3.0")
 
 
-@pytest.fixture(params=["version-0.1.0.tar.xz", "version-0.2.0.tar.xz"])
+@pytest.fixture(params=VERSIONS)
 def directory(request, tmp_path) -> Path:
-    shutil.unpack_archive(Path(member.__file__).with_name(request.param), tmp_path)
+    archive_path = Path(member.__file__).with_name(f"version-{request.param}.tar.xz")
+    shutil.unpack_archive(archive_path, tmp_path)
     return tmp_path
 
 
@@ -80,7 +82,7 @@ def test_update_log_replays_to_the_last_saved_step(directory):
     assert check_export(directory, "replayed", LAST_STEP).batch_position == BatchPosition(21)
 
 
-@pytest.mark.parametrize("directory", ["version-0.2.0.tar.xz"], indirect=True)
+@pytest.mark.parametrize("directory", VERSIONS[1:], indirect=True)
 def test_export_loads_with_its_batch_position(directory):
     saved = get_saved_batches(directory)
     consumed = {batch for step in range(1, EXPORTED_STEP + 1) for batch in saved[step]}
@@ -89,7 +91,7 @@ def test_export_loads_with_its_batch_position(directory):
     assert info.batch_position == BatchPosition(len(consumed), pending)
 
 
-@pytest.mark.parametrize("directory", ["version-0.1.0.tar.xz"], indirect=True)
+@pytest.mark.parametrize("directory", ["0.1.0"], indirect=True)
 def test_export_loads_and_warns_of_its_unrecorded_pending_batches(directory, caplog):
     info = check_export(directory, "export", EXPORTED_STEP)
     assert (info.batch_count, info.pending_batch_indexes) == (13, None)

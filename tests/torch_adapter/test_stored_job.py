@@ -1,4 +1,4 @@
-"""A killed PyTorch job of 0.2.0. `durability/stored_data/create_archive.sh` describes it."""
+"""Killed PyTorch jobs of earlier releases. See `durability/stored_data/create_archive.sh`."""
 
 import platform
 import shutil
@@ -17,9 +17,10 @@ EXPORTED_STEP, LAST_STEP, RESUMED_STEP = 5, 9, 14
 KERNEL_VARIABLES = {"ATEN_CPU_CAPABILITY": "default", "MKL_CBWR": "COMPATIBLE"}
 
 
-@pytest.fixture
-def directory(tmp_path):
-    shutil.unpack_archive(Path(torch_member.__file__).with_name("torch-0.2.0.tar.xz"), tmp_path)
+@pytest.fixture(params=["0.2.0", "0.3.0"])
+def directory(request, tmp_path):
+    archive_path = Path(torch_member.__file__).with_name(f"torch-{request.param}.tar.xz")
+    shutil.unpack_archive(archive_path, tmp_path)
     return tmp_path
 
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Stores a killed job of the importable epochfence: create_archive.sh OUTPUT.tar.xz
-# version-0.1.0.tar.xz was written by commit 6148bb5, and *-0.2.0.tar.xz by 3c83804.
+# The archives of 0.1.0, 0.2.0 and 0.3.0 were written by commits 6148bb5, 3c83804 and 1c7522d.
 # Add an archive per release; replace none.
 #
 # Three groups of two ranks. Group 2 leaves after step 3, step 5 is exported, which checkpoints it,
