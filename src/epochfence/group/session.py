@@ -57,6 +57,8 @@ class ServiceSession:
         self._standby_reason: str | None = None
         self._is_working = True
         self._was_member = False
+        commit = context.progress.commit
+        self._previous_run_step = commit.value.step if commit and commit.is_final else None
         self._now = self._heard_at = now
         self._is_reported = self._is_layout_reported = False
         self._are_records_dirty = False
@@ -102,6 +104,7 @@ class ServiceSession:
             self.is_responsive,
             identity.launcher_id,
             identity.batch_position,
+            previous_run_step=self._previous_run_step,
         )
 
     def handle_welcome(self, session: int, welcome: messages.Welcome, has_role: bool) -> None:

@@ -118,6 +118,8 @@ class CommitRecord(Message, frozen=True):
     checkpoint: Snapshot
     is_final: bool = False
     """A run has finished on this step."""
+    is_stopped: bool = False
+    """A stop ended that run, so its programs may have a later final step."""
 
 
 class Acknowledgement(Record, frozen=True):

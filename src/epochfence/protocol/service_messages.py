@@ -30,7 +30,7 @@ from epochfence.protocol.status import LauncherStatus, Status, Subscribe
 
 
 class Hello(Message, frozen=True):
-    """Rank 0 is answered with Welcome, other ranks with Redirect."""
+    """Rank 0 is answered with Welcome, other ranks with Redirect or Release."""
 
     group: int
     rank: int
@@ -44,6 +44,11 @@ class Hello(Message, frozen=True):
     launcher_id: str | None = None
     batch_position: BatchPosition | None = None
     """The batches that earlier jobs have consumed. It is read only until step 0 is saved."""
+    previous_run_step: int | None = None
+    """Of rank 0: the step on which a run had ended, by its disk at the start of the process."""
+    final_step: int = NO_STEP
+    """Of another rank, like `is_leaving`."""
+    is_leaving: bool = False
 
 
 class Report(Message, frozen=True):

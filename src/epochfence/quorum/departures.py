@@ -5,21 +5,18 @@ from msgspec.structs import replace
 from epochfence.protocol.service_messages import (
     CommandResult,
     Drain,
-    LogWarning,
     Position,
     PrepareSource,
     Release,
 )
 from epochfence.protocol.status import DRAIN_CAUSE
-from epochfence.quorum import checkpoints, recovery, transfers
+from epochfence.quorum import checkpoints, transfers
 from epochfence.quorum.membership import get_required_holder_count
 from epochfence.quorum.removal import remove_member
 from epochfence.quorum.state import Group, JobState
 
 LINGER_SECONDS = 60.0
 DRAIN_SILENCE_SECONDS = 5.0
-RERUN_SECONDS = 20.0
-"""After the last report, a finished job waits this long for the other groups of a new run."""
 
 
 def start_leaving(state: JobState, group: Group, cause: str) -> None:
@@ -85,31 +82,6 @@ def release_group(state: JobState, group: Group) -> None:
     answer_drains(state, group, CommandResult(True, text))
 
 
-def release_finished_groups(state: JobState) -> None:
-    """Release the groups that wait for the recovery of a job in which they have no step left.
-
-    A saved step needs no proof, and the groups that could give one have exited.
-    """
-    groups = [
-        group for group in state.groups if group.has_reported and not group.departure.has_ended
-    ]
-    if not groups or state.now < max(g.session.reported_at for g in groups) + RERUN_SECONDS:
-        return
-    epoch = recovery.find_newest_epoch(state)
-    commit = recovery.find_newest_commit(state, epoch) if epoch else None
-    if commit is None or not commit.is_final:
-        return
-    if all(0 <= group.session.final_step <= commit.value.step for group in groups):
-        cause = f"arrived after the job had finished at saved step {commit.value.step}"
-        for group in groups:
-            group.record_cause(cause)
-            group.departure.start_leaving(state.now)
-            group.release_processes()
-            text = f"group {group.id} {cause}"
-            state.send_message([group], LogWarning(text))
-            state.send_message([group], Release(text, commit))
-
-
 def store_head(state: JobState) -> bool:
     """Checkpoint the last saved step, so that an export or a resume replays no update.
 
@@ -145,7 +117,8 @@ def is_boundary_unreachable(state: JobState) -> bool:
 
 def _mark_final_commit(state: JobState) -> None:
     if state.commit and not state.commit.is_final:
-        state.history.amend_commit(replace(state.commit, is_final=True))
+        is_stopped = state.run_end.stop.is_requested
+        state.history.amend_commit(replace(state.commit, is_final=True, is_stopped=is_stopped))
         state.append_record(state.commit)
 
 

@@ -31,6 +31,7 @@ from epochfence.quorum import (
     transfers,
 )
 from epochfence.quorum.effects import Close, Effect, Fenced, Probe, Send
+from epochfence.quorum.orphans import OrphanDetector, ParkedRanks
 from epochfence.quorum.removal import require_epoch_change, suspend_storage
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.quorum.state import Counter, Group, JobState
@@ -53,8 +54,8 @@ class QuorumMachine:
         self, settings: QuorumSettings, log: Iterable[LogRecord], service_id: int, now: float
     ) -> None:
         self._sessions: dict[int, Group] = {}
-        self._parked: dict[int, dict[int, Hello]] = {}
-        """Ranks that wait for their leader, by group and connection."""
+        self._parked: ParkedRanks = {}
+        self._orphans = OrphanDetector()
         self._ping: tuple[float, str | None] = (now, None)
         self._announcement: tuple[str | None, Term, int] | None = None
         """The last ping's reason, and the term and directory version of its receivers."""
@@ -139,8 +140,7 @@ class QuorumMachine:
             checkpoints.advance_checkpoints(state)
             transfers.advance_transfers(state)
             departures.advance_departures(state)
-        else:
-            departures.release_finished_groups(state)
+        self._orphans.release_orphans(state, self._parked)
         if now - self._ping[0] >= PING_SECONDS:
             self._send_ping(state)
 
@@ -391,6 +391,7 @@ class QuorumMachine:
             self._raise_term(hello.term)
             state = self.state
         group = state.groups[hello.group]
+        self._orphans.record_hello(hello, state.now)
         if hello.rank > 0:
             self._parked.setdefault(group.id, {})[connection] = hello
         elif hello.is_probe and hello.term == state.term and group.session.connection is not None:

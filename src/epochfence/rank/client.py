@@ -11,6 +11,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from epochfence.errors import RefusedError
 from epochfence.group.dialer import Dialer, RefusalPolicy, find_local_host, sleep_with_jitter
 from epochfence.group.leader import Leader, RecordStore
@@ -282,9 +284,19 @@ class MemberClient:
 
         async def query_service(address: Address) -> None:
             for attempt_count in itertools.count(1):
-                answer = await dialer.exchange_hello(address, hello, REDIRECT_TIMEOUT_SECONDS)
+                is_leaving = any(type(request) is Leave for request in self._requests)
+                query = replace(
+                    hello,
+                    final_step=self._executor.describe_rank().final_step,
+                    is_leaving=is_leaving,
+                )
+                answer = await dialer.exchange_hello(address, query, REDIRECT_TIMEOUT_SECONDS)
                 if isinstance(answer, Redirect):
                     redirects.put_nowait(answer)
+                    return
+                if isinstance(answer, Release):
+                    logger.warning("%s", answer.reason)
+                    self._handle_command(answer)
                     return
                 if isinstance(answer, Refusal):
                     self._refusals.handle_refusal(answer)
