@@ -18,7 +18,7 @@ from epochfence.errors import ConfigurationError, ForeignJobError, ProtocolError
 from epochfence.transport.credentials import LABEL, Token, find_label_conflict, get_credentials
 
 MAGIC = b"EPOCHFNC"
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 HANDSHAKE_TIMEOUT_SECONDS = 5.0
 CHALLENGE = struct.Struct("<8sH16s")
 RESPONSE = struct.Struct(f"<8sHB16s{LABEL.size}s32sI")
