@@ -1,5 +1,6 @@
 """Fetches one object from many sources. One thread schedules; exchanges run on others."""
 
+import math
 import random
 import threading
 import time
@@ -30,7 +31,7 @@ REFRESH_SECONDS = 0.1
 RECEIVING_FACTOR = 4
 """A request whose bytes still arrive is overdue this many times later."""
 SLOW_SOURCE_SECONDS = 20.0
-"""For this long after its last answer, a source that times out may still have the data."""
+"""A source whose requests have timed out for less than this long may still have the data."""
 MAX_CORRUPTION_COUNT = 3
 CORRUPTION_MEMORY_SECONDS = 10.0
 
@@ -48,8 +49,12 @@ class _Source:
     is_probed: bool = False
     is_learner: bool = False
     is_contended: bool = False
-    has_timed_out: bool = False
-    answer_time: float = field(default_factory=time.monotonic)
+    has_lost_offer: bool = False
+    """It offered chunks until its last request failed, so it is probed before the others."""
+    query_time: float = -math.inf
+    """The start of the request that determined `available`."""
+    first_timeout_time: float | None = None
+    """The start of the first of the consecutive requests that have timed out."""
     request_time: float = 0.0
     """No request is sent before this time."""
     probe_time: float = 0.0
@@ -89,6 +94,9 @@ class Download:
         self._finished: Queue[Exchange] = Queue()
         self._staging: Staging | None = None
         self._needed: set[int] = set()
+        self._uncovered: set[int] | None = set()
+        """The chunks that no source offers, or None for the manifest."""
+        self._uncovered_time = -math.inf
         self._manifest_count = 0
         self._rotation = random.getrandbits(30)
         self._last_probe_time = self._corruption_reset_time = time.monotonic()
@@ -205,8 +213,19 @@ class Download:
 
     def _is_answer_pending(self, source: _Source, now: float) -> bool:
         """Return whether `source` may have data that it has not offered yet."""
-        is_slow = source.has_timed_out and now - source.answer_time < SLOW_SOURCE_SECONDS
-        return not source.is_probed or (is_slow and self._waits_for_slow_sources)
+        if not source.is_probed or not self._waits_for_slow_sources:
+            return not source.is_probed
+        since = source.first_timeout_time
+        is_slow = since is not None and now - since < SLOW_SOURCE_SECONDS
+        # An older answer may precede a relay's receipt of the data, or be a transient failure.
+        return is_slow or source.query_time < self._uncovered_time
+
+    def _report_uncovered(self, uncovered: set[int] | None, now: float) -> None:
+        """Report `uncovered` as missing once each source was asked after its last change."""
+        if uncovered != self._uncovered:
+            self._uncovered, self._uncovered_time = uncovered, now
+        is_pending = any(self._is_answer_pending(each, now) for each in self._sources.values())
+        self._report_missing(set() if is_pending else uncovered)
 
     def _schedule_requests(self, now: float) -> None:
         self._fetcher.window.update_window()
@@ -214,14 +233,11 @@ class Download:
         stalled = {exchange.address for exchange in overdue}
         offering = [each for each in self._sources.values() if each.available & self._needed]
         uncovered = self._needed.difference(*(source.available for source in offering))
+        self._report_uncovered(uncovered if self.manifests else None, now)
         is_starved = not self.manifests or bool(uncovered)
         if self._staging is not None:
             is_starved |= self._request_chunks(now, offering, overdue)
         self._probe_sources(now, overdue, is_starved, len(offering))
-        if any(self._is_answer_pending(source, now) for source in self._sources.values()):
-            self._report_missing(set())
-        else:
-            self._report_missing(uncovered if self.manifests else None)
         self._fetcher.useful_addresses -= stalled
         if now - self._corruption_reset_time > CORRUPTION_MEMORY_SECONDS:
             self._corruption_reset_time = now
@@ -319,7 +335,7 @@ class Download:
         is_exploring = is_starved or (lacks_sources and bool(has_unclaimed))
         has_answer = any(source.is_probed for source in self._sources.values())
         probe_limit = PROBE_CONCURRENCY if has_answer else FIRST_PROBE_COUNT
-        for source in sorted(due, key=lambda source: source.probe_time):
+        for source in sorted(due, key=lambda s: (not s.has_lost_offer, s.probe_time)):
             if probe_count >= probe_limit or len(self._exchanges) >= MAX_EXCHANGE_COUNT:
                 return
             if source.is_probed or not is_exploring:
@@ -349,8 +365,10 @@ class Download:
         source.corruption_counts.update(exchange.corrupt)
         response, previous = exchange.response, source.available
         source.is_probed = response is None or not response.is_superseded
-        source.has_timed_out = exchange.has_timed_out
-        source.answer_time = source.answer_time if response is None else now
+        source.query_time = exchange.start_time
+        timeout_time = source.first_timeout_time or exchange.start_time
+        source.first_timeout_time = timeout_time if exchange.has_timed_out else None
+        source.has_lost_offer = exchange.has_failed and bool(previous)
         source.available = set()
         if response is not None and not self.manifests:
             self._decode_manifests(response.manifests)

@@ -12,7 +12,7 @@ from queue import Empty, Queue
 from epochfence.healing.download import Download, DownloadCancelledError
 from epochfence.healing.exchange import ConnectionPool, Exchange
 from epochfence.healing.messages import TransferTag
-from epochfence.healing.pacing import LinkEstimate, RateLimiter
+from epochfence.healing.pacing import MIN_BATCH_BYTES, LinkEstimate, RateLimiter
 from epochfence.healing.provisional import create_provisional_manifest
 from epochfence.protocol.records import Address
 from epochfence.state import Manifest, Update
@@ -121,7 +121,8 @@ class Fetcher:
         self._connections = ConnectionPool(token)
         self.window = self._connections.window
         self._workers = _Workers()
-        self._state_link, self._update_link = LinkEstimate(), LinkEstimate()
+        # A chunk is relayed only once its request has ended, and the link may be slow.
+        self._state_link, self._update_link = LinkEstimate(MIN_BATCH_BYTES), LinkEstimate()
         self.buffers = BufferPool(max_free_count=2)
 
     def start_exchange(self, exchange: Exchange, on_done: Callable[[Exchange], None]) -> None:

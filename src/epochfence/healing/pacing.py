@@ -47,9 +47,9 @@ class RateLimiter:
 class LinkEstimate:
     """Keeps requests short, so that an abort or a dead source discards little work."""
 
-    def __init__(self) -> None:
+    def __init__(self, initial_batch_bytes: int = 1 << 20) -> None:
         self.stream_count = 4
-        self.batch_bytes = 1 << 20
+        self.batch_bytes = initial_batch_bytes
         self.overdue_seconds = 2 * MIN_OVERDUE_SECONDS
         self.median_seconds = math.inf
         self._is_fast = False

@@ -160,15 +160,16 @@ class HealSession:
             self._cancel_attempt()
 
     def _monitor_missing(self) -> None:
-        watched, deadline = None, math.inf
+        """Fail the transfer if exactly the same data is missing for MISSING_TIMEOUT_SECONDS."""
+        deadlines: dict[TransferFailed, float] = {}
         while not self._stopped.wait(MONITOR_SECONDS):
-            transfer, missing = self._fetcher.transfer, self.get_progress().missing
-            tag = transfer.tag if transfer and missing else None
-            if tag != watched:
-                watched, deadline = tag, time.monotonic() + MISSING_TIMEOUT_SECONDS
-            elif tag is not None and time.monotonic() >= deadline:
-                deadline += MISSING_TIMEOUT_SECONDS
-                self._learner.reply(TransferFailed(tag.transfer_id, missing))
+            now, transfer = time.monotonic(), self._fetcher.transfer
+            reasons = self._fetcher.missing.copy().values()
+            failures = [TransferFailed(transfer.tag.transfer_id, r) for r in reasons if transfer]
+            deadlines = {f: deadlines.get(f, now + MISSING_TIMEOUT_SECONDS) for f in failures}
+            if expired := [failure for failure, deadline in deadlines.items() if now >= deadline]:
+                self._learner.reply(expired[0])
+                deadlines.clear()
 
     def _report_position(self, position: StateVersion) -> None:
         with self._changed:
