@@ -1,5 +1,6 @@
 """`epochfence serve`: the quorum service."""
 
+import gc
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -13,6 +14,9 @@ if TYPE_CHECKING:
     from epochfence.protocol.records import Address
     from epochfence.quorum.server import QuorumServer
     from epochfence.quorum.service import StandbySettings
+
+GC_THRESHOLD = 100_000
+"""With the default of 700, collections take a sixth of the time in which all groups reconnect."""
 
 
 def _create_standby_settings(
@@ -67,13 +71,12 @@ def run_service(
     job_options: JobOptions,
 ) -> None:
     """Run the quorum service until SIGTERM or SIGINT."""
-    import uvloop
-
+    gc.set_threshold(GC_THRESHOLD, 1, 1)
     from epochfence.monitoring.logs import configure_logging
     from epochfence.protocol.records import parse_address
-    from epochfence.quorum.server import QuorumServer
     from epochfence.transport.credentials import find_run_id
     from epochfence.transport.handshake import load_token
+    from epochfence.transport.sockets import create_listener
 
     if groups is None and not is_standby:
         raise ConfigurationError("--groups is required without --standby")
@@ -85,16 +88,18 @@ def run_service(
     )
     http_address = None if http is None else parse_address(http)
     configure_logging(log_format.value)
-    server = QuorumServer(
-        settings,
-        address,
-        data_directory,
-        token,
-        history_directory,
-        standby,
-        find_run_id(run_id, {}),
-    )
-    uvloop.run(_serve_until_signal(server, is_supervised, http_address, token))
+    run_id = find_run_id(run_id, {})
+    # The groups' retry delays and TCP handshakes overlap with the imports and the log's check.
+    with create_listener(address.host, [address.port], token) as listener:
+        import uvloop
+
+        from epochfence.quorum.server import QuorumServer
+
+        server = QuorumServer(
+            settings, listener, data_directory, token, history_directory, standby, run_id
+        )
+        gc.freeze()
+        uvloop.run(_serve_until_signal(server, is_supervised, http_address, token))
 
 
 async def _serve_until_signal(

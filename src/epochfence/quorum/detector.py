@@ -54,6 +54,8 @@ def _is_reduce_advancing(state: JobState, members: list[Group]) -> bool:
 def _remove_silent_groups(state: JobState, members: list[Group], is_any_waiting: bool) -> None:
     timeout = state.settings.heartbeat_timeout * state.suspicion.timeout_factor
     suspects = [group for group in members if state.get_silence(group) > timeout / 2]
+    if not suspects:  # The tick of a large job would delay the first suspicion.
+        state.has_reached(min(group.session.heard_at for group in members) + timeout / 2)
     state.suspicion.record_suspects({group.id for group in suspects}, state.now)
 
     silent = [group for group in suspects if state.has_reached(group.session.heard_at + timeout)]

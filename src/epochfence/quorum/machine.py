@@ -39,12 +39,21 @@ from epochfence.quorum.state.group import Role
 
 TICK_SECONDS = 0.02
 TICK_SECONDS_PER_GROUP = 2e-5
+STEADY_TICK_SECONDS_PER_GROUP = 3e-4
+MAX_STEADY_TICK_SECONDS = 0.3
 PAUSE_SECONDS = 0.4
 PING_SECONDS = 0.5
 STATUS_CACHE_SECONDS_PER_GROUP = 2e-4
 NO_STORAGE_RETRY_SECONDS = 2.0
-_SESSION_MESSAGES = (Declaration, messages.Heartbeat, messages.GroupBroken, messages.Superseded)
+_SESSION_MESSAGES = (Declaration, messages.GroupBroken, messages.Superseded)
 _ATTEMPT_MESSAGES = (messages.ReduceFailed, messages.GradientRejected, messages.UpdateAbsent)
+
+
+def _is_steady(state: JobState) -> bool:
+    """Return whether this term saves steps, and no failure or epoch change is being handled."""
+    change = state.change
+    is_changing = change.causes or change.hold or change.proposal or state.adopted
+    return bool(state.history.commit_times) and not (is_changing or state.suspicion.suspects)
 
 
 class QuorumMachine:
@@ -118,7 +127,10 @@ class QuorumMachine:
 
     def advance(self, now: float) -> None:
         state = self._set_time(now)
-        state.start_advance(TICK_SECONDS + TICK_SECONDS_PER_GROUP * len(state.groups))
+        tick_seconds = TICK_SECONDS + TICK_SECONDS_PER_GROUP * len(state.groups)
+        # An advance visits every group, and a job that only saves steps does not depend on it.
+        steady_seconds = STEADY_TICK_SECONDS_PER_GROUP * len(state.groups)
+        state.start_advance(max(tick_seconds, min(steady_seconds, MAX_STEADY_TICK_SECONDS)))
         if not state.is_recovered and recovery.try_recover(state):
             detector.start_grace_period(state, is_takeover=state.recovery.is_automatic)
             for group in state.groups:
@@ -143,6 +155,8 @@ class QuorumMachine:
         self._orphans.release_orphans(state, self._parked)
         if now - self._ping[0] >= PING_SECONDS:
             self._send_ping(state)
+        if not _is_steady(state):
+            state.has_reached(now + tick_seconds)
 
     def _send_ping(self, state: JobState) -> None:
         stall = status.find_stall(state)
@@ -195,8 +209,12 @@ class QuorumMachine:
         group = self._sessions.get(connection)
         if group is None:
             self._handle_first_message(state, connection, message)
+        elif type(message) is messages.Heartbeat and group.session.connection == connection:
+            self._handle_heartbeat(state, group, message)
         elif group.session.connection != connection or not self._is_current(state, group, message):
             state.count_events(Counter.STALE_MESSAGES)
+        elif type(message) is messages.Acknowledge:  # A class pattern takes several times as long.
+            commit.handle_acknowledge(state, group, message)
         else:
             self._handle_group_message(state, group, message)
 
@@ -222,10 +240,6 @@ class QuorumMachine:
 
     def _handle_group_message(self, state: JobState, group: Group, message: ToService) -> None:
         match message:
-            case messages.Heartbeat():
-                self._handle_heartbeat(state, group, message)
-            case messages.Acknowledge():
-                commit.handle_acknowledge(state, group, message)
             case messages.Report():
                 self._handle_report(state, group, sessions.expand_report(state, group, message))
             case messages.ReportConfirmed():

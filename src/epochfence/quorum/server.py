@@ -26,10 +26,11 @@ from epochfence.transport.connection import Connection, accept_clients, is_proce
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import Channel
 from epochfence.transport.packing import pack_proposal
-from epochfence.transport.sockets import create_listener, raise_file_limit
+from epochfence.transport.sockets import raise_file_limit
 
 logger = logging.getLogger(__name__)
 FIRST_MESSAGE_TIMEOUT_SECONDS = 10.0
+TIMER_RESOLUTION_SECONDS = 0.001
 
 
 def _has_same_receivers(send: Send, effect: Effect) -> bool:
@@ -37,12 +38,12 @@ def _has_same_receivers(send: Send, effect: Effect) -> bool:
 
 
 class QuorumServer:
-    """Listens from construction on. `serve_forever` runs until it is cancelled."""
+    """`serve_forever` runs until it is cancelled, and then closes the listener."""
 
     def __init__(
         self,
         settings: QuorumSettings,
-        listen: Address,
+        listener: socket.socket,
         data_directory: Path,
         token: str = "",
         history_directory: Path | None = None,
@@ -52,13 +53,9 @@ class QuorumServer:
         """The port in `standby.address` is replaced with the one that the server listens on."""
         raise_file_limit()
         self._token = Credentials(token, run_id or None, self._find_job_id)
-        self._listener = create_listener(listen.host, [listen.port], token)
+        self._listener = listener
         self.address = Address(*self._listener.getsockname()[:2])
-        try:
-            self._log = ServiceLog(data_directory)
-        except BaseException:
-            self._listener.close()
-            raise
+        self._log = ServiceLog(data_directory)
         service_id = secrets.randbits(63)
         self._history = HistoryWriter.create(history_directory, f"service-{service_id:016x}")
         if standby:
@@ -136,14 +133,15 @@ class QuorumServer:
         def handle_message(message: ToService) -> None:
             if self._idle_timers and (timer := self._idle_timers.pop(connection_id, None)):
                 timer.cancel()
-            if isinstance(message, Subscribe):
+            if type(message) is Subscribe:
                 request = (connection_id, message.groups, self.get_status(), time.monotonic())
                 connection.send_message(self._subscriptions.renew_subscription(*request))
                 return
             if self._history and type(message) is Drain:
                 self._history.write_event("received", message)
             self._machine.handle_message(connection_id, message, time.monotonic())
-            self._execute_effects()
+            if self._machine.has_work_before(self._timer_at):
+                self._execute_effects()
 
         def handle_close() -> None:
             del self._connections[connection_id]
@@ -186,7 +184,9 @@ class QuorumServer:
             delay = machine.wake_at - time.monotonic()
             # A request for an immediate advance covers all messages of this loop iteration.
             self._timer_at = machine.wake_at if delay > 0 else -math.inf
-            self._timer = self._loop.call_later(max(0.0, delay), self._advance)
+            # uvloop rounds a delay to milliseconds, and an early advance would have to be repeated.
+            delay = delay + TIMER_RESOLUTION_SECONDS if delay > 0 else 0.0
+            self._timer = self._loop.call_later(delay, self._advance)
 
     def _execute_batch(self, effects: list[Effect]) -> None:
         if records := [effect.record for effect in effects if isinstance(effect, Append)]:

@@ -73,6 +73,13 @@ class ServiceMachine:
         state = self.state
         return min(self._review_at, state.wake_at) if state else self._review_at
 
+    def has_work_before(self, deadline: float) -> bool:
+        """Return whether a message has caused effects, or has moved `wake_at` before `deadline`."""
+        role = self._role
+        if self._effects or type(role) is not QuorumMachine:
+            return True
+        return bool(role.state.effects) or role.state.wake_at < deadline
+
     @property
     def _is_working(self) -> bool:
         if (state := self.state) is None:
@@ -175,6 +182,7 @@ class ServiceMachine:
         query = GetServiceInfo(self._peers.own_address, self.job_id)
         self._effects += [QueryPeer(peer, query) for peer in self._peers.take_due_queries(now)]
         if isinstance(role, QuorumMachine):
+            self._review_at = max(self._review_at, role.wake_at)  # A large job's tick is longer.
             self._review_term(role.state)
         elif now >= self._eligible_at:
             self._review_election(role)

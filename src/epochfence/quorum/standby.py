@@ -32,6 +32,9 @@ def find_obstacle(state: JobState) -> str | None:
     """Return why the service cannot recover, or start an epoch with the groups that it reaches."""
     if not state.is_recovered:
         return state.recovery.reason
+    commit_times = state.history.commit_times
+    if commit_times and state.now - commit_times[-1] < state.settings.heartbeat_timeout / 4:
+        return None  # Every group of the epoch has just been reached.
     reached = {group.id for group in state.groups if state.is_responsive(group)}
     if len(reached) < state.settings.min_replicas:
         return f"{len(reached)} groups are below min_replicas={state.settings.min_replicas}"

@@ -51,6 +51,9 @@ _TRANSITIONS = {
     },
 }
 """An event leaves every other phase unchanged."""
+_DRAIN_PHASES = (_Phase.DRAIN_REQUESTED, _Phase.DRAINING, _Phase.DRAINED)
+_STEPPING_PHASES = (_Phase.NONE, _Phase.DRAIN_REQUESTED)
+_ENDED_PHASES = (_Phase.DRAINED, _Phase.FINISHED)
 
 
 class Departure:
@@ -62,15 +65,15 @@ class Departure:
 
     @property
     def is_drain(self) -> bool:
-        return self.phase in (_Phase.DRAIN_REQUESTED, _Phase.DRAINING, _Phase.DRAINED)
+        return self.phase in _DRAIN_PHASES
 
     @property
     def has_started(self) -> bool:
-        return self.phase not in (_Phase.NONE, _Phase.DRAIN_REQUESTED)
+        return self.phase not in _STEPPING_PHASES
 
     @property
     def has_ended(self) -> bool:
-        return self.phase in (_Phase.DRAINED, _Phase.FINISHED)
+        return self.phase in _ENDED_PHASES
 
     def handle_event(self, event: DepartureEvent) -> None:
         self.phase = _TRANSITIONS[event].get(self.phase, self.phase)

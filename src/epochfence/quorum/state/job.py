@@ -127,11 +127,13 @@ class JobState:
 
     @property
     def saved_step(self) -> int:
-        return self.commit.value.step if self.commit else NO_STEP
+        commit = self.history.commit
+        return commit.value.step if commit else NO_STEP
 
     @property
     def epoch_number(self) -> int:
-        return self.epoch.number if self.epoch else 0
+        epoch = self.history.epoch
+        return epoch.number if epoch else 0
 
     @property
     def head(self) -> StepValue | None:
