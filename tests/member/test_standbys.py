@@ -7,13 +7,30 @@ from contextlib import ExitStack
 import pytest
 from jobs.job import Job
 from jobs.support import wait_for_result
+from jobs.trainer import Trainer
 from member.test_two_services import Proxy
 
+from epochfence.group import dialer
 from epochfence.protocol.service_messages import Recover
 from epochfence.transport.client import fetch_status, send_command
 
 OBSERVATION_SECONDS = 4.0
 """Longer than any standby delays a takeover for which it has the votes."""
+
+
+class PartitionedTrainer(Trainer):
+    blocked_port = 0
+
+    def run(self):
+        connect_async = dialer.connect_async
+
+        async def connect_unless_blocked(address, *arguments):
+            if address.port == self.blocked_port:
+                raise TimeoutError
+            return await connect_async(address, *arguments)
+
+        dialer.connect_async = connect_unless_blocked
+        super().run()
 
 
 def start_job(job):
@@ -148,3 +165,26 @@ def test_standby_never_creates_a_job(tmp_path):
         assert not count_takeovers(job)
         job.start(service)
         job.wait_for_groups(job.all_groups)
+
+
+def test_group_that_reaches_only_a_standby_trains_and_votes(tmp_path):
+    with Job(tmp_path, group_size=2, standby_count=1) as job:
+        service, nodes = job.services[0], job.get_members(2)
+        before = start_job(job)
+        job.remove_group(2)
+        job.set_trainer(*nodes, trainer=PartitionedTrainer, blocked_port=service.address.port)
+        job.start(*nodes)
+        assert job.wait_for_groups(job.all_groups).term == before.term
+        job.kill(service, *job.get_members(0))
+        wait_for_takeover(job, before)
+        job.wait_for_groups([1, 2])
+
+
+def test_job_trains_although_neither_service_reaches_enough_groups(tmp_path):
+    with Job(tmp_path, group_count=2, min_replicas=2, standby_count=1) as job:
+        for node, service in zip(job.get_all_members(), job.services, strict=True):
+            job.set_trainer(node, trainer=PartitionedTrainer, blocked_port=service.address.port)
+        before = start_job(job)
+        time.sleep(2 * OBSERVATION_SECONDS)
+        after = job.wait_for_more_steps()
+        assert (after.term, after.epoch) == (before.term, before.epoch)

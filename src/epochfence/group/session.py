@@ -13,7 +13,7 @@ from epochfence.group.heal import HealDriver
 from epochfence.group.ranks import RankTable
 from epochfence.group.steps import StepDriver
 from epochfence.protocol import service_messages as messages
-from epochfence.protocol.discovery import ServiceAddresses, ServiceInfo
+from epochfence.protocol.discovery import RELAY_DELAY_SECONDS, ServiceAddresses, ServiceInfo
 from epochfence.protocol.records import (
     Address,
     Term,
@@ -105,6 +105,7 @@ class ServiceSession:
             identity.launcher_id,
             identity.batch_position,
             previous_run_step=self._previous_run_step,
+            requests_relay=self._now - self._heard_at > RELAY_DELAY_SECONDS,
         )
 
     def handle_welcome(self, session: int, welcome: messages.Welcome, has_role: bool) -> None:

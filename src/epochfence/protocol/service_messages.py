@@ -49,6 +49,8 @@ class Hello(Message, frozen=True):
     final_step: int = NO_STEP
     """Of another rank, like `is_leaving`."""
     is_leaving: bool = False
+    requests_relay: bool = False
+    """A standby that reaches the active service forwards this connection to it."""
 
 
 class Report(Message, frozen=True):

@@ -18,6 +18,7 @@ from epochfence.protocol.service_messages import Drain, FromService, Propose, To
 from epochfence.protocol.status import Status, Subscribe
 from epochfence.quorum.effects import Append, Close, Effect, Notice, Probe, QueryPeer, Send
 from epochfence.quorum.log import ServiceLog
+from epochfence.quorum.relay import Relay
 from epochfence.quorum.service import ServiceMachine, StandbySettings
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.quorum.subscriptions import CHECK_SECONDS, Subscriptions
@@ -68,6 +69,7 @@ class QuorumServer:
         self.channel_handlers: dict[int, Callable[[socket.socket], Awaitable[None]]] = {}
         """Handlers of further channels on the service's port."""
         self._subscriptions = Subscriptions()
+        self._relay = Relay(self._token)
         self._connection_ids = itertools.count()
         self._idle_timers: dict[int, asyncio.TimerHandle] = {}
         self._probes: set[asyncio.Task[None]] = set()
@@ -99,7 +101,7 @@ class QuorumServer:
             await self._failure
         finally:
             self._failure.cancel()
-            tasks = (acceptor, *self._probes, *self._queries.values())
+            tasks = (acceptor, *self._probes, *self._queries.values(), *self._relay.tasks)
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
@@ -136,6 +138,8 @@ class QuorumServer:
             if type(message) is Subscribe:
                 request = (connection_id, message.groups, self.get_status(), time.monotonic())
                 connection.send_message(self._subscriptions.renew_subscription(*request))
+                return
+            if self._machine.state is None and self._relay.adopt_connection(connection, message):
                 return
             if self._history and type(message) is Drain:
                 self._history.write_event("received", message)
@@ -237,6 +241,8 @@ class QuorumServer:
         with suppress(RefusedError):
             info = await fetch_service_info(query.address, self._token, query.message)
         del self._queries[query.address]
+        if info:
+            self._relay.record_answer(query.address, info)
         self._machine.handle_peer_answer(query.address, info, time.monotonic())
         self._execute_effects()
 

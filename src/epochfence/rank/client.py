@@ -20,7 +20,7 @@ from epochfence.group.machine import HEARTBEAT_SECONDS
 from epochfence.group.session import ImplicitData, LeaderIdentity
 from epochfence.monitoring.history import HistoryWriter
 from epochfence.protocol import rank_messages as ranks
-from epochfence.protocol.discovery import ServiceAddresses, ServiceInfo
+from epochfence.protocol.discovery import RELAY_DELAY_SECONDS, ServiceAddresses, ServiceInfo
 from epochfence.protocol.inputs import Declaration, ReplacementNotice
 from epochfence.protocol.member_settings import MemberSettings
 from epochfence.protocol.records import Address
@@ -280,6 +280,7 @@ class MemberClient:
             join.address,
             join.description.job_id,
         )
+        relay_at = time.monotonic() + RELAY_DELAY_SECONDS
         redirects: asyncio.Queue[Redirect] = asyncio.Queue()
 
         async def query_service(address: Address) -> None:
@@ -289,6 +290,7 @@ class MemberClient:
                     hello,
                     final_step=self._executor.describe_rank().final_step,
                     is_leaving=is_leaving,
+                    requests_relay=time.monotonic() > relay_at,
                 )
                 answer = await dialer.exchange_hello(address, query, REDIRECT_TIMEOUT_SECONDS)
                 if isinstance(answer, Redirect):
