@@ -6,6 +6,8 @@ TORCH ?= torch==2.13.0
 # A multi-process test keeps about four cores busy.
 TEST_WORKERS ?= $(shell cores=$$(env -u OMP_NUM_THREADS nproc); echo $$((cores < 8 ? 1 : cores > 32 ? 8 : cores / 4)))
 
+BUILD_INPUTS := pyproject.toml setup.py $(wildcard src/epochfence/*/*.[ch])
+
 .PHONY: demo test lint setup
 
 demo: $(VENV)/.installed
@@ -26,10 +28,10 @@ $(BIN)/python:
 	@$(PYTHON) -c 'import sys; sys.version_info >= (3, 11) or sys.exit("Python 3.11 or newer is required; pass PYTHON=")'
 	$(PYTHON) -m venv $(VENV)
 
-$(VENV)/.installed: pyproject.toml | $(BIN)/python
+$(VENV)/.installed: $(BUILD_INPUTS) | $(BIN)/python
 	$(BIN)/python -m pip install --quiet --disable-pip-version-check --editable .
 	@touch $@
 
-$(VENV)/.installed-test: pyproject.toml | $(BIN)/python
+$(VENV)/.installed-test: $(BUILD_INPUTS) | $(BIN)/python
 	$(BIN)/python -m pip install --quiet --disable-pip-version-check '$(TORCH)' --editable '.[dev]'
 	@touch $@ $(VENV)/.installed

@@ -13,7 +13,7 @@ PACKAGE = REPOSITORY / "src/epochfence"
 
 
 def test_wheel_has_every_file_and_runs_outside_the_checkout(workspace):
-    build = (sys.executable, "-m", "build", "--wheel", "--no-isolation", "--outdir=.", REPOSITORY)
+    build = (sys.executable, "-m", "build", "--no-isolation", "--outdir=.", REPOSITORY)
     assert workspace.start_program(*build).wait_for_exit() == 0
     (wheel,) = workspace.directory.glob("*.whl")
     site = workspace.directory / "site"

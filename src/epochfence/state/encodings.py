@@ -9,9 +9,15 @@ import ml_dtypes  # noqa: F401  Registers the names of its dtypes with numpy.
 import numpy as np
 
 from epochfence.protocol.records import MAX_GROUP_COUNT
+from epochfence.state import _sums
 from epochfence.state.memory import Array
 
 Dtype = np.dtype[Any]
+_FORMATS = {
+    np.dtype(name): index
+    for index, name in enumerate(("float32", "bfloat16", "float16", "float64"))
+}
+"""As numbered in _sums.c."""
 
 
 @dataclass(frozen=True)
@@ -24,18 +30,8 @@ class Encoding:
 
     def sum_operands(self, operands: Sequence[Array], output: Array, divisor: int | None) -> None:
         """Add in the given order. With `divisor`, write the mean, which is rounded once."""
-        dtype = self.partial_dtype
-        total = output if output.dtype == dtype else np.empty(len(output), dtype)
-        if len(operands) == 1:
-            np.copyto(total, operands[0])
-        else:
-            np.add(operands[0], operands[1], total, dtype=dtype)
-        for operand in operands[2:]:
-            np.add(total, operand, total, dtype=dtype)
-        if divisor is not None:
-            np.divide(total, divisor, total)
-        if total is not output:
-            np.copyto(output, total, casting="unsafe")
+        pairs = [(operand.view(np.uint8), _FORMATS[operand.dtype]) for operand in operands]
+        _sums.sum_operands(pairs, output.view(np.uint8), _FORMATS[output.dtype], divisor or 1)
 
 
 FLOAT64_ENCODING = Encoding(*[np.dtype(np.float64)] * 3)

@@ -1,0 +1,5 @@
+from epochfence.state.memory import Array
+
+def sum_operands(
+    operands: list[tuple[Array, int]], output: Array, output_format: int, divisor: int, /
+) -> None: ...
