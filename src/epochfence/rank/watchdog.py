@@ -23,7 +23,7 @@ from epochfence.rank.exit_lock import ExitLock
 from epochfence.system.memory_file import (
     create_memory_file,
 )
-from epochfence.transport.framing import encode_frame
+from epochfence.transport.blocking import send_frame
 from epochfence.transport.handshake import Channel
 from epochfence.transport.sockets import connect_blocking, register_socket
 
@@ -93,7 +93,7 @@ def _watch_member(pid: int, exit_lock: ExitLock) -> None:
             exited = ProcessExited(last.message.group, last.message.rank, last.message.process_id)
             # After a failure, the member's closed sockets report the death.
             with suppress(OSError, RefusedError), _connect_receiver(last, last.receiver) as link:
-                link.sendall(encode_frame(exited))
+                send_frame(link, exited)
 
     "".encode("idna")  # Otherwise the first connection would wait for the codec's import.
     while os.getppid() == pid:
@@ -103,7 +103,7 @@ def _watch_member(pid: int, exit_lock: ExitLock) -> None:
             if watch and watch.receiver and _is_running(pid):
                 try:
                     connection = connection or _connect_receiver(watch, watch.receiver)
-                    connection.sendall(encode_frame(watch.message))
+                    send_frame(connection, watch.message)
                 except (OSError, RefusedError):
                     connection = None
             continue

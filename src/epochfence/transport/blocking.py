@@ -4,8 +4,8 @@ import socket
 import struct
 
 from epochfence.errors import ProtocolError
-from epochfence.transport.framing import HEADER, FrameParser, MessageT
-from epochfence.transport.sockets import receive_exactly
+from epochfence.transport.framing import HEADER, FrameParser, MessageT, encode_frame
+from epochfence.transport.stream import receive_exactly, send_bytes
 
 
 def set_kernel_timeout(connection: socket.socket, option: int, seconds: float) -> None:
@@ -18,6 +18,10 @@ def set_kernel_timeouts(connection: socket.socket, receive_seconds: int, send_se
     connection.settimeout(None)
     set_kernel_timeout(connection, socket.SO_RCVTIMEO, receive_seconds)
     set_kernel_timeout(connection, socket.SO_SNDTIMEO, send_seconds)
+
+
+def send_frame(connection: socket.socket, message: object) -> None:
+    send_bytes(connection, encode_frame(message))
 
 
 def receive_frame(connection: socket.socket, record_type: type[MessageT], limit: int) -> MessageT:

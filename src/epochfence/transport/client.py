@@ -10,11 +10,13 @@ from epochfence.protocol.discovery import GetServiceInfo, ServiceAddresses, Serv
 from epochfence.protocol.records import Address
 from epochfence.protocol.service_messages import FromService, GetStatus, Refusal, ToService
 from epochfence.protocol.status import Status
+from epochfence.transport.blocking import send_frame
 from epochfence.transport.connection import request_answer
 from epochfence.transport.credentials import Token
-from epochfence.transport.framing import FrameParser, encode_frame
+from epochfence.transport.framing import FrameParser
 from epochfence.transport.handshake import Channel
 from epochfence.transport.sockets import connect_async, connect_blocking
+from epochfence.transport.stream import receive_buffers
 
 RECEIVE_BYTES = 1 << 16
 INFO_TIMEOUT_SECONDS = 2.0
@@ -36,7 +38,7 @@ class ServiceConnection:
         return info
 
     def send_message(self, message: ToService) -> None:
-        self._socket.sendall(encode_frame(message))
+        send_frame(self._socket, message)
 
     def receive_message(self, timeout: float | None) -> FromService:
         """Return the next message. Raises TimeoutError, ConnectionError or RefusedError."""
@@ -47,10 +49,9 @@ class ServiceConnection:
 
     def _receive_any_message(self, timeout: float | None) -> FromService:
         self._socket.settimeout(timeout)
+        buffer = memoryview(bytearray(RECEIVE_BYTES))
         while not self._received:
-            data = self._socket.recv(RECEIVE_BYTES)
-            if not data:
-                raise ConnectionResetError("the quorum service closed the connection")
+            data = bytes(buffer[: receive_buffers(self._socket, [buffer])])
             self._received.extend(self._parser.parse_messages(data))
         message = self._received.popleft()
         if isinstance(message, Refusal):

@@ -7,14 +7,16 @@ import os
 import resource
 import socket
 import weakref
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import ExitStack, suppress
+from typing import cast
 
 from epochfence.errors import ConfigurationError, RefusedError
 from epochfence.protocol.records import Address
 from epochfence.transport import handshake
 from epochfence.transport.credentials import Token
 from epochfence.transport.handshake import HANDSHAKE_TIMEOUT_SECONDS, Channel
+from epochfence.transport.stream import receive_exactly
 
 LISTEN_BACKLOG = 16384
 TCP_USER_TIMEOUT_MS = 30_000
@@ -121,85 +123,88 @@ def create_listener(host: str, ports: Sequence[int], token: str) -> socket.socke
     raise ConfigurationError(f"cannot listen on {host}: {ports_text} in use")
 
 
-def receive_into(connection: socket.socket, buffer: memoryview) -> None:
-    """Fill `buffer` from a blocking socket."""
-    while buffer:
-        byte_count = connection.recv_into(buffer, 0, socket.MSG_WAITALL)
-        if not byte_count:
-            raise ConnectionResetError("the remote side closed the connection")
-        buffer = buffer[byte_count:]
-
-
-def receive_exactly(connection: socket.socket, byte_count: int) -> bytes:
-    buffer = bytearray(byte_count)
-    receive_into(connection, memoryview(buffer))
-    return bytes(buffer)
-
-
-def _connect_route(
-    route: Address, channel: Channel, token: Token, connect_timeout: float, timeout: float
+async def _connect_first_route(
+    address: Address,
+    routes: list[Address],
+    connect_route: Callable[[socket.socket, Address, float], Awaitable[None]],
 ) -> socket.socket:
-    connection = register_socket(socket.socket(get_family(route.host)))
-    try:
-        connection.settimeout(min(connect_timeout, timeout))
-        connection.connect((route.host, route.port))
-        connection.settimeout(timeout)
-        challenge = receive_exactly(connection, handshake.CHALLENGE.size)
-        response = handshake.create_response(token, challenge, channel)
-        connection.sendall(response)
-        verdict = receive_exactly(connection, handshake.VERDICT.size)
-        handshake.check_verdict(token, challenge, response, verdict)
-    except BaseException:
-        connection.close()
-        raise
-    return connection
+    """Call `connect_route` with a new socket, a route and a connect timeout until it succeeds."""
+    errors: list[OSError] = []
+    for route in routes:
+        connect_timeout = math.inf if route == routes[-1] else FALLBACK_TIMEOUT_SECONDS
+        try:
+            with ExitStack() as cleanup:
+                connection = cleanup.enter_context(socket.socket(get_family(route.host)))
+                await connect_route(register_socket(connection), route, connect_timeout)
+                cleanup.pop_all()
+        except OSError as error:
+            errors.append(error)
+        else:
+            if errors:
+                _preferred_routes[address] = route
+            return connection
+    raise errors[0]
 
 
-def _plan_attempts(routes: list[Address]) -> list[tuple[Address, float]]:
-    """Return each route with its connect timeout."""
-    return [(route, FALLBACK_TIMEOUT_SECONDS) for route in routes[:-1]] + [(routes[-1], math.inf)]
+async def _authenticate_server(
+    exchange_bytes: Callable[[socket.socket, bytes, int], Awaitable[bytes]],
+    connection: socket.socket,
+    channel: Channel,
+    token: Token,
+) -> None:
+    challenge = await exchange_bytes(connection, b"", handshake.CHALLENGE.size)
+    response = handshake.create_response(token, challenge, channel)
+    verdict = await exchange_bytes(connection, response, handshake.VERDICT.size)
+    handshake.check_verdict(token, challenge, response, verdict)
+
+
+async def _exchange_blocking(connection: socket.socket, data: bytes, reply_bytes: int) -> bytes:
+    if data:
+        connection.sendall(data)
+    return receive_exactly(connection, reply_bytes)
+
+
+async def _exchange_async(connection: socket.socket, data: bytes, reply_bytes: int) -> bytes:
+    loop, reply = asyncio.get_running_loop(), b""
+    if data:
+        await loop.sock_sendall(connection, data)
+    while len(reply) < reply_bytes:
+        if not (part := await loop.sock_recv(connection, reply_bytes - len(reply))):
+            raise ConnectionResetError("the remote side closed the connection")
+        reply += part
+    return reply
 
 
 def connect_blocking(
     address: Address, channel: Channel, token: Token, timeout: float = HANDSHAKE_TIMEOUT_SECONDS
 ) -> socket.socket:
     """Return an authenticated socket with `timeout` set. Raises OSError or RefusedError."""
-    errors: list[OSError] = []
-    for route, connect_timeout in _plan_attempts(find_routes(address)):
-        try:
-            connection = _connect_route(route, channel, token, connect_timeout, timeout)
-        except OSError as error:
-            errors.append(error)
-        else:
-            if errors:
-                _preferred_routes[address] = route
-            return connection
-    raise errors[0]
 
+    async def connect_route(connection: socket.socket, route: Address, seconds: float) -> None:
+        connection.settimeout(min(seconds, timeout))
+        connection.connect((route.host, route.port))
+        connection.settimeout(timeout)
+        await _authenticate_server(_exchange_blocking, connection, channel, token)
 
-async def _receive_exactly_async(connection: socket.socket, byte_count: int) -> bytes:
-    data = b""
-    while len(data) < byte_count:
-        part = await asyncio.get_running_loop().sock_recv(connection, byte_count - len(data))
-        if not part:
-            raise ConnectionResetError("the remote side closed the connection")
-        data += part
-    return data
+    # With blocking calls the coroutine never suspends, so it needs no event loop.
+    try:
+        _connect_first_route(address, find_routes(address), connect_route).send(None)
+    except StopIteration as result:
+        return cast(socket.socket, result.value)
+    raise AssertionError("a blocking connect suspended")
 
 
 async def connect_async(address: Address, channel: Channel, token: Token) -> socket.socket:
     """Return an authenticated non-blocking socket. Raises OSError or RefusedError."""
-    errors: list[OSError] = []
-    for route, connect_timeout in _plan_attempts(await find_routes_async(address)):
-        try:
-            connection = await _connect_route_async(route, channel, token, connect_timeout)
-        except OSError as error:
-            errors.append(error)
-        else:
-            if errors:
-                _preferred_routes[address] = route
-            return connection
-    raise errors[0]
+
+    async def connect_route(connection: socket.socket, route: Address, seconds: float) -> None:
+        connection.setblocking(False)
+        async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+            async with asyncio.timeout(min(seconds, HANDSHAKE_TIMEOUT_SECONDS)):
+                await asyncio.get_running_loop().sock_connect(connection, (route.host, route.port))
+            await _authenticate_server(_exchange_async, connection, channel, token)
+
+    return await _connect_first_route(address, await find_routes_async(address), connect_route)
 
 
 async def find_routes_async(address: Address) -> list[Address]:
@@ -207,34 +212,12 @@ async def find_routes_async(address: Address) -> list[Address]:
     return find_routes(address) if is_numeric else await asyncio.to_thread(find_routes, address)
 
 
-async def _connect_route_async(
-    route: Address, channel: Channel, token: Token, connect_timeout: float
-) -> socket.socket:
-    loop = asyncio.get_running_loop()
-    connection = register_socket(socket.socket(get_family(route.host)))
-    try:
-        connection.setblocking(False)
-        async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
-            async with asyncio.timeout(min(connect_timeout, HANDSHAKE_TIMEOUT_SECONDS)):
-                await loop.sock_connect(connection, (route.host, route.port))
-            challenge = await _receive_exactly_async(connection, handshake.CHALLENGE.size)
-            response = handshake.create_response(token, challenge, channel)
-            await loop.sock_sendall(connection, response)
-            verdict = await _receive_exactly_async(connection, handshake.VERDICT.size)
-        handshake.check_verdict(token, challenge, response, verdict)
-    except BaseException:
-        connection.close()
-        raise
-    return connection
-
-
 async def authenticate_client(connection: socket.socket, token: Token) -> int:
     """Return the channel that an accepted client requests. Raises OSError or RefusedError."""
     loop = asyncio.get_running_loop()
     challenge = handshake.create_challenge()
     async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
-        await loop.sock_sendall(connection, challenge)
-        response = await _receive_exactly_async(connection, handshake.RESPONSE.size)
+        response = await _exchange_async(connection, challenge, handshake.RESPONSE.size)
         verdict, channel = handshake.create_verdict(token, challenge, response)
         await loop.sock_sendall(connection, verdict)
     if channel is None:

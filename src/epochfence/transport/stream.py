@@ -1,0 +1,38 @@
+"""The system calls that move a connection's bytes outside an event loop.
+
+No other package reads or writes a network socket, so a cipher would go here and in `Connection`.
+"""
+
+import os
+import socket
+from collections.abc import Sequence
+
+
+def send_bytes(connection: socket.socket, data: bytes) -> None:
+    connection.sendall(data)
+
+
+def send_buffers(connection: socket.socket, buffers: Sequence[bytes | memoryview]) -> int:
+    """Return the number of bytes of `buffers` that one system call sent."""
+    return connection.sendmsg(buffers)
+
+
+def send_file_part(connection: socket.socket, descriptor: int, offset: int, byte_count: int) -> int:
+    """Return the number of bytes that one system call sent, which is 0 at the end of the file."""
+    return os.sendfile(connection.fileno(), descriptor, offset, byte_count)
+
+
+def receive_buffers(connection: socket.socket, buffers: list[memoryview], flags: int = 0) -> int:
+    """Return the number of bytes that one system call received, which is positive."""
+    byte_count = connection.recvmsg_into(buffers, 0, flags)[0]
+    if not byte_count:
+        raise ConnectionResetError("the remote side closed the connection")
+    return byte_count
+
+
+def receive_exactly(connection: socket.socket, byte_count: int) -> bytes:
+    buffer = bytearray(byte_count)
+    unfilled = memoryview(buffer)
+    while unfilled:
+        unfilled = unfilled[receive_buffers(connection, [unfilled], socket.MSG_WAITALL) :]
+    return bytes(buffer)
