@@ -9,7 +9,7 @@ from jobs.trainer import Trainer, compute_gradient
 
 def test_non_finite_gradient_is_left_out_and_its_batch_is_issued_again(start_job):
     job = start_job(group_size=2)
-    node = job.get_members(2)[1]
+    node, epoch = job.get_members(2)[1], job.require_status().epoch
     step_index = job.block_trainer("compute", node)
     batch_index = job.get_events("compute", group=2, index=step_index)[-1].batch_index
     job.set_flag("non_finite_once", node)
@@ -18,8 +18,7 @@ def test_non_finite_gradient_is_left_out_and_its_batch_is_issued_again(start_job
     wait_for_result(lambda: batch_index in job.get_saved_batches(), f"batch {batch_index}")
     status = job.require_status()
     assert status.groups == (0, 1, 2) and not status.counters.get("removals")
-    cause = f"group 2 had a non-finite gradient in step {step_index}"
-    assert cause in [epoch.cause for epoch in status.recent_epochs]
+    assert (status.epoch, status.counters["rejected_gradients"]) == (epoch, 1)
 
 
 def test_non_finite_gradients_on_all_groups_stall_the_job_and_remove_nobody(start_job):

@@ -136,8 +136,8 @@ def test_only_the_owner_can_read_the_log(tmp_path):
 
 def test_unknown_format_version_is_refused_and_left_unchanged(tmp_path):
     write_records(tmp_path, RECORDS)
-    execute_sql(tmp_path, f"PRAGMA user_version = {FORMAT_VERSION + 1}")
-    with pytest.raises(StorageError, match=f"format {FORMAT_VERSION + 1}, expected"):
+    execute_sql(tmp_path, f"PRAGMA user_version = {2 * FORMAT_VERSION}")
+    with pytest.raises(StorageError, match=f"format {2 * FORMAT_VERSION}, expected"):
         ServiceLog(tmp_path)
     execute_sql(tmp_path, f"PRAGMA user_version = {FORMAT_VERSION}")
     assert read_records(tmp_path) == RECORDS

@@ -18,6 +18,7 @@ import msgspec
 from epochfence.protocol import rank_messages, service_messages
 from epochfence.protocol.records import EpochRecord, TransferRecord
 from epochfence.protocol.service_messages import OpenTransfer, Refusal, Stop
+from epochfence.quorum.removal import require_epoch_change
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.testing.simulator.data_model import Disk
 from epochfence.testing.simulator.faults import corrupt_member
@@ -206,8 +207,13 @@ class ScenarioRunner:
         for member in self._get_processes(groups):
             member.is_hung = False
 
+    def _run_change_epoch(self, service):
+        """Start an epoch change that removes no group."""
+        (process,) = self._get_processes(service)
+        require_epoch_change(process.machine.state, "the scenario requires it")
+
     def _run_poison_gradient(self, groups):
-        """The next gradient is not finite, which changes the epoch and removes no group."""
+        """The next gradient is not finite."""
         for member in self._get_processes(groups):
             member.has_non_finite_gradient = True
 

@@ -8,6 +8,7 @@ from scenarios.runner import ScenarioRunner
 
 from epochfence.protocol.records import Acknowledgement, Snapshot, TransferRecord
 from epochfence.protocol.service_messages import Refusal
+from epochfence.quorum.removal import require_epoch_change
 from epochfence.testing.simulator import data_model
 from epochfence.testing.simulator.invariants import InvariantError
 from epochfence.testing.simulator.runner import UnrecoverableJobError, check_liveness
@@ -159,9 +160,9 @@ def test_missing_data_is_accepted_only_after_too_many_lost_disks(lost_disk_count
 
 def test_endless_epoch_changes_are_detected():
     job = create_job()
-    poison_gradient = partial(setattr, job.members[0][0], "has_non_finite_gradient", True)
+    change_epoch = partial(require_epoch_change, job.services[0].machine.state, "no fault")
     for index in range(100):
-        job.world.schedule_action(0.5 * index, poison_gradient)
+        job.world.schedule_action(0.5 * index, change_epoch)
     with pytest.raises(InvariantError, match="P6: epochs keep changing"):
         check_liveness(job, GROUPS)
 

@@ -236,7 +236,7 @@ class GroupMachine:
         if epoch is None or (membership.epoch and membership.epoch.order >= epoch.order):
             return membership
         proposals = tuple(p for p in membership.proposals if p.order > epoch.order)
-        return replace(membership, epoch=epoch, proposals=proposals)
+        return replace(membership, epoch=epoch, proposals=proposals, revision=None)
 
     def _handle_proposal(self, message: messages.Propose) -> None:
         membership, proposal = self._record_epoch(message.base), message.proposal

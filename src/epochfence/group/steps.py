@@ -4,6 +4,8 @@ import math
 from dataclasses import dataclass
 from enum import Enum, auto
 
+from msgspec.structs import replace
+
 from epochfence.group.context import Gather, GroupContext
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol.adoption import has_same_update
@@ -14,6 +16,7 @@ from epochfence.protocol.records import (
     Directory,
     EpochRecord,
     ProgressRecord,
+    ScheduleRevision,
     StepValue,
     find_stripe,
 )
@@ -103,12 +106,13 @@ class StepDriver:
         return adopted.value if adopted and adopted.value.step == self.step else None
 
     def _get_batch_index(self, step: int) -> int | None:
-        return get_batch_index(self.epoch.schedule, step, self._context.group)
+        return get_batch_index(self._schedule, step, self._context.group)
 
     def _enter_epoch(
         self, epoch: EpochRecord, additions: Directory, layouts: tuple[str, ...]
     ) -> None:
         self.epoch, self._is_layout_served = epoch, bool(layouts)
+        self._schedule = epoch.schedule
         known = self._directory | additions
         self._directory = {group: known[group] for group in epoch.groups}
         head = self.commit.value if self.commit else self._get_adopted_value()
@@ -150,7 +154,7 @@ class StepDriver:
         self._set_hold(directive)
         if (epoch.number, directive.attempt) == (self.epoch.number, self.attempt):
             return
-        self.attempt = directive.attempt
+        previous_attempt, self.attempt = self.attempt, directive.attempt
         if epoch.number != self.epoch.number and isinstance(self._outcome, GradientRejected):
             self._gradient = None  # If the batch is issued to this group again, it is recomputed.
         self._reset_attempt()
@@ -159,6 +163,16 @@ class StepDriver:
             self._start_rollback()
         if epoch.number != self.epoch.number:
             self._enter_epoch(epoch, directive.addresses or {}, directive.gradient_layouts)
+        elif directive.revision and directive.revision.attempt > previous_attempt:
+            self._revise_schedule(directive.revision)
+
+    def _revise_schedule(self, revision: ScheduleRevision) -> None:
+        context, self._schedule = self._context, revision.schedule
+        # Writes are ordered, so this one is durable before the next acknowledgement.
+        context.persist_record(replace(context.membership, revision=revision))
+        context.broadcast_command(revision)
+        if context.group in revision.rejected_groups:
+            self._gradient = None
 
     def _start_rollback(self) -> None:
         # Of several ranks, one may have started the step and wait for the others in a collective.
@@ -179,7 +193,7 @@ class StepDriver:
             self.repeat_outcome()
 
     def _start_compute(self, step: int, batch_index: int | None) -> Gradient:
-        schedule = self.epoch.schedule
+        schedule = self._schedule
         computed: Gather[ranks.Computed] = self._context.create_gather()
         verified: Gather[ranks.StateVerified] = Gather(computed.request_id, computed.rank_count)
         command = ranks.Compute(
@@ -247,7 +261,7 @@ class StepDriver:
                 )
             return
         contributed = self._gradient if batch_index is not None else None
-        suspect = find_suspect(self.epoch.schedule, batch_index)
+        suspect = find_suspect(self._schedule, batch_index)
         if not self._is_held:
             self._phase, self._reduced = AttemptPhase.REDUCING, context.create_gather()
             context.broadcast_command(
@@ -357,7 +371,10 @@ class StepDriver:
         if self._gradient and batch_index is not None and not self._get_adopted_value():
             batch_index = self._gradient.batch_index
             durations = [reply.compute_seconds for reply in self._gradient.computed.get_replies()]
-        acknowledgement = Acknowledgement(value, self.epoch.number, self.attempt, batch_index)
+        revision = self._context.membership.revision
+        acknowledgement = Acknowledgement(
+            value, self.epoch.number, self.attempt, batch_index, revision.attempt if revision else 0
+        )
         self._context.persist_record(ProgressRecord(self.commit, acknowledgement))
         self._report_outcome(
             Acknowledge(

@@ -11,6 +11,7 @@ from epochfence.protocol.records import (
     Claim,
     EpochRecord,
     ProgressRecord,
+    ScheduleRevision,
     StepValue,
 )
 
@@ -38,7 +39,10 @@ def can_save_value(adopted: AdoptedStep, value: StepValue, group_count: int) -> 
 
 
 def find_adopted_step(
-    epoch: EpochRecord, saved_step: int, memories: Iterable[ProgressRecord]
+    epoch: EpochRecord,
+    saved_step: int,
+    memories: Iterable[ProgressRecord],
+    revision: ScheduleRevision | None,
 ) -> AdoptedStep | None:
     """Return the result after `saved_step` that `epoch` carries or that a member acknowledged."""
     step = saved_step + 1
@@ -48,6 +52,8 @@ def find_adopted_step(
         for memory in memories
         if (acknowledgement := memory.acknowledgement)
         and acknowledgement.order[:2] == (epoch.number, step)
+        # A revision proves that no earlier attempt has saved this step.
+        and acknowledgement.revision == (revision.attempt if revision else 0)
         and (adopted is None or has_same_update(acknowledgement.value, adopted.value))
     ]
     if not acknowledgements:

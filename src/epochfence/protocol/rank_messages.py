@@ -12,6 +12,7 @@ from epochfence.protocol.records import (
     Message,
     Record,
     Schedule,
+    ScheduleRevision,
     Snapshot,
     StepValue,
     Stripe,
@@ -260,7 +261,7 @@ class RankPosition(Message, frozen=True):
 RankCommand = (
     EnterEpoch | Compute | Reduce | FetchUpdate | CancelReduce | Apply | StoreStep | CommitStep
     | Rollback | Heal | Follow | AbortTransfers | WriteStripe | Retain | DescribeState | Finish
-    | ProbeLinks | LogWarning
+    | ScheduleRevision | ProbeLinks | LogWarning
     | LogStack | PrepareSource | Release | Refusal | Ping | ReplacementNotice
 )  # fmt: skip
 RankReply = (

@@ -129,6 +129,8 @@ class Acknowledgement(Record, frozen=True):
     epoch: int
     attempt: int
     batch_index: int | None
+    revision: int = 0
+    """The `attempt` of the schedule revision in force, or 0."""
 
     @property
     def order(self) -> tuple[int, int, int]:
@@ -204,6 +206,29 @@ class EpochRecord(Message, frozen=True):
         return (self.job.generation, self.term, self.number)
 
 
+class ScheduleRevision(Message, frozen=True):
+    """Replaces an epoch's schedule from the step after `base_commit` on.
+
+    Each member syncs it before it acknowledges `attempt` or any later attempt of that epoch.
+    """
+
+    epoch: int
+    term: Term
+    """That of the epoch."""
+    attempt: int
+    base_commit: CommitRecord
+    schedule: Schedule
+    rejected_groups: tuple[int, ...]
+    """The groups that discard their gradients."""
+
+
+def find_newest_revision(
+    epoch: EpochRecord, revisions: Iterable[ScheduleRevision | None]
+) -> ScheduleRevision | None:
+    matching = (r for r in revisions if r and (r.term, r.epoch) == (epoch.term, epoch.number))
+    return max(matching, key=lambda revision: revision.attempt, default=None)
+
+
 class Stripe(Record, frozen=True):
     """Position `index` among `count` holders. Each chunk is on min(3, count) holders."""
 
@@ -239,7 +264,7 @@ class TermRecord(Message, frozen=True):
     term: Term
 
 
-LogRecord = TermRecord | EpochRecord | CommitRecord | TransferRecord
+LogRecord = TermRecord | EpochRecord | ScheduleRevision | CommitRecord | TransferRecord
 
 
 class HardState(Message, frozen=True, tag="MembershipMemory"):
@@ -256,6 +281,8 @@ class HardState(Message, frozen=True, tag="MembershipMemory"):
     """That epoch. The disk says nothing about the acknowledgements of earlier ones."""
     has_known_standby: bool = False
     """A service has named a standby, to which a group may have made a promise."""
+    revision: ScheduleRevision | None = None
+    """The newest one of `epoch`."""
 
 
 class ProgressRecord(Message, frozen=True, tag="ProgressMemory"):

@@ -18,6 +18,7 @@ from epochfence.protocol.records import (
     HealProgress,
     Message,
     ProgressRecord,
+    ScheduleRevision,
     Snapshot,
     StepValue,
     Term,
@@ -163,7 +164,7 @@ class ReduceFailed(Message, frozen=True):
 
 
 class GradientRejected(Message, frozen=True):
-    """The group's gradient is not finite."""
+    """The group's gradient is not finite, or an outlier. Answered with a ScheduleRevision."""
 
     epoch: int
     step: int
@@ -333,6 +334,8 @@ class Directive(Message, frozen=True):
     """Entries that the group does not have yet."""
     gradient_layouts: tuple[str, ...] = ()
     """At the start of an epoch: those of a group of it that has computed, if there is one."""
+    revision: ScheduleRevision | None = None
+    """The epoch's newest one, until its first step is saved."""
 
 
 class Exclude(Message, frozen=True):

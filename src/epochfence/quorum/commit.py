@@ -5,12 +5,11 @@ from collections.abc import Iterator
 
 from epochfence.protocol.adoption import can_save_value
 from epochfence.protocol.records import CommitRecord, StepValue
-from epochfence.protocol.schedule import count_contributors, get_batch_index, get_batch_indexes
+from epochfence.protocol.schedule import count_contributors, get_batch_index
 from epochfence.protocol.service_messages import (
     Acknowledge,
     DescribeState,
     Follow,
-    GradientRejected,
     ReduceFailed,
     Refusal,
     StateModified,
@@ -19,7 +18,6 @@ from epochfence.protocol.service_messages import (
 from epochfence.quorum import checkpoints
 from epochfence.quorum.boundary import plan_hold
 from epochfence.quorum.detector import remove_link_cover
-from epochfence.quorum.quarantine import record_fault
 from epochfence.quorum.removal import (
     remove_member,
     require_epoch_change,
@@ -33,7 +31,6 @@ from epochfence.quorum.warmup import plan_warmup
 RETRY_SECONDS = 0.05
 MAX_RETRY_SECONDS = 5.0
 MAX_REDUCE_FAILURES = 3
-MAX_REJECTED_GRADIENTS = 3
 MAX_LISTED_TENSORS = 8
 SLOW_SYNC_SECONDS = 0.25
 SLOW_SYNC_FACTOR = 8
@@ -45,7 +42,7 @@ def handle_acknowledge(state: JobState, group: Group, message: Acknowledge) -> N
     group.session.record_acknowledgement(state.now)
     acknowledgement = message.acknowledgement
     step = acknowledgement.value.step
-    expected_batch = get_batch_index(state.epoch.schedule, step, group.id)
+    expected_batch = get_batch_index(state.schedule, step, group.id)
     if acknowledgement.batch_index != expected_batch:
         cause = f"used batch {acknowledgement.batch_index} in step {step}, not {expected_batch}"
         remove_member(state, group, cause)
@@ -106,9 +103,7 @@ def _commit_step(state: JobState, value: StepValue) -> None:
     state.history.save_step(record, state.now)
     state.append_record(record)
     state.count_events(Counter.COMMITS)
-    state.count_events(
-        Counter.CONTRIBUTED_BATCHES, count_contributors(state.epoch.schedule, value.step)
-    )
+    state.count_events(Counter.CONTRIBUTED_BATCHES, count_contributors(state.schedule, value.step))
     for group_id in state.epoch.groups:
         state.groups[group_id].record_commit(record)
     state.attempt.start_step()
@@ -144,6 +139,14 @@ def _suspend_slow_disks(state: JobState, members: list[Group]) -> None:
 
 def get_retry_delay(state: JobState) -> float:
     return get_backoff(RETRY_SECONDS, state.attempt.failure_streak, MAX_RETRY_SECONDS)
+
+
+def can_number_attempt(state: JobState) -> bool:
+    """Return whether this term has every member's report.
+
+    Otherwise an earlier term may have given the next number to an attempt with another schedule.
+    """
+    return all(group.id in state.recovery.reports for group in state.get_members())
 
 
 def start_attempt(state: JobState, attempt: int) -> None:
@@ -235,7 +238,9 @@ def handle_tensor_digests(state: JobState, group: Group, message: TensorDigests)
 
 def handle_reduce_failure(state: JobState, group: Group, message: ReduceFailed) -> None:
     if not message.is_link_fault:
-        if not state.change.causes:
+        if not can_number_attempt(state):
+            state.attempt.request_retry(state.now)
+        elif not state.change.causes:
             start_attempt(state, state.attempt.number + 1)
         return
     peers = [peer for peer in message.peers if 0 <= peer < len(state.groups)]
@@ -250,11 +255,13 @@ def retry_failed_attempt(state: JobState) -> None:
     if (
         state.attempt.retry_at is None
         or state.change.causes
+        or state.attempt.rejected_groups
+        or not can_number_attempt(state)
         or not state.has_reached(state.attempt.retry_at)
     ):
         return
     # After an epoch change, congestion delays the resets of different replaced connections.
-    if state.attempt.count_reduce_failure() >= MAX_REDUCE_FAILURES:
+    if state.attempt.failed_links and state.attempt.count_reduce_failure() >= MAX_REDUCE_FAILURES:
         remove_link_cover(state, state.attempt.take_failed_links())
     else:
         start_attempt(state, state.attempt.number + 1)
@@ -262,40 +269,7 @@ def retry_failed_attempt(state: JobState) -> None:
 
 def handle_modified_state(state: JobState, group: Group, message: StateModified) -> None:
     """A change that every contributor reports is the program's, and no hardware fault."""
-    contributors = state.epoch.schedule.contributors if state.epoch else ()
+    contributors = state.schedule.contributors if state.epoch else ()
     if state.suspicion.record_modification(group.id, message.digest, contributors):
         state.add_notice(message.error)
         state.suspicion.record_program_error(message.error, set(_iter_process_ids(state.groups)))
-
-
-def handle_rejected_gradient(state: JobState, group: Group, message: GradientRejected) -> None:
-    assert state.epoch is not None
-    if group.id in state.attempt.rejected_groups:
-        return
-    step = state.saved_step + 1
-    state.count_events(Counter.REJECTED_GRADIENTS)
-    state.attempt.record_rejection(group.id)
-    cause = f"had {'an outlying' if message.is_outlier else 'a non-finite'} gradient in step {step}"
-    state.add_notice(
-        f"{cause}, on batch {get_batch_index(state.epoch.schedule, step, group.id)}", group
-    )
-    if not record_fault(state, group, "outlier" if message.is_outlier else "non_finite"):
-        group.steps.set_rejection_count(group.steps.rejected_gradient_count + 1)
-    members, settings = state.get_members(), state.settings
-    suspects = [member for member in members if member.steps.rejected_gradient_count]
-    required_count = min(settings.min_replicas, settings.contributors or settings.min_replicas)
-    contributors = get_batch_indexes(state.epoch.schedule, step)
-    is_scarce = len(members) - len(suspects) < required_count
-    if is_scarce or state.attempt.rejected_groups.issuperset(contributors):
-        # The data or the shared state is at fault, or no removal would leave enough gradients.
-        for suspect in suspects:
-            suspect.steps.set_rejection_count(1)
-        if state.attempt.failure_streak:
-            text = f"step {step} has too few finite gradients; retrying with other batches"
-            state.attempt.report_stall("non_finite_gradients", text)
-            state.change.delay_until(state.now + get_retry_delay(state))
-        state.attempt.count_failure()
-    if group.steps.rejected_gradient_count >= MAX_REJECTED_GRADIENTS:
-        remove_member(state, group, f"had {MAX_REJECTED_GRADIENTS} non-finite gradients in a row")
-    else:
-        require_epoch_change(state, f"group {group.id} {cause}")

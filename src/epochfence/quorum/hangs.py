@@ -41,7 +41,7 @@ def _find_blocking_groups(state: JobState, members: list[Group], waiting: set[in
         return []
     # Spares compute nothing and always wait, so they say nothing about the job's speed.
     member_ids = {group.id for group in members}
-    voters = member_ids.intersection(get_batch_indexes(state.epoch.schedule, step))
+    voters = member_ids.intersection(get_batch_indexes(state.schedule, step))
     voters = voters if len(voters) > 1 else member_ids
     # Once the all-reduce has ended for most, a group that is still in it is the one that lags.
     is_reduced = 2 * len(voters & acknowledged) >= len(voters)
@@ -86,7 +86,7 @@ def _remove_busy_group(state: JobState, group: Group, seconds: float, role: Role
     is_failed_attempt = role is Role.HUNG
     if role is Role.LATE and state.epoch:
         # A slow batch is no bad batch, so this counts only once another group has hung on it.
-        batch_index = get_batch_index(state.epoch.schedule, state.saved_step + 1, group.id)
+        batch_index = get_batch_index(state.schedule, state.saved_step + 1, group.id)
         state.suspicion.record_late_batch(group.id, batch_index)
         is_failed_attempt = bool(state.suspicion.list_hung_groups(batch_index))
     is_excused = is_failed_attempt and record_fault(state, group, "hung")

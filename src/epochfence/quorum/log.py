@@ -24,7 +24,7 @@ from epochfence.protocol.records import (
 from epochfence.system.directory_lock import DirectoryLock, DirectoryLockedError
 
 logger = logging.getLogger(__name__)
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 """Every version has an odd number of set bits (1, 2, 4, 7), so a flipped bit yields no version."""
 LOG_FILE_NAME = "quorum.sqlite3"
 RETAINED_RECORD_COUNT = 100_000
@@ -47,7 +47,7 @@ class _CorruptLogError(StorageError):
 
 
 def _read_current_records(database: sqlite3.Connection) -> list[LogRecord]:
-    """Return the last term, epoch and commit, and the transfer records of that epoch."""
+    """Return the last record of each kind, and all transfer records of the last epoch."""
     rows = database.execute(
         """
         SELECT payload, crc FROM records
@@ -85,7 +85,7 @@ def _read_log(path: Path) -> list[LogRecord]:
             version = database.execute("PRAGMA user_version").fetchone()[0] & 0xFFFFFFFF
             if version and version.bit_count() % 2 == 0:
                 raise ValueError(f"format {version} has even parity")
-            if version not in (0, FORMAT_VERSION):
+            if version > FORMAT_VERSION:
                 raise StorageError(f"{path} has format {version}, expected {FORMAT_VERSION}")
             if write_version > b"\x02":  # SQLite would open the file as read-only.
                 raise ValueError(f"the SQLite write version is {write_version[0]}")

@@ -25,6 +25,7 @@ from epochfence.quorum import (
     membership,
     quarantine,
     recovery,
+    rejections,
     sessions,
     status,
     stopping,
@@ -83,7 +84,12 @@ class QuorumMachine:
     def get_current_records(self) -> list[LogRecord]:
         """Return the records from which a later term of this process starts."""
         state = self.state
-        records = [state.epoch, state.commit, *(group.heal.transfer for group in state.groups)]
+        records = [
+            state.epoch,
+            state.history.logged_revision,
+            state.commit,
+            *(group.heal.transfer for group in state.groups),
+        ]
         return list(filter(None, records))
 
     def _raise_term(self, observed: Term) -> None:
@@ -140,6 +146,7 @@ class QuorumMachine:
             detector.detect_failures(state)
             if state.attempt.retry_at is not None:  # Different layouts fail the all-reduce.
                 layouts.check_members(state)
+            rejections.revise_schedule(state)
             commit.retry_failed_attempt(state)
             commit.review_results(state)
             inputs.review_declarations(state)
@@ -274,7 +281,7 @@ class QuorumMachine:
             case messages.ReduceFailed():
                 commit.handle_reduce_failure(state, group, message)
             case messages.GradientRejected():
-                commit.handle_rejected_gradient(state, group, message)
+                rejections.handle_rejected_gradient(state, group, message)
             case messages.StateModified():
                 commit.handle_modified_state(state, group, message)
             case messages.TensorDigests():

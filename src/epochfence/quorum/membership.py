@@ -1,6 +1,7 @@
 """Epoch changes: choose the groups, have the proposal synced, then start the epoch."""
 
 import dataclasses
+from collections.abc import Collection
 
 from msgspec.structs import replace
 
@@ -103,19 +104,19 @@ def _get_earliest_change(state: JobState, members: list[Group]) -> float:
 
 def _get_previous_schedule(state: JobState) -> Schedule:
     if state.epoch and (state.commit or state.is_adopted_step_claimed):
-        return state.epoch.schedule
+        return state.schedule
     assert state.job is not None
     return create_initial_schedule(parse_batch_position(state.job.origin.batch_position))
 
 
-def _create_record(state: JobState, groups: list[Group], admitted: list[int]) -> EpochRecord:
-    assert state.job is not None
-    group_ids = tuple(sorted(group.id for group in groups))
+def plan_next_schedule(
+    state: JobState, group_ids: tuple[int, ...], admitted: Collection[int] = ()
+) -> Schedule:
     first_step = max(1, state.saved_step + 1)
     is_adopted = state.commit is not None and state.adopted is not None
     previous = _get_previous_schedule(state)
-    schedule = plan_schedule(
-        quarantine.apply_faults(state, previous, first_step + is_adopted, len(groups)),
+    return plan_schedule(
+        quarantine.apply_faults(state, previous, first_step + is_adopted, len(group_ids)),
         first_step,
         group_ids,
         lookahead=state.settings.batch_lookahead,
@@ -126,6 +127,12 @@ def _create_record(state: JobState, groups: list[Group], admitted: list[int]) ->
         is_first_row_fixed=is_adopted,
         requeued=state.change.requeued_batches,
     )
+
+
+def _create_record(state: JobState, groups: list[Group], admitted: list[int]) -> EpochRecord:
+    assert state.job is not None
+    group_ids = tuple(sorted(group.id for group in groups))
+    schedule = plan_next_schedule(state, group_ids, admitted)
     causes = list(dict.fromkeys(state.change.causes))
     if len(causes) > MAX_LISTED_CAUSES:
         causes[MAX_LISTED_CAUSES:] = [f"{len(causes) - MAX_LISTED_CAUSES} more causes"]

@@ -36,7 +36,7 @@ def record_fault(state: JobState, group: Group, fault: BatchFault) -> bool:
     if not (group.is_member and state.epoch and state.commit):
         return False
     state.change.record_batch_fault(group.id, fault)
-    schedule = state.epoch.schedule
+    schedule = state.schedule
     # A process may also exit in the speculative computation of the following step.
     for step in range(state.saved_step + 1, state.saved_step + 2 + (fault == "exited")):
         suspect = find_suspect(schedule, get_batch_index(schedule, step, group.id))
@@ -88,7 +88,7 @@ def apply_faults(state: JobState, schedule: Schedule, step: int, group_count: in
 
 def announce_quarantine(state: JobState, schedule: Schedule) -> None:
     """Warn of the batches that `schedule` adds to the current epoch's quarantine."""
-    known = set(state.epoch.schedule.quarantined if state.epoch else ())
+    known = set(state.schedule.quarantined if state.epoch else ())
     for batch in schedule.quarantined:
         if batch not in known:
             text = f"{describe_batch(batch)}; it is quarantined, see `epochfence batches`"
@@ -107,7 +107,7 @@ def describe_blocking_batch(schedule: Schedule, step: int) -> str | None:
 def handle_requeue(state: JobState, request: RequeueBatches) -> CommandResult:
     if not (state.is_recovered and state.epoch):
         return CommandResult(False, "the job has not started or recovered yet")
-    quarantined = set(list_quarantined_batches(state.epoch.schedule))
+    quarantined = set(list_quarantined_batches(state.schedule))
     indexes = quarantined if request.batch_indexes is None else set(request.batch_indexes)
     if unknown := indexes - quarantined:
         return CommandResult(False, f"batch {min(unknown)} is not quarantined")

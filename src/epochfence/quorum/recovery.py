@@ -17,6 +17,8 @@ from epochfence.protocol.records import (
     CommitRecord,
     EpochRecord,
     JobRecord,
+    ScheduleRevision,
+    find_newest_revision,
 )
 from epochfence.protocol.service_messages import ConfirmReport, Report
 from epochfence.quorum import transfers
@@ -56,8 +58,20 @@ def _is_in_history(commit: CommitRecord, known: EpochRecord | None, epoch: Epoch
     return base is not None and (commit.value.step < base.value.step or commit.value == base.value)
 
 
+def _find_revision(state: JobState, epoch: EpochRecord) -> ScheduleRevision | None:
+    reported = (report.membership.revision for report in _get_all_reports(state))
+    return find_newest_revision(epoch, [state.history.revision, *reported])
+
+
+def has_newer_revision(state: JobState, report: Report) -> bool:
+    revisions = [state.history.revision, report.membership.revision]
+    return state.epoch is not None and find_newest_revision(state.epoch, revisions) != revisions[0]
+
+
 def find_newest_commit(state: JobState, epoch: EpochRecord) -> CommitRecord | None:
     disks = [(r.progress.commit, r.membership.epoch) for r in _get_all_reports(state)]
+    if revision := _find_revision(state, epoch):
+        disks.append((revision.base_commit, epoch))
     commits = [
         commit
         for commit, known in [(epoch.base_commit, epoch), *disks, (state.commit, state.epoch)]
@@ -172,12 +186,15 @@ def _adopt_history(state: JobState, epoch: EpochRecord, newer: list[EpochRecord]
         # P4 holds in this log too: the newer epoch already ended these transfers.
         transfers.abort_all_transfers(state, f"epoch {epoch.number} was recovered")
         state.append_record(epoch)
+    revision = _find_revision(state, epoch)
+    state.history.set_revision(revision)
+    state.attempt.start_attempt(max(state.attempt.number, revision.attempt if revision else 0))
     if commit and commit != state.commit:
         state.append_record(commit)
     state.history.recover_epoch(epoch, commit, newer, state.now)
     state.checkpoints.adopt_checkpoint(commit.checkpoint if commit else None, needs_repair=True)
     records = (report.progress for report in reports.values())
-    state.history.adopt_step(find_adopted_step(epoch, state.saved_step, records))
+    state.history.adopt_step(find_adopted_step(epoch, state.saved_step, records, revision))
     for group_id, report in reports.items():
         apply_evidence(state, group_id, report)
         if knows_epoch(report, epoch) and report.attempt is not None:
@@ -313,6 +330,8 @@ def find_newer_history(state: JobState, report: Report) -> str | None:
         return None
     if commit and commit.value.step > state.saved_step and _is_in_history(commit, known, epoch):
         return f"saved step {commit.value.step}"
+    if has_newer_revision(state, report):
+        return f"a newer schedule of epoch {epoch.number}"
     for proposal in filter(is_newer, report.membership.proposals):
         is_known = proposal in state.history.unresolved_proposals
         if not (is_known or _is_obsolete(proposal, job, state.commit)):

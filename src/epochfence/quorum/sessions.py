@@ -140,9 +140,10 @@ def expand_report(state: JobState, group: Group, report: Report) -> Report:
     else:
         epoch = intern_value(epoch)
     proposals = tuple(map(intern_value, report.membership.proposals))
+    revision = report.membership.revision and intern_value(report.membership.revision)
     return replace(
         report,
-        membership=replace(report.membership, epoch=epoch, proposals=proposals),
+        membership=replace(report.membership, epoch=epoch, proposals=proposals, revision=revision),
         transfer=transfer and replace(transfer, sources=intern_value(transfer.sources)),
     )
 
@@ -186,6 +187,8 @@ def synchronize_group(state: JobState, group: Group) -> None:
         peers = [state.groups[index] for index in state.epoch.groups]
         state.send_message([group], create_first_directive(state, peers, peers))
         return
+    # A forced recovery is not repeated for a late report.
+    is_in_epoch &= not recovery.has_newer_revision(state, report)
     if report.attempt is None or not is_in_epoch or not group.is_member:
         state.count_events(Counter.STALE_MESSAGES, report.attempt is not None)
         if group.is_member:

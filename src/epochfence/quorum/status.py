@@ -71,9 +71,7 @@ def find_stall(state: JobState) -> tuple[StallKind, str] | None:
         return "recovering", f"recovering: {state.recovery.reason}"
     if _is_finished(state):
         return None
-    if state.epoch and (
-        text := describe_blocking_batch(state.epoch.schedule, state.saved_step + 1)
-    ):
+    if state.epoch and (text := describe_blocking_batch(state.schedule, state.saved_step + 1)):
         return "bad_batches", text
     members = state.get_members()
     healthy = {g.id for g in members if state.is_responsive(g)}
@@ -150,7 +148,7 @@ def create_status(state: JobState) -> Status:
     stall = find_stall(state)
     step_seconds = state.history.get_step_seconds()
     next_step = max(1, state.saved_step + 1)
-    contributors = set(epoch.schedule.contributors if epoch else ())
+    contributors = set(state.schedule.contributors if epoch else ())
     job = state.job or (epoch.job if epoch else None)
     return Status(
         job_id=job.job_id if job else None,
@@ -167,8 +165,8 @@ def create_status(state: JobState) -> Status:
         group_count=state.settings.group_count,
         group_size=len(job.layouts) if job else 0,
         min_replicas=state.settings.min_replicas,
-        contributor_count=count_contributors(epoch.schedule, next_step) if epoch else 0,
-        batch_count=count_batches_before(epoch.schedule, next_step) if epoch else 0,
+        contributor_count=count_contributors(state.schedule, next_step) if epoch else 0,
+        batch_count=count_batches_before(state.schedule, next_step) if epoch else 0,
         checkpoint_step=state.checkpoints.complete.step if state.checkpoints.complete else None,
         step_seconds=step_seconds,
         uptime_seconds=state.now - state.started_at,
@@ -192,6 +190,6 @@ def create_status(state: JobState) -> Status:
             EpochStatus(e.number, e.schedule.first_step, len(e.groups), e.cause, state.now - time)
             for e, time in state.history.recent_epochs
         ),
-        quarantined_batches=epoch.schedule.quarantined if epoch else (),
+        quarantined_batches=state.schedule.quarantined if epoch else (),
         counters={counter.value: count for counter, count in state.counters.items()},
     )

@@ -244,7 +244,7 @@ def renew_leases(state: JobState) -> None:
         if lease is None:
             if not checkpoints.start_checkpoint(state) and checkpoints.get_head_holders(state):
                 continue
-            schedule, next_step = state.epoch.schedule, state.saved_step + 1
+            schedule, next_step = state.schedule, state.saved_step + 1
             lease = SnapshotGrant(
                 state.job.job_id,
                 state.epoch_number,

@@ -22,7 +22,7 @@ def plan_warmup(state: JobState) -> Warmup | None:
     is_checked = any(state.groups[g].heal.transfer for g in state.declarations.mismatched_groups)
     if not is_checked and (not slow_starts or 2 * sum(slow_starts) < len(slow_starts)):
         return None
-    schedule, step = state.epoch.schedule, state.saved_step + 1
+    schedule, step = state.schedule, state.saved_step + 1
     return Warmup(
         count_contributors(schedule, step),
         count_batches_before(schedule, step),

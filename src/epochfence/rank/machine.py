@@ -7,8 +7,10 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
+from msgspec.structs import replace
+
 from epochfence.protocol import rank_messages as ranks
-from epochfence.protocol.records import StepValue
+from epochfence.protocol.records import ScheduleRevision, StepValue
 from epochfence.protocol.schedule import count_contributors
 from epochfence.protocol.service_messages import CheckpointWritten
 from epochfence.rank import effects as work
@@ -88,6 +90,9 @@ class RankMachine:
         match command:
             case ranks.EnterEpoch():
                 self._enter_epoch(command)
+            case ScheduleRevision():
+                # A rank that has just replaced another one is in no epoch.
+                self.epoch = self.epoch and replace(self.epoch, schedule=command.schedule)
             case ranks.FetchUpdate():
                 self._start_download(command)
             case ranks.CancelReduce():

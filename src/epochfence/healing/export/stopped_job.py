@@ -15,8 +15,11 @@ from epochfence.protocol.records import (
     EpochRecord,
     HardState,
     ProgressRecord,
+    Schedule,
+    ScheduleRevision,
     Snapshot,
     StepValue,
+    find_newest_revision,
 )
 from epochfence.protocol.schedule import (
     count_batches_before,
@@ -32,14 +35,15 @@ _MEMBER_PATTERN = re.compile(r"group-(\d+)/rank-(\d+)")
 @dataclass(frozen=True)
 class StoppedJob:
     epoch: EpochRecord
+    schedule: Schedule
     value: StepValue
     checkpoint: Snapshot
     stores: dict[int, list[DiskStore]]
     """By rank."""
 
     def create_export_info(self, snapshot: Snapshot) -> ExportInfo:
-        """The disks keep only the last epoch's schedule, so earlier steps have no position."""
-        schedule, next_step = self.epoch.schedule, snapshot.step + 1
+        """The disks keep only the last schedule, so earlier steps have no position."""
+        schedule, next_step = self.schedule, snapshot.step + 1
         is_scheduled = next_step >= schedule.first_step
         return ExportInfo(
             self.epoch.job.job_id,
@@ -72,7 +76,9 @@ def _find_member_directories(
 
 
 def _find_head(
-    epoch: EpochRecord, memories: list[tuple[int, int, ProgressRecord]]
+    epoch: EpochRecord,
+    revision: ScheduleRevision | None,
+    memories: list[tuple[int, int, ProgressRecord]],
 ) -> tuple[StepValue, Snapshot] | None:
     """Return the step and the checkpoint from which a cold start would resume.
 
@@ -80,10 +86,11 @@ def _find_head(
     """
     commits = [m.commit for group, _, m in memories if m.commit and group in epoch.groups]
     commits += [epoch.base_commit] if epoch.base_commit else []
+    commits += [revision.base_commit] if revision else []
     commit = max(commits, key=lambda c: (c.value.step, c.checkpoint.step), default=None)
     # A group records a commit with its next acknowledgement, so the last step may lack one.
     saved_step = commit.value.step if commit else NO_STEP
-    adopted = find_adopted_step(epoch, saved_step, [memory for *_, memory in memories])
+    adopted = find_adopted_step(epoch, saved_step, [memory for *_, memory in memories], revision)
     for group, first_epoch, memory in memories:
         adopted = adopted and refute_claims(
             adopted, group, first_epoch, memory.acknowledgement, None
@@ -110,7 +117,7 @@ def _check_absent_groups(epoch: EpochRecord, groups: set[int], errors: list[Exce
 def open_stopped_job(directories: list[Path], stack: ExitStack) -> StoppedJob:
     """`stack` releases the directories. Raises StorageError if a member still runs."""
     stores: dict[int, list[DiskStore]] = {}
-    epochs, memories = [], []
+    epochs, revisions, memories = [], [], []
     errors: list[Exception] = []
     for path, (group, rank) in _find_member_directories(directories, errors).items():
         try:
@@ -125,6 +132,7 @@ def open_stopped_job(directories: list[Path], stack: ExitStack) -> StoppedJob:
             continue
         if rank == 0:
             epochs += [membership.epoch] if membership and membership.epoch else []
+            revisions.append(membership.revision if membership else None)
             first_epoch = membership.first_epoch if membership else 0
             memories += [(group, first_epoch, progress)] if progress else []
     for failure in errors:
@@ -133,7 +141,8 @@ def open_stopped_job(directories: list[Path], stack: ExitStack) -> StoppedJob:
     if len(job_ids := {epoch.job.job_id for epoch in epochs}) > 1:
         raise ConfigurationError(f"{names} hold several jobs: {', '.join(sorted(job_ids))}")
     epoch = max(epochs, key=lambda epoch: epoch.order, default=None)
-    if epoch is None or (head := _find_head(epoch, memories)) is None:
+    revision = find_newest_revision(epoch, revisions) if epoch else None
+    if epoch is None or (head := _find_head(epoch, revision, memories)) is None:
         if errors:
             raise StorageError(f"cannot read the job in {names}: {errors[0]}")
         raise ConfigurationError(
@@ -146,4 +155,4 @@ def open_stopped_job(directories: list[Path], stack: ExitStack) -> StoppedJob:
             "each machine's data directory"
         )
     _check_absent_groups(epoch, {group for group, *_ in memories}, errors)
-    return StoppedJob(epoch, *head, stores)
+    return StoppedJob(epoch, (revision or epoch).schedule, *head, stores)

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from epochfence.protocol.records import StepValue
 from epochfence.protocol.status import StallKind
+from epochfence.quorum.state.epoch_change import Debounce
 
 
 @dataclass(frozen=True, slots=True)
@@ -24,6 +25,7 @@ class Attempt:
         self.number = 0
         self.tally = Tally()
         self.rejected_groups: set[int] = set()
+        self.rejections = Debounce()
         self.failed_links: dict[tuple[int, int], str] = {}
         self.retry_at: float | None = None
         self.failure_streak = 0
@@ -40,7 +42,7 @@ class Attempt:
 
     def start_epoch(self) -> None:
         self.start_attempt(0)
-        self.rejected_groups = set()
+        self.clear_rejections()
         self._link_failure_counts.clear()
 
     def start_step(self) -> None:
@@ -58,15 +60,22 @@ class Attempt:
     def revoke_acknowledgement(self, group: int) -> None:
         self.tally.acknowledgers.discard(group)
 
-    def record_rejection(self, group: int) -> None:
+    def record_rejection(self, group: int, now: float) -> None:
         self.rejected_groups.add(group)
+        self.rejections.record_change(now)
+
+    def clear_rejections(self) -> None:
+        self.rejected_groups, self.rejections = set(), Debounce()
+
+    def request_retry(self, retry_at: float) -> None:
+        self.retry_at = retry_at if self.retry_at is None else self.retry_at
 
     def remove_group(self, group: int) -> None:
         self.rejected_groups.discard(group)
 
     def record_failed_link(self, link: tuple[int, int], reason: str, retry_at: float) -> None:
         self.failed_links[link] = reason
-        self.retry_at = retry_at if self.retry_at is None else self.retry_at
+        self.request_retry(retry_at)
 
     def take_failed_links(self) -> dict[tuple[int, int], str]:
         # The next epoch opens new connections, which may cost it an attempt too.

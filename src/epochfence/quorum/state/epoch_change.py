@@ -65,7 +65,7 @@ class EpochChange:
 
     def __init__(self) -> None:
         self.batch_faults: dict[int, BatchFault] = {}
-        """By group, how its computation failed in this epoch."""
+        """By group, how its computation failed since the last schedule was planned."""
         self.requeued_batches: set[int] = set()
         self.causes: list[str] = []
         """Non-empty if the epoch cannot save another step."""
@@ -80,6 +80,9 @@ class EpochChange:
 
     def record_batch_fault(self, group: int, fault: BatchFault) -> None:
         self.batch_faults.setdefault(group, fault)
+
+    def clear_batch_faults(self) -> None:
+        self.batch_faults = {}
 
     def requeue_batches(self, batch_indexes: set[int]) -> None:
         self.requeued_batches |= batch_indexes

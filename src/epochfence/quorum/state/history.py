@@ -6,7 +6,15 @@ from collections import deque
 from collections.abc import Iterable
 from itertools import pairwise
 
-from epochfence.protocol.records import AdoptedStep, CommitRecord, EpochRecord, JobRecord, LogRecord
+from epochfence.protocol.records import (
+    AdoptedStep,
+    CommitRecord,
+    EpochRecord,
+    JobRecord,
+    LogRecord,
+    ScheduleRevision,
+    find_newest_revision,
+)
 
 HISTORY_LENGTH = 32
 
@@ -17,6 +25,9 @@ class JobHistory:
         """That of the next epoch. None until the recovery is complete."""
         self.epoch: EpochRecord | None = None
         self.commit: CommitRecord | None = None
+        self.revision: ScheduleRevision | None = None
+        self.logged_revision: ScheduleRevision | None = None
+        """The newest one under which a step was saved."""
         self.adopted: AdoptedStep | None = None
         self.unresolved_proposals: list[EpochRecord] = []
         """Proposals of earlier terms that may have become epochs."""
@@ -29,6 +40,10 @@ class JobHistory:
                 self.epoch = record
             elif isinstance(record, CommitRecord):
                 self.commit = record
+            elif isinstance(record, ScheduleRevision):
+                self.logged_revision = record
+        if self.epoch:
+            self.revision = find_newest_revision(self.epoch, [self.logged_revision])
 
     def get_step_seconds(self) -> float | None:
         intervals = [later - earlier for earlier, later in pairwise(self.commit_times)]
@@ -49,6 +64,7 @@ class JobHistory:
 
     def start_epoch(self, epoch: EpochRecord, now: float) -> None:
         self.epoch, self.epoch_started_at, self.unresolved_proposals = epoch, now, []
+        self.revision = None
         self.recent_epochs.append((epoch, now))
 
     def recover_epoch(
@@ -61,6 +77,22 @@ class JobHistory:
         self.job, self.epoch, self.commit = epoch.job, epoch, commit
         self.unresolved_proposals = newer_proposals
         self.recent_epochs.append((epoch, now))
+
+    def set_revision(self, revision: ScheduleRevision | None) -> None:
+        self.revision = revision
+
+    def take_unlogged_revision(self, commit: CommitRecord) -> ScheduleRevision | None:
+        """Return the revision that the log needs before `commit`.
+
+        If it were logged when it is made, a later term could find one that no member has received.
+        """
+        revision = self.revision
+        if revision is None or revision is self.logged_revision:
+            return None
+        if commit.value.step < revision.schedule.first_step:
+            return None
+        self.logged_revision = revision
+        return revision
 
     def adopt_step(self, step: AdoptedStep | None) -> None:
         self.adopted = step

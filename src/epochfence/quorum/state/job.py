@@ -11,6 +11,7 @@ from epochfence.protocol.records import (
     EpochRecord,
     JobRecord,
     LogRecord,
+    Schedule,
     StepValue,
     Term,
 )
@@ -118,6 +119,13 @@ class JobState:
         return self.history.epoch
 
     @property
+    def schedule(self) -> Schedule:
+        """That of the epoch's newest revision, or else of its record."""
+        source = self.history.revision or self.history.epoch
+        assert source is not None
+        return source.schedule
+
+    @property
     def commit(self) -> CommitRecord | None:
         return self.history.commit
 
@@ -191,15 +199,22 @@ class JobState:
 
     def create_directive(self) -> Directive:
         is_closing = self.change.closing_since is not None
+        revision = self.history.revision
+        is_pending = revision is not None and revision.schedule.first_step > self.saved_step
         return Directive(
             self.epoch_number,
             self.attempt.number,
             self.commit,
             self.change.hold is not None or self.run_end.stop.step is not None,
             is_closing,
+            revision=revision if is_pending else None,
         )
 
     def append_record(self, record: LogRecord) -> None:
+        if type(record) is CommitRecord and (
+            revision := self.history.take_unlogged_revision(record)
+        ):
+            self.effects.append(Append(revision))
         self.effects.append(Append(record))
 
     def send_message(self, groups: Iterable[Group], message: FromService) -> None:

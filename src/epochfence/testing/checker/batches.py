@@ -1,11 +1,13 @@
 """P8: the batches of each saved step, from the epoch records and from what members did."""
 
+from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from epochfence.testing.checker.completeness import is_loss_explained
 from epochfence.testing.checker.evidence import Epoch, Evidence, ReportedBatches
+from epochfence.testing.checker.messages import Schedule
 
 Batches = dict[int, int]
 MAX_LISTED_BATCHES = 8
@@ -21,16 +23,27 @@ class _Assignment(NamedTuple):
     batches: Batches
 
 
-def _assign_batches(epoch: Epoch, step: int) -> Batches:
+def _list_schedules(evidence: Evidence, epoch: Epoch) -> list[Schedule]:
+    """Return the schedule of the epoch's record, then those of its revisions."""
+    by_attempt = {0: epoch.record.schedule}
+    for revision in evidence.revisions.get(epoch.number, ()):
+        if by_attempt.setdefault(revision.attempt, revision.schedule) != revision.schedule:
+            text = f"attempt {revision.attempt} of epoch {epoch.number} has two schedules"
+            evidence.add_violation("P3", text)
+    return [by_attempt[attempt] for attempt in sorted(by_attempt)]
+
+
+def _assign_batches(schedules: list[Schedule], step: int) -> Batches:
     """Explicit rows come first. Later steps assign `returned`, then count up from `next_index`."""
-    row_index = step - epoch.first_step
-    if row_index < len(epoch.rows):
-        return epoch.rows[row_index] if row_index >= 0 else {}
-    start = (row_index - len(epoch.rows)) * len(epoch.contributors)
-    returned = epoch.returned[start : start + len(epoch.contributors)]
-    first_fresh = epoch.next_index + max(0, start - len(epoch.returned))
-    fresh = range(first_fresh, first_fresh + len(epoch.contributors) - len(returned))
-    return dict(zip(epoch.contributors, [*returned, *fresh], strict=True))
+    schedule = schedules[bisect_right(schedules, step, lo=1, key=lambda s: s.first_step) - 1]
+    row_index = step - schedule.first_step
+    if row_index < len(schedule.rows):
+        return schedule.rows[row_index] if row_index >= 0 else {}
+    start = (row_index - len(schedule.rows)) * len(schedule.contributors)
+    returned = schedule.returned[start : start + len(schedule.contributors)]
+    first_fresh = schedule.next_index + max(0, start - len(schedule.returned))
+    fresh = range(first_fresh, first_fresh + len(schedule.contributors) - len(returned))
+    return dict(zip(schedule.contributors, [*returned, *fresh], strict=True))
 
 
 @dataclass(frozen=True)
@@ -48,17 +61,17 @@ class _EarlierBatches:
         return index < self.end_index and index not in self.pending
 
 
-def _list_scheduled(epoch: Epoch) -> list[int]:
-    return [*(index for row in epoch.rows for index in row.values()), *epoch.returned]
+def _list_scheduled(schedule: Schedule) -> list[int]:
+    return [*(index for row in schedule.rows for index in row.values()), *schedule.returned]
 
 
-def _find_earlier_batches(evidence: Evidence, epoch: Epoch) -> _EarlierBatches:
-    """Return the position that a leader asked for and that best fits the job's first `epoch`."""
-    scheduled = _list_scheduled(epoch)
+def _find_earlier_batches(evidence: Evidence, schedule: Schedule) -> _EarlierBatches:
+    """Return the position that a leader asked for and that best fits the first `schedule`."""
+    scheduled = _list_scheduled(schedule)
     return min(
         (_EarlierBatches(*position) for position in evidence.batch_positions),
         key=lambda earlier: (
-            abs(earlier.count + len(scheduled) - epoch.next_index),
+            abs(earlier.count + len(scheduled) - schedule.next_index),
             sum(index in earlier for index in scheduled),
         ),
         default=_EarlierBatches(),
@@ -66,25 +79,30 @@ def _find_earlier_batches(evidence: Evidence, epoch: Epoch) -> _EarlierBatches:
 
 
 def _check_pool(
-    evidence: Evidence, epoch: Epoch, earlier: _EarlierBatches, used: dict[int, int], highest: int
+    evidence: Evidence,
+    epoch: Epoch,
+    schedule: Schedule,
+    earlier: _EarlierBatches,
+    used: dict[int, int],
+    highest: int,
 ) -> None:
     """Every index below `next_index` is consumed, scheduled or quarantined, exactly once."""
-    quarantined = epoch.record.schedule.quarantined
+    quarantined = schedule.quarantined
     for batch in quarantined:
         if len(batch.groups) < QUARANTINE_ATTEMPT_COUNT:
             text = f"quarantines batch {batch.batch_index} after {len(batch.groups)} attempts"
             evidence.add_violation("P8", f"epoch {epoch.number} {text}")
-    scheduled = [*_list_scheduled(epoch), *(batch.batch_index for batch in quarantined)]
+    scheduled = [*_list_scheduled(schedule), *(batch.batch_index for batch in quarantined)]
     pending = set(scheduled)
     if (
         len(pending) < len(scheduled)
         or not used.keys().isdisjoint(pending)
         or any(index in earlier for index in pending)
-        or max([highest, earlier.end_index - 1, *pending]) >= epoch.next_index
+        or max([highest, earlier.end_index - 1, *pending]) >= schedule.next_index
     ):
         evidence.add_violation("P8", f"epoch {epoch.number} issues a batch a second time")
-    elif earlier.count + len(used) + len(pending) < epoch.next_index:
-        expected = earlier.pending.union(range(earlier.end_index, epoch.next_index))
+    elif earlier.count + len(used) + len(pending) < schedule.next_index:
+        expected = earlier.pending.union(range(earlier.end_index, schedule.next_index))
         skipped = sorted(expected.difference(used, pending))
         evidence.add_violation(
             "P8",
@@ -142,11 +160,16 @@ def _check_contribution(evidence: Evidence, assignment: _Assignment, group: int)
         evidence.add_violation("P8", text)
 
 
-def _list_assignments(evidence: Evidence, step: int) -> list[_Assignment]:
+def _list_assignments(
+    evidence: Evidence, schedules: dict[int, list[Schedule]], step: int
+) -> list[_Assignment]:
     assignments = []
     for commit in evidence.get_commits(step):
         if epoch := evidence.epochs.get(commit.epoch):
-            assigned, is_adopted = _assign_batches(epoch, step), epoch.has_adopted(commit.value)
+            assigned, is_adopted = (
+                _assign_batches(schedules[epoch.number], step),
+                epoch.has_adopted(commit.value),
+            )
             assignments.append(_Assignment(step, epoch, is_adopted, assigned))
             if not is_adopted and (outsiders := sorted(assigned.keys() - set(epoch.groups))):
                 text = f"counts batches of groups {outsiders} outside epoch {epoch.number}"
@@ -171,16 +194,18 @@ def _find_batches(evidence: Evidence, step: int, scheduled: list[_Assignment]) -
 
 def check_batches(evidence: Evidence) -> list[Batches]:
     """Return the batches by step, from step 0 to the first step that has no record."""
-    starting_epochs = defaultdict(list)
+    schedules = {n: _list_schedules(evidence, epoch) for n, epoch in evidence.epochs.items()}
+    starting_schedules = defaultdict(list)
     for epoch in evidence.epochs.values():
-        starting_epochs[epoch.first_step].append(epoch)
+        for schedule in schedules[epoch.number]:
+            starting_schedules[schedule.first_step].append((epoch, schedule))
     steps: list[Batches] = []
     assignments: list[_Assignment] = []
     used: dict[int, int] = {}
     highest, earlier = -1, _EarlierBatches()
     while len(steps) in evidence.commits:
         step = len(steps)
-        scheduled = _list_assignments(evidence, step)
+        scheduled = _list_assignments(evidence, schedules, step)
         assignments += scheduled
         if (batches := _find_batches(evidence, step, scheduled)) is None:
             break
@@ -190,11 +215,11 @@ def check_batches(evidence: Evidence) -> list[Batches]:
                 evidence.add_violation("P8", text)
             used[index], highest = step, max(highest, index)
         steps.append(batches)
-        for epoch in starting_epochs[step + 1]:
+        for epoch, schedule in starting_schedules[step + 1]:
             # Until step 0 is saved, each epoch chooses the position again.
-            if epoch.base is None:
-                earlier = _find_earlier_batches(evidence, epoch)
-            _check_pool(evidence, epoch, earlier, used, highest)
+            if epoch.base is None and schedule is epoch.record.schedule:
+                earlier = _find_earlier_batches(evidence, schedule)
+            _check_pool(evidence, epoch, schedule, earlier, used, highest)
     groups = {group for a in assignments for group in (*a.epoch.groups, *a.batches)}
     for group in evidence.load_groups(groups):
         for assignment in assignments:

@@ -74,9 +74,7 @@ class Epoch:
         self.group_count, self.group_size = job.group_count, len(job.layouts)
         self.has_data_plane = messages.LIGHTWEIGHT_LAYOUT not in job.layouts
         self.groups, self.holders = record.groups, record.holders
-        self.first_step, self.rows = schedule.first_step, schedule.rows
-        self.contributors, self.returned = schedule.contributors, schedule.returned
-        self.next_index = schedule.next_index
+        self.first_step = schedule.first_step
         self.base = record.base_commit.value if record.base_commit else None
         self.adopted = record.adopted.value if record.adopted else None
 
@@ -175,6 +173,8 @@ class Evidence:
         self.invalid_entries: list[tuple[Member, int]] = []
         # Epochs and transfers.
         self.epochs: dict[int, Epoch] = {}
+        self.revisions: dict[int, list[messages.ScheduleRevision]] = defaultdict(list)
+        """By epoch."""
         self.late_commits: set[Commit] = set()
         """Commits that a service logged after a newer epoch."""
         self.old_promotions: list[tuple[Member, Value, int, int]] = []
@@ -266,6 +266,11 @@ class Evidence:
             self.add_violation("P3", f"two different epochs have the number {known.number}")
         if base := record.base_commit:
             self.add_commit(base)
+
+    def add_revision(self, revision: messages.ScheduleRevision) -> None:
+        if revision not in reversed(known := self.revisions[revision.epoch]):
+            known.append(revision)
+            self.add_commit(revision.base_commit)
 
     def get_commits(self, step: int) -> list[Commit]:
         """Return the commits of `step`, without the CommitStep commands that repeat one."""

@@ -44,6 +44,10 @@ class LeaderReader:
                 self._read_report(message)
             case messages.ReduceFailed():
                 evidence.failed_attempts.add((message.epoch, message.attempt))
+            case messages.GradientRejected():
+                evidence.failed_attempts.add((message.epoch, message.attempt))
+                evidence.faulted_epochs.add(member.epoch)
+                evidence.reported_fault_times[member.group].append(time)
             case messages.GroupFault():
                 evidence.faulted_epochs.add(member.epoch)
                 evidence.reported_fault_times[member.group].append(time)
@@ -123,6 +127,11 @@ class LeaderReader:
                 if self._received_commit is None or self._received_commit.value != value:
                     text = "for saved without a commit record from the service"
                     self._add_violation("P5", f"took step {value.step} {text}")
+            case messages.ScheduleRevision():
+                self._evidence.add_revision(command)
+                if command.epoch != self._member.epoch:
+                    text = f"took a schedule of epoch {command.epoch} in epoch {self._member.epoch}"
+                    self._add_violation("P3", text)
             case messages.Heal():
                 if transfer and transfer.transfer_id != command.transfer_id:
                     self._report_silent_end(transfer, f"transfer {command.transfer_id}")

@@ -85,6 +85,13 @@ class EpochRecord(Record, frozen=True):
     adopted: AdoptedStep | None = msgspec.field(default=None, name="carried")
 
 
+class ScheduleRevision(Record, frozen=True):
+    epoch: int
+    attempt: int
+    base_commit: CommitRecord
+    schedule: Schedule
+
+
 class TransferRecord(Record, frozen=True):
     transfer_id: str
     epoch: int
@@ -130,6 +137,11 @@ class Acknowledge(Record, frozen=True):
 
 
 class ReduceFailed(Record, frozen=True):
+    epoch: int
+    attempt: int
+
+
+class GradientRejected(Record, frozen=True):
     epoch: int
     attempt: int
 
@@ -342,12 +354,12 @@ VERIFYING_PROTOCOL = 3
 """From this protocol version on, every gradient needs a StateVerified."""
 
 _TAGGED_TYPES: dict[str, tuple[type[Record], ...]] = {
-    "log": (TermRecord, CommitRecord, EpochRecord, TransferRecord),
-    "sent": (Hello, Report, Acknowledge, ReduceFailed),
+    "log": (TermRecord, CommitRecord, EpochRecord, ScheduleRevision, TransferRecord),
+    "sent": (Hello, Report, Acknowledge, ReduceFailed, GradientRejected),
     "received": (Directive, Exclude, Retain, Propose, Drain),
     "command": (
         EnterEpoch, Compute, Reduce, FetchUpdate, CancelReduce, Apply, StoreStep, CommitStep,
-        Rollback, Heal, AbortTransfers, WriteStripe, Finish, Release,
+        Rollback, Heal, AbortTransfers, WriteStripe, Finish, Release, ScheduleRevision,
     ),
     "reply": (Computed, StateVerified, Reduced, Applied, RankPosition, CheckpointWritten),
 }  # fmt: skip
@@ -357,7 +369,6 @@ _TYPES: dict[tuple[str, str | None], type[object]] = {
         for kind, types in _TAGGED_TYPES.items()
         for type_ in types
     },
-    ("sent", "GradientRejected"): GroupFault,
     ("sent", "StorageFailed"): GroupFault,
     ("sent", "GroupBroken"): Departure,
     ("sent", "Leave"): Departure,

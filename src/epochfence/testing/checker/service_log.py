@@ -21,6 +21,8 @@ class ServiceReader:
                 self._service.term = term
             case messages.EpochRecord():
                 self._read_epoch(record, event.time)
+            case messages.ScheduleRevision():
+                self._evidence.add_revision(record)
             case messages.CommitRecord():
                 self._read_commit(record, event.time)
             case messages.TransferRecord():

@@ -2,6 +2,8 @@
 
 from collections.abc import Collection
 
+from msgspec.structs import replace
+
 from epochfence.protocol.records import (
     NO_STEP,
     STRIPE_COPY_COUNT,
@@ -9,9 +11,13 @@ from epochfence.protocol.records import (
     CommitRecord,
     EpochRecord,
     LogRecord,
+    Schedule,
+    ScheduleRevision,
     Snapshot,
     StepValue,
+    Term,
     TransferRecord,
+    find_newest_revision,
 )
 from epochfence.protocol.service_messages import Refusal
 from epochfence.quorum.settings import QuorumSettings
@@ -44,8 +50,9 @@ class Invariants:
         self.used_batches: set[int] = set()
         self._ended_transfer_ids: set[str] = set()
         self._acknowledgements: set[tuple[int, Acknowledgement]] = set()
-        self._inputs: dict[tuple[int, int], dict[int, int]] = {}
-        """The batch of each contributor, by epoch and step."""
+        self._inputs: dict[tuple[int, int], dict[int, dict[int, int]]] = {}
+        """The batch of each contributor, by epoch and step, then by schedule revision."""
+        self._revisions: dict[tuple[Term, int, int], ScheduleRevision] = {}
         self._origins: dict[tuple[int, tuple[str, ...]], int] = {}
         """The epoch that reduced an adopted value, by the epoch that carries it."""
         self._saved_batches: dict[int, dict[int, int]] = {}
@@ -60,6 +67,12 @@ class Invariants:
     @property
     def saved_step(self) -> int:
         return len(self.saved) - 1
+
+    def get_schedule(self) -> Schedule:
+        """Return the newest one that any member has received."""
+        if (epoch := self.last_epoch) is None:
+            return Schedule()
+        return (find_newest_revision(epoch, self._revisions.values()) or epoch).schedule
 
     @property
     def tolerated_disk_loss_count(self) -> int:
@@ -137,6 +150,11 @@ class Invariants:
     def check_epoch_entry(self, name: str, epoch: int, previous_epoch: int) -> None:
         require(epoch > previous_epoch, "P3", f"{name} enters the old epoch {epoch}")
 
+    def check_revision(self, revision: ScheduleRevision) -> None:
+        key = (revision.term, revision.epoch, revision.attempt)
+        text = f"attempt {revision.attempt} of epoch {revision.epoch} has two schedules"
+        require(self._revisions.setdefault(key, revision) == revision, "P3", text)
+
     def check_participation(self, group: int, participants: Collection[int]) -> None:
         require(group not in participants, "P3", f"group {group} repeats an attempt's all-reduce")
 
@@ -155,12 +173,17 @@ class Invariants:
         require(is_explained, "P2", f"{name} replays intact steps to another state")
 
     def record_inputs(
-        self, epoch: int, step: int, batches: dict[int, int], contributors: Collection[int]
+        self,
+        epoch: int,
+        step: int,
+        batches: dict[int, int],
+        contributors: Collection[int],
+        revision: int = 0,
     ) -> None:
         require(set(batches) == set(contributors), "P1", f"step {step} has contributors {batches}")
         is_enough = len(batches) >= self._min_gradient_count
         require(is_enough, "P5", f"step {step} has only {len(batches)} gradients")
-        expected = self._inputs.setdefault((epoch, step), batches)
+        expected = self._inputs.setdefault((epoch, step), {}).setdefault(revision, batches)
         require(batches == expected, "P8", f"step {step} of epoch {epoch} has two assignments")
 
     def check_acknowledgement(self, group: int, acknowledgement: Acknowledgement) -> None:
@@ -168,7 +191,13 @@ class Invariants:
         synced = disk.progress.acknowledgement
         is_synced = synced is not None and synced.order >= acknowledgement.order
         require(is_synced, "P7", f"group {group} sent {acknowledgement} before syncing it")
-        self._acknowledgements.add((group, acknowledgement))
+        epoch, revision = disk.membership.epoch, disk.membership.revision
+        stored = (epoch.number if epoch else 0, revision.attempt if revision else 0)
+        is_stored = stored >= (acknowledgement.epoch, acknowledgement.revision)
+        require(
+            is_stored, "P8", f"group {group} sent {acknowledgement} before syncing its schedule"
+        )
+        self._acknowledgements.add((group, replace(acknowledgement, revision=0)))
 
     def check_contribution(self, name: str, rank: int, step: int, position: str) -> None:
         base = self.saved.get(step - 1)
@@ -223,7 +252,8 @@ class Invariants:
     def _check_commit(self, commit: CommitRecord) -> None:
         value, step = commit.value, commit.value.step
         origin = self._origins.get((commit.epoch, value.update_checksums), commit.epoch)
-        batches = self._inputs.get((origin, step), {})
+        assignments = self._inputs.get((origin, step), {0: {}})
+        batches = assignments[max(assignments)]
         if step in self.saved:
             require(self.saved[step] == value, "P1", f"step {step} is saved with two values")
             # A forced recovery may reach equal bytes from the same batches on other groups.
@@ -281,7 +311,7 @@ class Invariants:
     def check_no_batch_is_skipped(self, window: int) -> None:
         """After a period without faults, only the last `window` batches may be outstanding."""
         expected = range(max(self.used_batches, default=0) - window)
-        quarantined = self.last_epoch.schedule.quarantined if self.last_epoch else ()
+        quarantined = self.get_schedule().quarantined
         skipped = sorted(
             set(expected).difference(self.used_batches, (b.batch_index for b in quarantined))
         )

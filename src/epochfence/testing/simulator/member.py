@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 from epochfence.group.machine import HEARTBEAT_SECONDS
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol import service_messages as messages
-from epochfence.protocol.records import Address, Stripe
+from epochfence.protocol.records import Address, ScheduleRevision, Stripe
 from epochfence.rank import effects as work
 from epochfence.rank.machine import RankMachine
 from epochfence.rank.runner import RankRunner
@@ -46,6 +46,7 @@ class MemberProcess(Process):
         self._gradient: data_model.Gradient | None = None
         """Of the current computation, once it has stored a part."""
         self.epoch: ranks.EnterEpoch | None = None
+        self.revision_attempt = 0
         self.machine = RankMachine(rank, has_summand=job.world.seed % 3 == 0)
         self._runner = RankRunner(self.machine, self._execute_effect, self.send_reply)
         self.complete = self._runner.handle_completion
@@ -119,6 +120,9 @@ class MemberProcess(Process):
         if isinstance(command, messages.Ping):
             return
         self.world.log_event(self.name, command)
+        if isinstance(command, ScheduleRevision):
+            self.revision_attempt = command.attempt
+            self.job.invariants.check_revision(command)
         self._runner.execute_command(command)
         self.run_trainer()
 
@@ -134,6 +138,7 @@ class MemberProcess(Process):
                 self.job.invariants.check_epoch_entry(self.name, effect.epoch, previous_epoch)
                 self._healer.stop_heal()
                 self.epoch, self.saved_step = effect, effect.value.step
+                self.revision_attempt = 0
             case work.ReduceGradient() | work.DownloadUpdate():
                 self._reducer.start(effect)
             case work.ReleaseGradient():

@@ -119,9 +119,10 @@ class ReduceModel:
 
     def _compute_update(self, step: int) -> str:
         member = self._member
-        assert member.epoch is not None
+        epoch = member.machine.epoch
+        assert epoch is not None
         inputs = {group: value for group, (_, value) in self._participants.items() if value}
-        expected = set(get_batch_indexes(member.epoch.schedule, step))
+        expected = set(get_batch_indexes(epoch.schedule, step))
         head = member.machine.head
         assert head is not None
         base, previous = head.checksums[member.rank], head.update_checksums[member.rank]
@@ -129,7 +130,9 @@ class ReduceModel:
         update = data_model.compute_update(step, base, previous, gradients)
         member.job.links[update] = data_model.UpdateLink(step, base, previous)
         batches = {group: gradient.batch_index for group, gradient in inputs.items()}
-        member.job.invariants.record_inputs(member.epoch.epoch, step, batches, expected)
+        member.job.invariants.record_inputs(
+            epoch.epoch, step, batches, expected, member.revision_attempt
+        )
         return update
 
     def _finish(self, request_id: int, update: str) -> None:

@@ -108,8 +108,7 @@ def _wait_for_steps(job: Job, groups: list[int], count: int) -> None:
 
 def _wait_for_deferred_batches(job: Job, groups: list[int]) -> None:
     """Run the steps to which the last epoch has assigned the batches of failed attempts."""
-    assert job.invariants.last_epoch is not None
-    schedule = job.invariants.last_epoch.schedule
+    schedule = job.invariants.get_schedule()
     step_count = len(schedule.rows) + len(schedule.returned) // len(schedule.contributors)
     while job.invariants.saved_step < schedule.first_step + step_count:
         _wait_for_steps(job, groups, 1)
@@ -117,8 +116,7 @@ def _wait_for_deferred_batches(job: Job, groups: list[int]) -> None:
 
 def _wait_for_quarantine(job: Job, groups: list[int]) -> None:
     def is_quarantined() -> bool:
-        epoch = job.invariants.last_epoch
-        return epoch is not None and job.bad_batch_index in list_quarantined_batches(epoch.schedule)
+        return job.bad_batch_index in list_quarantined_batches(job.invariants.get_schedule())
 
     if job.bad_batch_index is not None:
         _supervise_until(job, groups, is_quarantined, CONVERGENCE_SECONDS, "quarantine")
