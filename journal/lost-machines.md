@@ -35,3 +35,20 @@ drained one and never exited. Slurm keeps an allocation whose batch host is lost
 leases. The earlier manifest's pod was still terminating, with no replacement, after 400 s. With zero
 tolerations and `TerminatingOrFailed`, replacements were scheduled after 66, 61 and 63 s, which misses one
 minute. The remainder is the node grace period and the Job controller's backoff, which the manifest does not set.
+
+`benchmarks/kubernetes_replacement.py` then lost the node of the same index three times: 61.0, 73.8, 93.3 s,
+because the backoff doubles. Tolerations were already 0, and `podFailurePolicy` requires the replacement
+policy `Failed`. We guessed that the controller dates a failure by the pod's change to unready. With a
+readiness gate that nothing sets, the times were 52.6, 53.4 and 53.3 s. That is measured behavior of 1.34
+with a scripted kubelet, not a promise of the API. Without it the backoff only returns.
+
+**Late members of a stopped run.** The last commit now says that a stop ended the run. A late member
+cannot be told from the first one of a new run: a scheduler's replacement has a new launcher id, and run
+ids are optional. A disk that has the marked commit can only belong to a new run, so one such leader
+keeps everybody waiting. Otherwise the service releases them 45 s after the last start of a process.
+Incomplete groups send no report, so the timer counts greetings. The cost: a new run loses a group that
+missed the stop and starts 45 s before all others.
+
+**A wrong gradient layout.** It is known only after a computation. A warm-up in every join would show it
+before the admission, but lengthen every rejoin by a step. So the first admission costs two epochs, and
+only a group that was refused warms up.

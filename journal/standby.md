@@ -52,6 +52,14 @@ The last row is 2 s of silence, about 0.4 s of votes and recovery, 1.25 s to rem
 steps. The usual grace period of 2 s would exceed 5 s by arithmetic, so a takeover has 0.25 s: the
 groups are already dialing. With 256 lightweight groups, one silent loss stalled the job for 3.6 s.
 
+## Groups that reach only a standby
+
+They stayed out, and if neither service reached enough groups the job stalled. A takeover for their sake
+would start a duel, and a forwarding port needs another firewall rule and would attract groups that have
+a direct route. The standby therefore forwards a session on request, after 5 s, which exceeds the times
+above. Forwarding only to a working service fails the split case, where the service works only with the
+relayed groups. Always forwarding withholds their votes. The two alternate.
+
 ## What failed
 
 - A service that had just been fenced won the votes of its own former groups before they reached its

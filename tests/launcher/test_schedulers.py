@@ -129,9 +129,26 @@ def test_slurm_example_with_simulated_commands(workspace):
     assert [text.count("finished with error") for text in outputs] == [1] * 4
 
 
-def test_kubernetes_example_commands(workspace):
+def load_kubernetes_specs():
     manifests = yaml.safe_load_all((REPOSITORY / "examples/kubernetes/job.yaml").read_text())
-    specs = {manifest["kind"]: manifest["spec"] for manifest in manifests}
+    return {manifest["kind"]: manifest["spec"] for manifest in manifests}
+
+
+def test_kubernetes_example_adds_no_delay_to_the_node_grace_period():
+    """`benchmarks/kubernetes_replacement.py` measures the effect of these fields."""
+    specs = load_kubernetes_specs()
+    for kind in ("Deployment", "Job"):
+        tolerations = specs[kind]["template"]["spec"]["tolerations"]
+        assert {entry["key"]: entry["tolerationSeconds"] for entry in tolerations} == {
+            "node.kubernetes.io/unreachable": 0,
+            "node.kubernetes.io/not-ready": 0,
+        }
+    assert specs["Job"]["podReplacementPolicy"] == "TerminatingOrFailed"
+    assert specs["Job"]["template"]["spec"]["readinessGates"]
+
+
+def test_kubernetes_example_commands(workspace):
+    specs = load_kubernetes_specs()
     (workspace.directory / "token").write_text("secret\n")
 
     def get_arguments(kind):
