@@ -10,7 +10,8 @@ To put the members on other machines, start one case on all machines with one EP
 
 The roles follow the same script and synchronize through the job's status. Each prints what it
 can measure on its own clock. A round is the time between two saved steps as one member sees them,
-with no computation in between.
+with no computation in between. In `launcher_traffic` and in the service's faults, every member
+also has a launcher (lightweight_launchers.py).
 """
 
 import argparse
@@ -46,12 +47,15 @@ DEFAULT_CASES = (
     *(f"{storm}:{shape}" for shape in ("1000x1", "256x8", "2048x1") for storm in STORMS),
     "lose_quarter:256x8",
     "rejoin:2048x1",
+    "launcher_traffic:256x8",
+    "launcher_traffic:2048x1",
 )
 POLL_SECONDS = 0.25
 TIMEOUT_SECONDS = 300.0
 WARMUP_SECONDS = 2.0
 LINGER_SECONDS = 3.0
 """Lets the other machines see the last status before this one stops its processes."""
+LAUNCHER_PROCESS_COUNT = 8
 LOSS_STEP_OFFSET = 15
 FIRST_MEMBER_PORT, LAST_MEMBER_PORT = 10_000, 32_767
 """Below the ephemeral range, which 16,384 listeners and their connections would exhaust."""
@@ -68,7 +72,7 @@ class Case(NamedTuple):
 def parse_case(text: str) -> Case:
     kind, _, shape = text.partition(":")
     case = Case(kind, *map(int, shape.split("x")))
-    if kind not in ("rounds", "lose_quarter", "rejoin", *STORMS) or case.group_count < 8:
+    if kind not in MEASURES or case.group_count < 8:
         raise ValueError(text)
     return case
 
@@ -102,7 +106,7 @@ class Run:
 
     def __init__(self, case: Case, options: argparse.Namespace, directory: Path) -> None:
         self.case, self.options = case, options
-        checked = ("all",) if case.kind == "rounds" else ("all", "faults")
+        checked = ("all",) if case.kind in ("rounds", "launcher_traffic") else ("all", "faults")
         self.is_checked = options.role == "all" and options.check in checked
         environment = {} if self.is_checked else {"EPOCHFENCE_HISTORY_DIR": ""}
         if options.quorum:
@@ -126,6 +130,31 @@ class Run:
         self.members = {
             groups: self._create_node(groups) for groups in own_ranges if options.role != "service"
         }
+        has_launchers = case.kind == "launcher_traffic" or "service" in case.kind
+        ranges = split_groups(case.group_count, LAUNCHER_PROCESS_COUNT * options.machine_count)
+        self.launchers = [
+            self._create_launchers(groups)
+            for groups in ranges[options.machine_index :: options.machine_count]
+            if has_launchers and options.role != "service"
+        ]
+
+    def _create_launchers(self, groups: range) -> Node:
+        command = [sys.executable, str(Path(__file__).with_name("lightweight_launchers.py"))]
+        command += [f"--groups={groups[0]}-{groups[-1]}", f"--group-size={self.case.group_size}"]
+        command += ["--count-traffic"] if self.case.kind == "launcher_traffic" else []
+        return self.cluster.create_member(groups[0], 0, suffix="-launchers", command=command)
+
+    def wait_for_launchers(self, since: float) -> list[dict[str, float]]:
+        """Return the last report of each process, once every launcher has a status from `since`."""
+        reports: list[dict[str, float]] = []
+
+        def have_fresh_status(_: Status) -> bool:
+            logs = [node.read_log().split("\n")[:-1] for node in self.launchers]
+            reports[:] = [json.loads(log[-1]) for log in logs if log and log[-1][:1] == "{"]
+            return sum(report["oldest_status_time"] >= since for report in reports) == len(logs)
+
+        self.wait_until(have_fresh_status)
+        return reports
 
     def _create_node(self, groups: range) -> Node:
         compute_seconds = 0 if self.case.kind == "rounds" else self.options.compute_seconds
@@ -277,7 +306,18 @@ def measure_storm(run: Run) -> Figures:
     figures = count_changes(before, after, is_restarted=run.case.kind.startswith("restart"))
     if returned_at is not None:
         figures["seconds_to_saved_step"] = run.measure_resumption(returned_at)
+        run.wait_for_launchers(returned_at)
     return figures
+
+
+def measure_launcher_traffic(run: Run) -> Figures:
+    before = run.wait_for_launchers(time.time())  # Also lets the exporter's election end.
+    time.sleep(run.options.seconds)
+    rates = [
+        (last["wire_bytes"] - first["wire_bytes"]) / (last["time"] - first["time"])
+        for first, last in zip(before, run.wait_for_launchers(0), strict=True)
+    ]
+    return {"launcher_mbit_per_second": 8e-6 * sum(rates)}
 
 
 def measure_loss(run: Run) -> Figures:
@@ -313,9 +353,16 @@ def measure_rejoin(run: Run) -> Figures:
     }
 
 
+MEASURES = {
+    "rounds": measure_rounds,
+    **dict.fromkeys(STORMS, measure_storm),
+    "lose_quarter": measure_loss,
+    "rejoin": measure_rejoin,
+    "launcher_traffic": measure_launcher_traffic,
+}
+
+
 def run_case(case: Case, options: argparse.Namespace) -> Figures:
-    measures = {"rounds": measure_rounds, "lose_quarter": measure_loss, "rejoin": measure_rejoin}
-    measure = measures.get(case.kind, measure_storm)
     with tempfile.TemporaryDirectory(dir=options.work_dir) as directory:
         run = Run(case, options, Path(directory))
         with run.cluster:
@@ -329,7 +376,9 @@ def run_case(case: Case, options: argparse.Namespace) -> Figures:
                 "startup_seconds": time.monotonic() - started_at,
                 "startup_epochs": first.epoch,
             }
-            figures |= measure(run)
+            run.cluster.start(*run.launchers)
+            run.wait_for_launchers(0)
+            figures |= MEASURES[case.kind](run)
             if case.kind == "rounds":
                 figures |= count_changes(first, run.wait_until(lambda _: True))
             time.sleep(0 if options.role == "all" else LINGER_SECONDS)
@@ -342,9 +391,9 @@ def parse_options(cores: list[int]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    kinds = ", ".join(("rounds", *STORMS, "lose_quarter"))
+    kinds = ", ".join(MEASURES)
     parser.add_argument("cases", nargs="*", type=parse_case, help=f"KIND:GROUPSxSIZE; {kinds}")
-    parser.add_argument("--seconds", type=float, default=20.0, help="of measured rounds")
+    parser.add_argument("--seconds", type=float, default=20.0, help="of rounds or traffic")
     parser.add_argument("--downtime-seconds", type=float, default=10.0)
     parser.add_argument("--heal-seconds", type=float, default=40.0)
     parser.add_argument("--compute-seconds", type=float, default=0.2, help="in fault cases")
@@ -364,6 +413,8 @@ def parse_options(cores: list[int]) -> argparse.Namespace:
     options = parser.parse_args()
     if options.role != "all" and (not options.quorum or len(options.cases) != 1):
         parser.error(f"--role {options.role} needs --quorum and exactly one case")
+    if options.role != "all" and options.cases[0].kind == "launcher_traffic":
+        parser.error("launcher_traffic needs --role all")
     if not 0 <= options.machine_index < options.machine_count:
         parser.error(f"--machine-index is outside 0..{options.machine_count - 1}")
     return options

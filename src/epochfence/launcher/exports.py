@@ -26,7 +26,7 @@ async def _claim_exports(watcher: StatusWatcher, group: int) -> CommandResult | 
     return answer if isinstance(answer, CommandResult) else None
 
 
-async def _wait_for_election(watcher: StatusWatcher, group: int) -> None:
+async def wait_for_election(watcher: StatusWatcher, group: int) -> None:
     """A higher group needs two claims in a row, so that every lower one has had its turn."""
     was_successful = group == 0
     while True:
@@ -45,7 +45,7 @@ async def export_while_elected(
     while not watcher.saved_step:
         await asyncio.sleep(CHECK_SECONDS)
     while True:
-        await _wait_for_election(watcher, group)
+        await wait_for_election(watcher, group)
         logger.info("this launcher now writes the exports to %s", directory)
         quorum, job_id = watcher.quorum, watcher.credentials.job_id
         exporter = asyncio.create_task(

@@ -57,7 +57,7 @@ class EndRound(Message, frozen=True):
 ServerMessage = StartRound | EndRound | Refusal
 
 
-def _enable_keepalive(connection: socket.socket) -> socket.socket:
+def enable_keepalive(connection: socket.socket) -> socket.socket:
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
         connection.setsockopt(socket.IPPROTO_TCP, option, KEEPALIVE_SECONDS)
@@ -90,7 +90,7 @@ class RendezvousServer:
         connection: Connection[LauncherState] = Connection(
             LauncherState, handle_state, handle_close
         )
-        await connection.attach_socket(_enable_keepalive(client))
+        await connection.attach_socket(enable_keepalive(client))
 
     def _handle_state(self, connection: Connection[LauncherState], state: LauncherState) -> None:
         peers = self._groups.setdefault(state.group, {})
@@ -159,7 +159,7 @@ class RendezvousClient:
         )
         try:
             connected = await connect_async(address, Channel.RENDEZVOUS, token)
-            await connection.attach_socket(_enable_keepalive(connected))
+            await connection.attach_socket(enable_keepalive(connected))
             self._connection = connection
             self._report_state(self._state)
             await closed.wait()
