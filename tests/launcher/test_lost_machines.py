@@ -172,6 +172,26 @@ def test_launcher_whose_group_has_lost_rank_0_exits_with_the_job(workspace):
     assert [launcher.wait_for_exit() for launcher in launchers] == [0] * 3
 
 
+def test_launcher_in_the_rendezvous_of_a_finished_job_exits_after_a_service_restart(workspace):
+    service, quorum = workspace.start_service(1)
+    options = ("run", f"--quorum={quorum}", "--group-size=2", "--launcher-count=2")
+    commands = [
+        (*options, f"--launcher-index={index}", *create_program_command(steps=5))
+        for index in range(2)
+    ]
+    launchers = [workspace.start_command(*command) for command in commands]
+    assert [launcher.wait_for_exit() for launcher in launchers] == [0, 0]
+    kill_command(service)
+    workspace.start_service(1, f"--listen={quorum}")
+    script = (
+        "import runpy, epochfence.launcher.job\n"
+        "epochfence.launcher.job.RELAUNCH_SECONDS = 1\n"
+        "runpy.run_module('epochfence', run_name='__main__')"
+    )
+    launcher = workspace.start_program(sys.executable, "-c", script, *commands[1])
+    assert launcher.wait_for_exit() == 0 and "since the job has finished" in launcher.stderr
+
+
 def test_connect_timeout_excludes_empty_disk_and_running_members(workspace):
     service, quorum = workspace.start_service(1)
     kill_command(service)

@@ -263,9 +263,12 @@ class Launcher:
             return True
         spare_count = status.group_count - status.min_replicas
         if watcher.is_job_finished:
-            self._cancel_late_groups(active)
+            timeout = LATE_GROUP_SECONDS if watcher.was_unfinished else RELAUNCH_SECONDS
+            self._cancel_late_groups(active, timeout)
             if watcher.was_unfinished:
                 return False
+        elif status.has_run_ended and not any(group.is_running for group in active):
+            self._cancel_late_groups(active, RELAUNCH_SECONDS)  # They wait in a rendezvous.
         else:
             self._progress.clear()
         self._cancel_incomplete_groups(active)
@@ -289,9 +292,8 @@ class Launcher:
                 logger.info("group %d: stopping, since another of its ranks has left", group.group)
                 self._groups[group].cancel()
 
-    def _cancel_late_groups(self, active: list[GroupSupervisor]) -> None:
+    def _cancel_late_groups(self, active: list[GroupSupervisor], timeout: float) -> None:
         watcher, now = self._watcher, time.monotonic()
-        timeout = LATE_GROUP_SECONDS if watcher.was_unfinished else RELAUNCH_SECONDS
         status = self._get_status()
         for group in active:
             state = watcher.get_group_state(group.group)

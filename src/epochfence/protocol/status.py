@@ -85,6 +85,8 @@ class Status(Message, frozen=True, omit_defaults=False):
     standbys: tuple[str, ...] = ()
     """The addresses of the `serve --standby` processes that are in contact with this service."""
     quarantined_batches: tuple[FailedBatch, ...] = ()
+    has_run_ended: bool = False
+    """A run has ended on the last step of the service's log, and no group of a new one runs."""
 
 
 class Subscribe(Message, frozen=True):
@@ -97,6 +99,7 @@ class LauncherStatus(Message, frozen=True, rename={
     "job_id": "j", "has_epoch": "e", "saved_step": "s", "stall_kind": "k", "is_finished": "f",
     "group_count": "n", "group_size": "z", "min_replicas": "m", "all_states": "a",
     "group_states": "g", "heal_progress": "h", "standbys": "b", "drained_groups": "d",
+    "has_run_ended": "o",
 }):  # fmt: skip
     """The part of a Status that concerns one launcher. Thousands get it, so its keys are short."""
 
@@ -113,6 +116,7 @@ class LauncherStatus(Message, frozen=True, rename={
     is_finished: bool = False
     standbys: tuple[str, ...] = ()
     drained_groups: tuple[int, ...] = ()
+    has_run_ended: bool = False
 
 
 def get_refresh_seconds(group_count: int) -> float:

@@ -28,6 +28,11 @@ def _is_finished(state: JobState) -> bool:
     return state.commit is not None and 0 <= max(final_steps, default=-1) <= state.saved_step
 
 
+def _has_run_ended(state: JobState) -> bool:
+    is_final = state.commit is not None and state.commit.is_final
+    return is_final and all(group.session.connection is None for group in state.groups)
+
+
 def _describe_shortage(state: JobState, healthy: set[int]) -> tuple[StallKind, str]:
     if awaited := find_awaited_groups(state):
         return "below_minimum", f"step 0 waits for the initial state of {format_groups(awaited)}"
@@ -162,6 +167,7 @@ def create_status(state: JobState) -> Status:
         stall_reason=stall[1] if stall else None,
         stall_kind=stall[0] if stall else None,
         is_finished=_is_finished(state),
+        has_run_ended=_has_run_ended(state),
         group_count=state.settings.group_count,
         group_size=len(job.layouts) if job else 0,
         min_replicas=state.settings.min_replicas,

@@ -66,6 +66,7 @@ class Subscriptions:
             status.is_finished,
             status.standbys,
             tuple(g for g in states if status.group_details[g].detail == DRAIN_CAUSE),
+            has_run_ended=status.has_run_ended,
         )
 
     def remove_subscription(self, connection: int) -> None:
