@@ -16,6 +16,9 @@ FETCH_THREAD_COUNT = 8
 """An update takes two round trips. The spool's budget allows fewer fetches of large ones."""
 MIN_PREFETCH_SECONDS, MIN_PREFETCH_BYTES = 0.1, 1 << 20
 """A faster or smaller update is fetched after its commit, which spares the sources the probes."""
+COPY_PRIORITY_SECONDS = 1.0
+"""Updates wait this long for the copy of the base. Spooled ones need new pages, whose faults slow
+a fast copy, while those that are fetched during the replay reuse its buffers."""
 
 
 class UpdateFeed:
@@ -80,8 +83,8 @@ class UpdateFeed:
     def _get_last_fetchable_step(self) -> int:
         return self._history.target.step + (not self._pending and self._is_prefetch_useful())
 
-    def enable_prefetch(self) -> None:
-        """The base state is complete, so a link without saved updates to fetch would be idle."""
+    def mark_base_complete(self) -> None:
+        """Start fetching and permit prefetches, since the link would otherwise be idle."""
         with self._changed:
             self._is_base_complete = True
             self._changed.notify_all()
@@ -96,6 +99,11 @@ class UpdateFeed:
 
     def _fetch_updates(self) -> None:
         try:
+            with self._changed:
+                self._changed.wait_for(
+                    lambda: self._is_base_complete or self._scope.cancelled.is_set(),
+                    COPY_PRIORITY_SECONDS,
+                )
             while True:
                 with self._changed:
                     while not self._scope.cancelled.is_set():

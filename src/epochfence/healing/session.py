@@ -298,7 +298,7 @@ class HealSession:
 
     def _replay_updates(self, feed: UpdateFeed, history: History, scope: FetchScope) -> None:
         start_time = time.monotonic()
-        feed.enable_prefetch()
+        feed.mark_base_complete()
 
         def apply_update(update: Update) -> None:
             self._learner.catalog.add_update(update)
