@@ -51,8 +51,8 @@ Each defect was put back in a copy of the source, and the named test failed. Nam
 | A lower term is kept | `commit/saved-step-survives-two-recoveries.txt` |
 | An epoch starts beside an open transfer | `commit/tie.txt` |
 | An epoch starts below the minimum | `commit/adopted-update-is-lost.txt` |
-| An unsynced epoch starts | `recovery/blank-group-is-no-voter.txt` |
-| Recovery without proof | `recovery/blank-group-is-no-proof.txt` |
+| An unsynced epoch starts | `recovery/empty-group-is-no-voter.txt` |
+| Recovery without proof | `recovery/empty-group-is-no-proof.txt` |
 | A possibly saved step is replaced | `update_that_may_be_saved_stays_adopted_after_a_tie` |
 | Acknowledgement before the sync | `acknowledgement_is_sent_only_after_its_sync` |
 | An unwritten checkpoint is recorded | `checkpoint_is_recorded_only_if_every_holder_has_written_it` |

@@ -34,7 +34,7 @@ class ValueInterner:
         return value
 
 
-class Evidence:
+class RecoveryEvidence:
     def __init__(self) -> None:
         self.interner = ValueInterner()
         self.epochs: dict[tuple[int, Term, int], EpochRecord] = {}
@@ -50,7 +50,7 @@ class Evidence:
         self._round_started_at = -math.inf
         self._has_new_reports = False
 
-    def inherit_from(self, previous: "Evidence") -> None:
+    def inherit_from(self, previous: "RecoveryEvidence") -> None:
         self.late_reports = previous.late_reports
         self.ended_transfer_ids |= previous.ended_transfer_ids
 

@@ -5,7 +5,7 @@ from enum import Enum, auto
 from msgspec.structs import replace
 
 from epochfence.protocol.service_messages import Report
-from epochfence.quorum.state.evidence import Evidence
+from epochfence.quorum.state.evidence import RecoveryEvidence
 
 
 class RecoveryPhase(Enum):
@@ -34,7 +34,7 @@ class Recovery:
         self.reason = "no group has reported"
         """Why the recovery is not complete."""
         self.reports: dict[int, Report] = {}
-        self.evidence = Evidence()
+        self.evidence = RecoveryEvidence()
         self.allows_new_job = False
         """The operator lets a new job start without the absent groups."""
         self.is_automatic = False

@@ -32,7 +32,7 @@ class Agent:
         self._applied: set[int] = set()
         self._trainer_faults: dict[int, schema.AnyAgentFault] = {}
         self._wall_offset_seconds = self._monotonic_offset_seconds = 0.0
-        updates = self._send_request(control.Subscribe(node), control.Conditions)
+        updates = self._send_request(control.SubscribeToConditions(node), control.Conditions)
         self.conditions: control.Conditions = next(updates)
         self._patch_clocks()
         if self.conditions.uses_proxy:

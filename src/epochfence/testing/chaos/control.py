@@ -32,7 +32,7 @@ class Conditions(Record, frozen=True):
     undo_directory: str | None
 
 
-class Subscribe(Message, frozen=True):
+class SubscribeToConditions(Message, frozen=True):
     """Answered with Conditions, now and after every change."""
 
     node: str
@@ -80,7 +80,13 @@ class StaleCounts(Message, frozen=True):
 
 
 Request = (
-    Subscribe | GetRoute | GetTrainerFaults | FaultApplied | BreakpointHit | CopyEnded | StaleCounts
+    SubscribeToConditions
+    | GetRoute
+    | GetTrainerFaults
+    | FaultApplied
+    | BreakpointHit
+    | CopyEnded
+    | StaleCounts
 )
 
 
@@ -216,7 +222,7 @@ class ControlServer:
         request: Request | None = next(receive_messages(connection, Request), None)
         answer: object = None
         match request:
-            case Subscribe():
+            case SubscribeToConditions():
                 self._serve_subscriber(connection, request.node)
             case GetRoute() if self._get_route:
                 answer = self._get_route(request.node, request.address)

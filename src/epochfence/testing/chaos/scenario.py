@@ -25,7 +25,7 @@ class ClusterSettings(Table, frozen=True, kw_only=True):
     lightweight_processes: Count | None = None
 
 
-class ServiceSettings(Table, frozen=True, kw_only=True, omit_defaults=True):
+class ServiceOptions(Table, frozen=True, kw_only=True, omit_defaults=True):
     contributors: int | None = None
     heartbeat_timeout: float | None = None
     progress_timeout: float | None = None
@@ -79,7 +79,7 @@ class Scenario(Table, frozen=True, kw_only=True):
     timeout: Annotated[float, msgspec.Meta(gt=0, le=1e6)] = 240.0
     run_seconds: Seconds = 0.0
     cluster: ClusterSettings
-    service: ServiceSettings = ServiceSettings()
+    service: ServiceOptions = ServiceOptions()
     workload: WorkloadSettings = WorkloadSettings()
     faults: tuple[schema.AnyFault, ...] = ()
     expect: Expectations = Expectations()

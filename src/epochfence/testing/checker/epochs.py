@@ -20,7 +20,7 @@ def check_epochs(evidence: Evidence) -> None:
         > 1
     ):
         evidence.add_violation("P3", f"the epochs of one history belong to jobs {job_ids}")
-    for member, value, saving_number, number in evidence.old_promotions:
+    for member, value, saving_number, number in evidence.stale_commits:
         if number in evidence.epochs and not evidence.epochs[number].has_adopted(value):
             text = f"{member} adopted step {value.step} of epoch {saving_number} in epoch {number}"
             evidence.add_violation("P3", text)

@@ -35,7 +35,7 @@ class SentAcknowledgement(msgspec.Struct, gc=False):
     time: float
 
 
-class Gradient(msgspec.Struct, gc=False):
+class RecordedGradient(msgspec.Struct, gc=False):
     step: int
     batch_index: int
     is_intact: bool | None
@@ -53,7 +53,7 @@ class Application(msgspec.Struct, gc=False):
     stripe: Stripe | None
     attempt: int | None = None
     """That of the all-reduce; None if the update is that of an earlier epoch."""
-    gradient: Gradient | None = None
+    gradient: RecordedGradient | None = None
     """What the rank put into the all-reduce."""
     result: tuple[str, str] | None = None
     """The checksums of the state and of the update."""
@@ -100,7 +100,9 @@ class Member:
         default_factory=lambda: defaultdict(list)
     )
     """Like `acknowledgements`, by epoch and step."""
-    contributions: dict[int, list[Gradient]] = field(default_factory=lambda: defaultdict(list))
+    contributions: dict[int, list[RecordedGradient]] = field(
+        default_factory=lambda: defaultdict(list)
+    )
     """By step, the gradients that went into an all-reduce. After the files are read, this and
     `applications` are empty outside of `Evidence.load_groups`."""
     epoch: int = 0
@@ -177,7 +179,7 @@ class Evidence:
         """By epoch."""
         self.late_commits: set[Commit] = set()
         """Commits that a service logged after a newer epoch."""
-        self.old_promotions: list[tuple[Member, Value, int, int]] = []
+        self.stale_commits: list[tuple[Member, Value, int, int]] = []
         """A step that a rank adopted, the epoch that saved it, and the rank's newer epoch."""
         self.logged_epochs: set[int] = set()
         self.directing_terms: dict[Term, float] = {}

@@ -1,7 +1,13 @@
 """Follows one rank's state through its commands and replies, and checks each transition."""
 
 from epochfence.testing.checker import messages
-from epochfence.testing.checker.evidence import Application, Commit, Evidence, Gradient, Member
+from epochfence.testing.checker.evidence import (
+    Application,
+    Commit,
+    Evidence,
+    Member,
+    RecordedGradient,
+)
 from epochfence.testing.checker.files import Event
 from epochfence.testing.checker.messages import Json
 from epochfence.testing.checker.report import Promise
@@ -20,12 +26,12 @@ class RankReader:
         self._applied_step: int | None = None
         self._applied_checksum: str | None = None
         self._previous_command: Json | None = None
-        self._requested_gradients: dict[int, Gradient] = {}
-        self._current_gradients: dict[int, Gradient] = {}
+        self._requested_gradients: dict[int, RecordedGradient] = {}
+        self._current_gradients: dict[int, RecordedGradient] = {}
         """By step, the last computation, unless a rollback or a heal has replaced its state."""
         self._reduce: messages.Reduce | messages.FetchUpdate | None = None
         self._is_reduced = False
-        self._contribution: Gradient | None = None
+        self._contribution: RecordedGradient | None = None
         self._pending_applies: dict[int, Application] = {}
         self._pending_writes: dict[int, list[messages.WriteStripe]] = {}
         self._stale_count = 0
@@ -66,7 +72,7 @@ class RankReader:
                 application = Application(member.epoch, command.step, command.stripe)
                 self._pending_applies[command.request_id] = application
             case messages.CommitStep():
-                self._promote_step(command.value, command.epoch, time)
+                self._record_commit_command(command.value, command.epoch, time)
             case messages.Rollback():
                 if self._applied_step is not None:
                     self._current_gradients.pop(self._applied_step + 1, None)
@@ -128,7 +134,9 @@ class RankReader:
         is_verified = command.verifies_state or (
             self._member.file.protocol >= messages.VERIFYING_PROTOCOL
         )
-        gradient = Gradient(command.step, command.batch_index, None if is_verified else True)
+        gradient = RecordedGradient(
+            command.step, command.batch_index, None if is_verified else True
+        )
         self._requested_gradients[command.request_id] = gradient
         gradient.is_stale = command.step - 1 != (self._applied_step or self._member.saved_step)
         self._current_gradients[command.step] = gradient
@@ -173,13 +181,13 @@ class RankReader:
         self._pending_applies[command.request_id] = application
         self._applied_step, self._applied_checksum, self._reduce = step, None, None
 
-    def _promote_step(self, value: messages.Value, epoch: int, time: float) -> None:
+    def _record_commit_command(self, value: messages.Value, epoch: int, time: float) -> None:
         member = self._member
         self._evidence.commits[value.step][Commit(value, epoch, None)] = None
         self._evidence.add_announcement(value.step, time)
         member.committed_step = value.step
         if epoch < member.epoch:
-            self._evidence.old_promotions.append((member, value, epoch, member.epoch))
+            self._evidence.stale_commits.append((member, value, epoch, member.epoch))
         if value.step < member.saved_step:
             text = f"went back from saved step {member.saved_step} to {value.step}"
             self._add_violation("P1", text)

@@ -65,7 +65,7 @@ class TransferSummary(Struct):
     reason: str = ""
 
 
-class Stall(Struct, frozen=True):
+class FaultStall(Struct, frozen=True):
     """The longest gap between saved steps around a fault and its rejoin, less one normal step."""
 
     fault: str
@@ -82,7 +82,7 @@ class Report(Struct, frozen=True):
     steps: list[StepSummary]
     epochs: list[EpochSummary]
     transfers: list[TransferSummary]
-    stalls: list[Stall]
+    stalls: list[FaultStall]
     recovery_seconds: list[float]
     """The time from each `healthy` event to the next saved step."""
     step_seconds: float | None

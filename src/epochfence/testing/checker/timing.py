@@ -6,7 +6,7 @@ from itertools import pairwise
 
 from epochfence.testing.checker.batches import Batches
 from epochfence.testing.checker.evidence import Evidence
-from epochfence.testing.checker.report import Stall, StepSummary
+from epochfence.testing.checker.report import FaultStall, StepSummary
 
 REJOIN_STEP_COUNT = 2
 """An admitted group first contributes to the second step of its epoch."""
@@ -50,7 +50,7 @@ def _find_rejoin_end(evidence: Evidence, times: list[float], start: float, limit
 
 def measure_stalls(
     evidence: Evidence, steps: list[StepSummary], step_seconds: float
-) -> list[Stall]:
+) -> list[FaultStall]:
     times = [step.time for step in steps]
     stalls = []
     for period in evidence.faults.periods:
@@ -61,7 +61,7 @@ def measure_stalls(
         end = _find_rejoin_end(evidence, times, start, _find_next_fault(evidence, start))
         window = times[first - 1 : max(first + 1, bisect_right(times, end))]
         gap = max(later - earlier for earlier, later in pairwise(window))
-        stalls.append(Stall(period.fault.name, start, max(0.0, gap - step_seconds)))
+        stalls.append(FaultStall(period.fault.name, start, max(0.0, gap - step_seconds)))
     return stalls
 
 

@@ -41,7 +41,7 @@ def apply_update(state: str, update: str) -> str:
 
 
 @dataclass
-class Gradient:
+class SimulatedGradient:
     batch_index: int
     state: str
     """The state that it was computed from, or WITHDRAWN_STATE."""
@@ -50,7 +50,7 @@ class Gradient:
 
 
 @dataclass(frozen=True)
-class UpdateLink:
+class SimulatedUpdateLink:
     step: int
     base: str
     previous: str

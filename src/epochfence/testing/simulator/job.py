@@ -6,7 +6,7 @@ from typing import Any
 from epochfence.protocol.records import Address, LogRecord, Term
 from epochfence.protocol.service_messages import Directive, Propose
 from epochfence.quorum.settings import QuorumSettings, get_majority
-from epochfence.testing.simulator.data_model import Disk, UpdateLink, compute_digest
+from epochfence.testing.simulator.data_model import Disk, SimulatedUpdateLink, compute_digest
 from epochfence.testing.simulator.invariants import Invariants
 from epochfence.testing.simulator.member import MemberProcess
 from epochfence.testing.simulator.operator import Operator
@@ -59,7 +59,7 @@ class Job:
         self.bad_batch_index: int | None = None
         """The gradient of this batch is never finite on the last rank."""
         self.operator = Operator(self)
-        self.links: dict[str, UpdateLink] = {}
+        self.links: dict[str, SimulatedUpdateLink] = {}
         self.reductions: dict[tuple[Term | None, int, int, int, int], dict[int, Any]] = {}
         self.collective_reset_probability = self.withdrawal_probability = 0.0
         self.on_broadcast: Callable[[ServiceProcess], bool] | None = None

@@ -43,7 +43,7 @@ class MemberProcess(Process):
         self.saved_step = 0
         self._is_step_zero_saved = False
         self.recent_updates: deque[str] = deque(maxlen=2)
-        self._gradient: data_model.Gradient | None = None
+        self._gradient: data_model.SimulatedGradient | None = None
         """Of the current computation, once it has stored a part."""
         self.epoch: ranks.EnterEpoch | None = None
         self.revision_attempt = 0
@@ -259,7 +259,7 @@ class MemberProcess(Process):
             self._gradient.state = data_model.WITHDRAWN_STATE
             self._gradient = None
         if self._gradient is None and not command.is_warmup:
-            self._gradient = data_model.Gradient(command.batch_index, state)
+            self._gradient = data_model.SimulatedGradient(command.batch_index, state)
             self.complete(work.GradientStarted(command.request_id, self._gradient))
 
     def _finish_verification(self) -> None:

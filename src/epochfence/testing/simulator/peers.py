@@ -34,7 +34,7 @@ class ReduceModel:
     def __init__(self, member: "MemberProcess") -> None:
         self._member = member
         self._command: work.ReduceGradient | work.DownloadUpdate | None = None
-        self._participants: dict[int, tuple[ReduceModel, data_model.Gradient | None]] = {}
+        self._participants: dict[int, tuple[ReduceModel, data_model.SimulatedGradient | None]] = {}
         self._started_at = 0.0
         self._receiving_since: float | None = None
 
@@ -128,7 +128,7 @@ class ReduceModel:
         base, previous = head.checksums[member.rank], head.update_checksums[member.rank]
         gradients = (data_model.compute_gradient(g.state, g.batch_index) for g in inputs.values())
         update = data_model.compute_update(step, base, previous, gradients)
-        member.job.links[update] = data_model.UpdateLink(step, base, previous)
+        member.job.links[update] = data_model.SimulatedUpdateLink(step, base, previous)
         batches = {group: gradient.batch_index for group, gradient in inputs.items()}
         member.job.invariants.record_inputs(
             epoch.epoch, step, batches, expected, member.revision_attempt
