@@ -278,10 +278,11 @@ class RankExecutor:
     def _handle_commit(self) -> None:
         self._writer.resume_background_writes()
         self._states.initial_state.release_copy()
-        if self.epoch is not None and not self._has_reserved_pin_memory:
+        if self.epoch and self._writer.update_bytes and not self._has_reserved_pin_memory:
             # Not before an epoch's first commit, when the initial state's copy may still exist.
             self._has_reserved_pin_memory = True
-            self.threads.run_in_pool(partial(self.shard.reserve_pin_memory, len(self.epoch.peers)))
+            sizes = (len(self.epoch.peers), self._writer.update_bytes)
+            self.threads.run_in_pool(partial(self.shard.reserve_pin_memory, *sizes))
 
     def _start_heal(self, command: ranks.Heal) -> None:
         self._updates.release_memory()

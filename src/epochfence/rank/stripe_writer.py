@@ -35,6 +35,8 @@ class StripeWriter:
         self._threads, self._send_reply = threads, send_reply
         self.job_id: str | None = None
         """The job to which the next write binds the disk."""
+        self.update_bytes = 0
+        """Of the last update, or 0 before the first."""
         self._pause_seconds = 0.0
         self._reported_loss_count = 0
         self._closed = threading.Event()
@@ -108,7 +110,7 @@ class StripeWriter:
 
     def write_update(self, update: Update, stripe: Stripe | None) -> float | None:
         """Return the seconds that the write took, or None if it failed."""
-        started_at = time.monotonic()
+        started_at, self.update_bytes = time.monotonic(), update.byte_count
         if stripe and not self._write_durably(partial(self._store.write_update, update, stripe)):
             return None
         if stripe:

@@ -25,7 +25,8 @@ PIN_BUDGET_SLACK_BYTES = 64 << 20
 REFRESH_PERIOD_SAVES = 16
 """An unchanged chunk is copied this often, so that flipped bits do not accumulate."""
 MAX_RESERVED_FRACTION = 0.5
-"""The limit of the pin reserve, relative to the shard. Pins allocate the rest when they detach."""
+"""Of the shard, for the pin reserve, the retained gradient and the update together."""
+MIN_RESERVE_LIMIT_BYTES = 8 << 20
 _TRAILER = struct.Struct("<q16s")
 """Follows the data: the step and the checksum of the last complete save."""
 
@@ -48,10 +49,12 @@ class CorruptPinError(OSError):
 class Pin(ChunkSet):
     """A stripe of a saved state. It shares each chunk's memory until that is overwritten."""
 
-    def __init__(self, content: ChunkSet, stripe: Stripe) -> None:
+    def __init__(self, content: ChunkSet, stripe: Stripe, reserve_limit_bytes: int) -> None:
         indexes = get_stripe_chunks(content.manifest.chunk_count, stripe)
         super().__init__(content.manifest, {index: content.chunks[index] for index in indexes})
         self.stripe = stripe
+        self.surplus_bytes = max(0, sum(map(len, self.chunks.values())) - reserve_limit_bytes)
+        """The writer releases this much before the next save, or that save allocates it."""
         self.detached_indexes: set[int] = set()
         self._lock = threading.Lock()
 
@@ -145,6 +148,7 @@ class SavedCopy:
         self._pins: WeakSet[Pin] = WeakSet()
         self._pins_lock = threading.Lock()
         self._pin_buffers = BufferPool(max_free_count=0)
+        self._reserve_limit_bytes = layout.byte_count
         self._refresh_index = 0
         self._inherited_base = self._inherit_content() if is_inherited else None
 
@@ -169,16 +173,19 @@ class SavedCopy:
         """Tell the next process which saved step the buffer holds."""
         _TRAILER.pack_into(self._trailer, 0, step, bytes.fromhex(checksum))
 
-    def reserve_pin_memory(self, group_count: int) -> None:
+    def reserve_pin_memory(self, group_count: int, update_bytes: int = 0) -> None:
         """Keep memory resident for the checkpoint that follows the loss of one of `group_count`.
 
         The next step waits for a pin to be detached, and page faults can take 20 times as long as
         the copy. A `group_count` of 0 frees the memory.
         """
-        fraction = min(MAX_RESERVED_FRACTION, STRIPE_COPY_COUNT / max(1, group_count - 1))
-        chunk_bytes = self._layout.chunk_bytes
-        chunk_count = math.ceil(fraction * len(self.data) / chunk_bytes) if group_count else 0
-        self._pin_buffers.reserve_buffers(chunk_count, chunk_bytes)
+        shard_bytes, chunk_bytes = len(self.data), self._layout.chunk_bytes
+        self._reserve_limit_bytes = max(
+            MIN_RESERVE_LIMIT_BYTES, int(MAX_RESERVED_FRACTION * shard_bytes) - 2 * update_bytes
+        )
+        stripe_bytes = shard_bytes * min(1, STRIPE_COPY_COUNT / max(1, group_count - 1))
+        byte_count = min(stripe_bytes, self._reserve_limit_bytes) if group_count else 0
+        self._pin_buffers.reserve_buffers(math.ceil(byte_count / chunk_bytes), chunk_bytes)
 
     def _get_pins(self) -> list[Pin]:
         with self._pins_lock:
@@ -190,7 +197,7 @@ class SavedCopy:
 
     def create_pin(self, stripe: Stripe) -> Pin:
         assert self.content is not None
-        pin = Pin(self.content, stripe)
+        pin = Pin(self.content, stripe, self._reserve_limit_bytes)
         with self._pins_lock:
             self._pins.add(pin)
         return pin

@@ -166,9 +166,9 @@ class Shard:
             self.ensure_saved()
             return self._saved.create_pin(stripe)
 
-    def reserve_pin_memory(self, group_count: int) -> None:
+    def reserve_pin_memory(self, group_count: int, update_bytes: int = 0) -> None:
         """Fault in the memory of later pins, or free it if `group_count` is 0. Takes no lock."""
-        self._saved.reserve_pin_memory(group_count)
+        self._saved.reserve_pin_memory(group_count, update_bytes)
 
     def find_chunk_sets(self, checksum: str) -> list[ChunkSet]:
         """Return the pins and the saved or staged chunks of `checksum`. Never blocks."""

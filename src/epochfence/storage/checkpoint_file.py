@@ -2,6 +2,7 @@
 
 import errno
 import os
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -43,33 +44,55 @@ class CheckpointWriter:
     def __init__(
         self, descriptor: int, pin: Pin, entry: StripeFile, wait_for_disk: Callable[[], bool]
     ) -> None:
-        """`wait_for_disk` precedes each chunk, and returns False to cancel the write."""
+        """`wait_for_disk` precedes each paced chunk, and returns False to cancel the write."""
         self._descriptor, self._pin, self._entry = descriptor, pin, entry
         self._wait_for_disk = wait_for_disk
         self._indexes = get_stripe_chunks(pin.manifest.chunk_count, pin.stripe)
 
     def write_chunks(self, stored_digests: dict[int, bytes]) -> None:
-        """Write and sync the chunks, but for those that verify at an offset of `stored_digests`."""
-        entry, manifest, unsynced_bytes = self._entry, self._pin.manifest, 0
+        """Write and sync the chunks, but for those that verify at an offset of `stored_digests`.
+
+        The writes lead the paced syncs by the pin's surplus. The page cache then holds those
+        chunks, and the next save needs no second copy of them.
+        """
+        entry, manifest, lead_bytes = self._entry, self._pin.manifest, self._pin.surplus_bytes
+        range_start, range_bytes = entry.end_offset, 0
+        ranges: deque[tuple[int, int]] = deque()
+        paced_offset = entry.end_offset + lead_bytes
         buffer = allocate_buffer(manifest.chunk_bytes if stored_digests else 0).data
         for index in self._indexes:
-            if not self._wait_for_disk():
-                raise self._create_eviction_error()
+            if entry.end_offset >= paced_offset:
+                self._wait_until_writable()
             byte_count = manifest.get_chunk_bytes(index)
             is_unchanged = stored_digests.get(entry.end_offset) == manifest.get_digest(index)
             if not (
                 is_unchanged and self._verify_stored_chunk(manifest, index, buffer[:byte_count])
             ):
                 self._write_chunk(index)
-                unsynced_bytes += byte_count
+                range_bytes += byte_count
             entry.end_offset += byte_count
             # A pin with a chunk serves the manifest, which a reused file does not have yet.
             if index != self._indexes[-1]:
                 self._pin.release_chunk(index)
-            if unsynced_bytes >= CHECKPOINT_SYNC_BYTES:
-                files.sync_data(self._descriptor)
-                unsynced_bytes = 0
+            if range_bytes >= CHECKPOINT_SYNC_BYTES:
+                ranges.append((range_start, entry.end_offset))
+                range_start, range_bytes = entry.end_offset, 0
+            if ranges and ranges[0][1] + lead_bytes <= entry.end_offset:
+                self._sync_range(*ranges.popleft())
+        while ranges:
+            self._wait_until_writable()
+            self._sync_range(*ranges.popleft())
         files.sync_data(self._descriptor)
+
+    def _wait_until_writable(self) -> None:
+        if not self._wait_for_disk():
+            raise self._create_eviction_error()
+
+    def _sync_range(self, start: int, stop: int) -> None:
+        if stop == self._entry.end_offset:
+            files.sync_data(self._descriptor)
+        else:
+            files.sync_range(self._descriptor, start, stop)
 
     def overwrite_file(self, header: bytes, stored_digests: dict[int, bytes]) -> None:
         """A crash leaves the old file, one without a valid header, or the complete new one."""

@@ -1,9 +1,11 @@
 """The versioned, checksummed envelope of all disk formats, and durable file operations."""
 
+import ctypes
 import errno
 import mmap
 import os
 import struct
+import sys
 import time
 import zlib
 from collections.abc import Callable, Iterator, Sequence
@@ -24,10 +26,12 @@ TRUNCATE_STEP_BYTES = 8 << 20
 READ_TIMEOUT_SECONDS = 3.0
 READ_RETRY_SECONDS = 0.25
 TRANSIENT_ERRNOS = frozenset({errno.EIO, errno.ESTALE, errno.ETIMEDOUT, errno.EAGAIN})
+_MS_SYNC = 4 if sys.platform == "linux" else 16
 _PREAMBLE = struct.Struct("<8sII16s")
 ENVELOPE_BYTES = _PREAMBLE.size + 4
 
 ResultT = TypeVar("ResultT")
+_libc = ctypes.CDLL(None, use_errno=True)
 
 
 def _sync_descriptor(operation: str, descriptor: int) -> None:
@@ -40,6 +44,22 @@ def _sync_descriptor(operation: str, descriptor: int) -> None:
 
 def sync_data(descriptor: int) -> None:
     _sync_descriptor("fdatasync", descriptor)
+
+
+def sync_range(descriptor: int, start: int, stop: int) -> None:
+    """Sync bytes `start` to `stop`, and leave the file's other pages dirty if possible."""
+    start -= start % mmap.ALLOCATIONGRANULARITY
+    try:
+        mapping = mmap.mmap(descriptor, stop - start, offset=start)
+    except (OSError, ValueError):  # The file system has no shared mappings, or the file shrank.
+        sync_data(descriptor)
+        return
+    with mapping:
+        # `mapping.flush` would hold the GIL, and `sync_file_range` skips the device's cache.
+        address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(mapping)))
+        if _libc.msync(address, ctypes.c_size_t(len(mapping)), _MS_SYNC):
+            code = ctypes.get_errno()
+            raise OSError(code, f"msync: {os.strerror(code)}")
 
 
 def encode_envelope(magic: bytes, payload: bytes) -> bytes:
