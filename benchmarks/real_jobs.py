@@ -11,8 +11,8 @@ MIB = 1 << 20
 SERVICE_WITHOUT_BACKOFF = (
     sys.executable,
     "-c",
-    "from epochfence import cli; from epochfence.quorum import removal; "
-    "removal.FAILURES_WITHOUT_BACKOFF += 1 << 30; cli.main()",
+    "from epochfence import cli; from epochfence.quorum.state import group; "
+    "group.FAILURES_WITHOUT_BACKOFF += 1 << 30; cli.main()",
     "serve",
 )
 """A few groups stand in for many, so their repeated failures must not count as flapping."""
