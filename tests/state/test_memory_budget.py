@@ -1,0 +1,57 @@
+"""A checkpoint keeps no more memory pinned than the pin reserve has."""
+
+import errno
+from contextlib import closing
+from itertools import pairwise
+
+import numpy as np
+import pytest
+from state.test_store import create_saved_shard, read_valid_chunks
+
+from epochfence.protocol.records import Stripe
+from epochfence.storage import DiskStore, files
+
+MIB = 1 << 20
+
+
+@pytest.fixture
+def pin():
+    shard = create_saved_shard({"a": np.arange(8 * MIB, dtype=np.int64)})
+    shard.reserve_pin_memory(3, update_bytes=10 * MIB)
+    return shard.pin_stripe(shard.position[1], Stripe(0, 3))
+
+
+def test_surplus_is_released_before_the_first_sync(pin, tmp_path, monkeypatch):
+    sync_range, ranges, pinned_bytes = files.sync_range, [], []
+
+    def record_sync(descriptor, start, stop):
+        ranges.append((start, stop))
+        pinned_bytes.append(sum(map(len, pin.chunks.values())))
+        sync_range(descriptor, start, stop)
+
+    monkeypatch.setattr(files, "sync_range", record_sync)
+    with closing(DiskStore(tmp_path)) as store:
+        store.write_checkpoint(pin, 0)
+    assert pinned_bytes[0] <= 12 * MIB
+    assert len(ranges) == 63 and {stop - start for start, stop in ranges} == {MIB}
+    assert all(first[1] == second[0] for first, second in pairwise(ranges))
+    with closing(DiskStore(tmp_path)) as store:
+        assert len(read_valid_chunks(store, pin.manifest.checksum)) == pin.manifest.chunk_count
+
+
+def test_failed_range_sync_removes_the_checkpoint(pin, tmp_path, monkeypatch):
+    monkeypatch.setattr(files._libc, "msync", lambda *_: -1)
+    with closing(DiskStore(tmp_path)) as store:
+        with pytest.raises(OSError, match="msync"):
+            store.write_checkpoint(pin, 0)
+        assert not store.find_stripe_files(pin.manifest.checksum)
+
+
+def test_file_system_without_mappings_gets_whole_syncs(pin, tmp_path, monkeypatch):
+    def refuse_mapping(*arguments, **options):
+        raise OSError(errno.ENODEV, "no mappings")
+
+    with closing(DiskStore(tmp_path)) as store:
+        monkeypatch.setattr(files.mmap, "mmap", refuse_mapping)
+        store.write_checkpoint(pin, 0)
+        assert len(read_valid_chunks(store, pin.manifest.checksum)) == pin.manifest.chunk_count
