@@ -5,8 +5,9 @@ import zlib
 import pytest
 
 from epochfence.errors import ProtocolError
+from epochfence.protocol.planning import plan_schedule
 from epochfence.protocol.records import EpochRecord, JobRecord, Schedule, Term, order_holders
-from epochfence.protocol.schedule import MAX_BATCH_COUNT, plan_schedule
+from epochfence.protocol.schedule import MAX_BATCH_COUNT
 from epochfence.protocol.service_messages import PackedProposal, Propose
 from epochfence.transport.framing import encode_frame
 from epochfence.transport.packing import pack_proposal, unpack_proposal

@@ -8,6 +8,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from epochfence.protocol.planning import plan_schedule
 from epochfence.protocol.records import Schedule
 from epochfence.protocol.schedule import (
     BatchPosition,
@@ -19,7 +20,6 @@ from epochfence.protocol.schedule import (
     get_batch_indexes,
     list_quarantined_batches,
     parse_batch_position,
-    plan_schedule,
     select_warmup_batch,
 )
 from epochfence.quorum.quarantine import ATTEMPT_COUNT, apply_faults

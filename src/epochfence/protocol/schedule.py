@@ -1,4 +1,4 @@
-"""Global batch indexes as a pure function of the epoch records.
+"""Global batch indexes as a pure function of the epoch records and their revisions.
 
 The first steps of a schedule are explicit rows, inherited from the previous epoch so that
 computed and prefetched batches stay valid. Later steps assign the pool, which is `returned`
@@ -6,8 +6,7 @@ followed by all integers from `next_index`, to `contributors` in order.
 """
 
 from bisect import bisect_left
-from collections.abc import Collection, Sequence
-from itertools import chain, count, pairwise, product
+from itertools import chain, count, pairwise
 
 from epochfence.protocol.records import FailedBatch, Record, Schedule
 
@@ -55,6 +54,12 @@ def _get_pool_entry(schedule: Schedule, offset: int) -> int:
 
 def _get_pool_offset(schedule: Schedule, step: int) -> int:
     return max(0, step - schedule.first_step - len(schedule.rows)) * len(schedule.contributors)
+
+
+def get_remaining_pool(schedule: Schedule, step: int) -> tuple[tuple[int, ...], int]:
+    """Return the `returned` and `next_index` that the steps before `step` leave."""
+    offset = _get_pool_offset(schedule, step)
+    return schedule.returned[offset:], schedule.next_index + max(0, offset - len(schedule.returned))
 
 
 def _find_row(schedule: Schedule, step: int) -> dict[int, int] | None:
@@ -107,16 +112,15 @@ def find_suspect(schedule: Schedule, batch_index: int | None) -> FailedBatch | N
 
 def find_pending_batches(schedule: Schedule, step: int) -> tuple[int, ...]:
     """Return the batches that the steps before `step` >= `first_step` have passed over."""
-    offset = _get_pool_offset(schedule, step)
+    returned, end_index = get_remaining_pool(schedule, step)
     unused_rows = schedule.rows[max(0, step - schedule.first_step) :]
     unused = sorted(
         chain(
-            schedule.returned[offset:],
+            returned,
             list_quarantined_batches(schedule),
             *(row.values() for row in unused_rows),
         )
     )
-    end_index = schedule.next_index + max(0, offset - len(schedule.returned))
     while unused and unused[-1] == end_index - 1:
         end_index = unused.pop()
     return tuple(unused)
@@ -127,117 +131,3 @@ def select_warmup_batch(schedule: Schedule, step: int) -> int:
     failed = (batch.batch_index for batch in (*schedule.suspects, *schedule.quarantined))
     excluded = {*find_pending_batches(schedule, step), *failed}
     return next(index for index in count() if index not in excluded)
-
-
-def _place_suspect(
-    rows: list[dict[int, int]],
-    contributors: list[int],
-    suspect: FailedBatch,
-    first_row: int,
-    suspects: Collection[int],
-) -> bool:
-    """Assign `suspect` to a group on which it has failed least, in a new row if necessary."""
-    fewest = min(map(suspect.groups.count, contributors))
-    candidates = [group for group in contributors if suspect.groups.count(group) == fewest]
-    for index, group in product(range(first_row, MAX_SUSPECT_ROW_COUNT), candidates):
-        rows += [{} for _ in range(len(rows), index + 1)]
-        # A crash in a speculative computation may be attributed to the group's previous batch.
-        neighbors = (row.get(group) for row in rows[max(0, index - 1) : index + 2])
-        if group not in rows[index] and not any(batch in suspects for batch in neighbors):
-            rows[index][group] = suspect.batch_index
-            return True
-    return False
-
-
-def plan_schedule(
-    previous: Schedule,
-    first_step: int,
-    groups: Sequence[int],
-    *,
-    lookahead: int,
-    min_contributors: int = 1,
-    contributor_limit: int | None = None,
-    admitted: Collection[int] = (),
-    rejected: Collection[int] = (),
-    is_first_row_fixed: bool = False,
-    requeued: Collection[int] = (),
-) -> Schedule:
-    """Return the schedule of an epoch of `groups` whose first unsaved step is `first_step`.
-
-    A group that has no batch in `first_step` gets one only if fewer than `min_contributors` have,
-    or if `contributor_limit` asks for a full step. `rejected` groups return their batch of
-    `first_step`, because its gradient was not finite. `previous` has the new suspects and
-    quarantined batches, and `requeued` batches leave its quarantine.
-    """
-    row_count = max(lookahead, previous.first_step + len(previous.rows) - first_step)
-    old_rows = [get_batch_indexes(previous, first_step + index) for index in range(row_count)]
-    offset = _get_pool_offset(previous, first_step + row_count)
-    next_index = previous.next_index + max(0, offset - len(previous.returned))
-
-    continuing = set(groups).difference(admitted)
-    contributing = continuing.intersection(previous.contributors)
-    by_preference = sorted(
-        groups, key=lambda g: (g in rejected, g not in contributing, g not in continuing, g)
-    )
-    contributors = sorted(by_preference[:contributor_limit])
-    retaining = continuing.intersection(contributors)
-
-    returned = list(previous.returned[offset:])
-    rejected_batches = []
-    rows = []
-    for index, old_row in enumerate(old_rows):
-        row = {}
-        for group, batch_index in old_row.items():
-            if index == 0 and is_first_row_fixed:
-                row[group] = batch_index
-            elif index == 0 and group in rejected:
-                rejected_batches.append(batch_index)
-            elif group in retaining:
-                row[group] = batch_index
-            else:
-                returned.append(batch_index)
-        rows.append(row)
-
-    quarantined = tuple(b for b in previous.quarantined if b.batch_index not in requeued)
-    unassigned = {*returned, *rejected_batches, *requeued} - {b.batch_index for b in quarantined}
-    scheduled = unassigned.union(*(row.values() for row in rows))
-    suspects = {b.batch_index: b for b in previous.suspects if b.batch_index in scheduled}
-    is_first_row_closed = is_first_row_fixed or (
-        len(rows[0]) >= min_contributors and contributor_limit is None
-    )
-    for suspect in [suspects[index] for index in sorted(unassigned.intersection(suspects))]:
-        # A crash in the speculative computation of row 1 would keep row 0 from being saved.
-        first_row = 2 * (is_first_row_closed or suspect.step >= first_step)
-        # Beside a tiny gradient, every replacement for this batch would be an outlier too.
-        is_outlier = suspect.fault == "outlier" and suspect.batch_index in rejected_batches
-        if (suspect.is_blocking and not is_first_row_fixed) or (
-            is_outlier and not is_first_row_closed
-        ):
-            avoided = suspect.groups[-1] if is_outlier else None
-            group = min(contributors, key=lambda g: (g == avoided, g in rows[0]))
-            unassigned.update([rows[0][group]] if group in rows[0] else [])
-            rows[0][group] = suspect.batch_index
-        elif not _place_suspect(rows, contributors, suspect, first_row, suspects):
-            continue
-        unassigned.remove(suspect.batch_index)
-
-    # Failed batches are assigned last, so that the refilled first step gets other data.
-    deferred = unassigned.intersection([*rejected_batches, *suspects])
-    fresh_indexes = count(next_index)
-    remaining = iter(sorted(unassigned - deferred))
-    pool = chain(remaining, fresh_indexes)
-    for index, row in enumerate(rows):
-        if index == 0 and is_first_row_closed:
-            continue
-        for group in contributors:
-            if group not in row:
-                row[group] = next(pool)
-    return Schedule(
-        first_step,
-        tuple(rows),
-        tuple(contributors),
-        (*remaining, *sorted(deferred)),
-        next(fresh_indexes),
-        tuple(suspects.values()),
-        quarantined,
-    )

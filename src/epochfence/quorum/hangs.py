@@ -66,6 +66,24 @@ def _is_late(state: JobState, group: Group, slowest_seconds: float) -> bool:
     return heartbeat.busy_seconds > max(LATE_SECONDS, usual_seconds, suspicion.tolerated_seconds)
 
 
+def _find_hung_batches(state: JobState) -> set[int]:
+    """Return the batches on which a group has exceeded the progress timeout."""
+    suspects = state.schedule.suspects if state.epoch else ()
+    recorded = {batch.batch_index for batch in suspects if batch.fault == "hung"}
+    return recorded.union(state.suspicion.list_hung_batches())
+
+
+def _remove_repeated_hangs(state: JobState, waiting: set[int], hung_batches: set[int]) -> None:
+    """A group that is late on one of `hung_batches` is hung, however few groups wait or remain."""
+    excluded = waiting | state.attempt.tally.acknowledgers | state.suspicion.suspects
+    for group_id, index in get_batch_indexes(state.schedule, state.saved_step + 1).items():
+        group = state.groups[group_id]
+        if index not in hung_batches or group_id in excluded or not group.is_member:
+            continue
+        if not state.is_extended(group) and _is_late(state, group, _get_slowest_computation(state)):
+            _remove_busy_group(state, group, _get_busy_seconds(state, group), Role.HUNG)
+
+
 def _remove_blocking_groups(state: JobState, members: list[Group], waiting: set[int]) -> None:
     timeout = state.settings.progress_timeout
     blocking = _find_blocking_groups(state, members, waiting)
@@ -83,14 +101,22 @@ def _remove_blocking_groups(state: JobState, members: list[Group], waiting: set[
 
 def _remove_busy_group(state: JobState, group: Group, seconds: float, role: Role) -> None:
     cause = f"made no progress on step {state.saved_step + 1} for {round(seconds, 1):g} s"
-    is_failed_attempt = role is Role.HUNG
-    if role is Role.LATE and state.epoch:
-        # A slow batch is no bad batch, so this counts only once another group has hung on it.
+    if role is Role.LATE:
+        # A slow batch is no bad batch, so this attempt counts only once the group is hung.
         batch_index = get_batch_index(state.schedule, state.saved_step + 1, group.id)
         state.suspicion.record_late_batch(group.id, batch_index)
-        is_failed_attempt = bool(state.suspicion.list_hung_groups(batch_index))
-    is_excused = is_failed_attempt and record_fault(state, group, "hung")
+    is_excused = role is Role.HUNG and record_fault(state, group, "hung")
     remove_member(state, group, cause, is_excused=is_excused, role=role)
+
+
+def _get_first_computation_limit(state: JobState) -> float:
+    """After a hang in this step, another hang is likelier than a much slower compilation."""
+    suspicion, suspects = state.suspicion, state.schedule.suspects if state.epoch else ()
+    has_hung = any(batch.fault == "hung" and batch.step > state.saved_step for batch in suspects)
+    if not (has_hung and suspicion.first_computation_seconds):
+        return FIRST_COMPUTATION_SECONDS
+    factor = suspicion.job_hang_factor * JOB_HANG_COMPUTATION_COUNT
+    return min(factor * suspicion.first_computation_seconds, FIRST_COMPUTATION_SECONDS)
 
 
 def _remove_hung_majority(state: JobState, members: list[Group]) -> None:
@@ -100,7 +126,7 @@ def _remove_hung_majority(state: JobState, members: list[Group]) -> None:
         state.settings.progress_timeout + JOB_HANG_MARGIN_SECONDS,
         JOB_HANG_COMPUTATION_COUNT * _get_slowest_computation(state),
     )
-    first_limit = max(limit, FIRST_COMPUTATION_SECONDS)
+    first_limit = max(limit, _get_first_computation_limit(state))
     shares = {
         group: _get_busy_seconds(state, group)
         / (limit if group.session.gradient_layouts else first_limit)
@@ -115,16 +141,19 @@ def _remove_hung_majority(state: JobState, members: list[Group]) -> None:
 
 
 def remove_hung_groups(state: JobState, members: list[Group], waiting: set[int]) -> None:
+    hung_batches = _find_hung_batches(state)
     for group in state.groups:
-        if (
-            group.role is Role.LATE
-            and _get_busy_seconds(state, group) > state.settings.progress_timeout
+        if group.role is Role.LATE and (
+            _get_busy_seconds(state, group) > state.settings.progress_timeout
+            or state.suspicion.get_late_batch(group.id) in hung_batches
         ):
             group.mark_hung()
             state.suspicion.confirm_hang(group.id)
     for group in map(state.groups.__getitem__, state.suspicion.suspects):
         if state.get_silence(group) > state.settings.heartbeat_timeout:
             group.reset_blocking_timer()  # The duration of a partition is no evidence of a hang.
+    if hung_batches and members and not state.change.causes and state.change.hold is None:
+        _remove_repeated_hangs(state, waiting, hung_batches)
     if members and not state.change.causes and state.change.hold is None:
         _remove_blocking_groups(state, members, waiting)
     commit_times = state.history.commit_times

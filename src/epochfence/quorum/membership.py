@@ -5,6 +5,7 @@ from collections.abc import Collection
 
 from msgspec.structs import replace
 
+from epochfence.protocol.planning import plan_schedule
 from epochfence.protocol.records import (
     STRIPE_COPY_COUNT,
     EpochRecord,
@@ -14,7 +15,6 @@ from epochfence.protocol.records import (
 from epochfence.protocol.schedule import (
     create_initial_schedule,
     parse_batch_position,
-    plan_schedule,
 )
 from epochfence.protocol.service_messages import Directive, Propose
 from epochfence.quorum import adoption, quarantine, transfers

@@ -50,6 +50,8 @@ def record_fault(state: JobState, group: Group, fault: BatchFault) -> bool:
 def apply_faults(state: JobState, schedule: Schedule, step: int, group_count: int) -> Schedule:
     """Return `schedule` with a failed attempt on the batch that each failed group has in `step`."""
     suspects = {batch.batch_index: batch for batch in schedule.suspects}
+    for hung_index, hung_groups in state.suspicion.list_hung_batches().items():
+        suspects.setdefault(hung_index, FailedBatch(hung_index, hung_groups, step - 1, "hung"))
     if sum(batch.step == step for batch in suspects.values()) > max(
         MIN_SUSPECTS_PER_STEP, 4 * group_count
     ):
@@ -71,10 +73,7 @@ def apply_faults(state: JobState, schedule: Schedule, step: int, group_count: in
         # An attempt is evidence against its batch only if other batches complete that step.
         if previous and previous.step >= step:
             continue
-        groups = (
-            *(previous.groups if previous else state.suspicion.list_hung_groups(index)),
-            group,
-        )
+        groups = (*(previous.groups if previous else ()), group)
         batch = suspects[index] = FailedBatch(index, groups, step, fault)
         is_diverse = len(set(groups)) >= required_group_count
         if len(groups) < ATTEMPT_COUNT * (1 if is_diverse else 2):

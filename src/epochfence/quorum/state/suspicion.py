@@ -21,6 +21,8 @@ class Suspicion:
         """Twice the longest delay after which a late group woke up."""
         self.job_hang_factor = 1.0
         """Doubles with each restart of a hung majority, in case the job was only slow."""
+        self.first_computation_seconds = 0.0
+        """The longest first computation that a group has acknowledged in this term."""
         self._late_batches: dict[int, int | None] = {}
         """By group, the batch of its last exclusion as late."""
         self._hung_batches: dict[int, int] = {}
@@ -38,18 +40,28 @@ class Suspicion:
         self.job_hang_factor = 1.0
         self.timeout_factor = max(1.0, TIMEOUT_DECAY * self.timeout_factor)
 
+    def record_first_computation(self, seconds: float) -> None:
+        self.first_computation_seconds = max(self.first_computation_seconds, seconds)
+
     def record_false_exclusion(self, busy_seconds: float) -> None:
         self.tolerated_seconds = max(self.tolerated_seconds, 2 * busy_seconds)
 
     def record_late_batch(self, group: int, batch_index: int | None) -> None:
         self._late_batches[group] = batch_index
 
+    def get_late_batch(self, group: int) -> int | None:
+        return self._late_batches.get(group)
+
     def confirm_hang(self, group: int) -> None:
         if (batch_index := self._late_batches.pop(group, None)) is not None:
             self._hung_batches[group] = batch_index
 
-    def list_hung_groups(self, batch_index: int | None) -> tuple[int, ...]:
-        return tuple(group for group, index in self._hung_batches.items() if index == batch_index)
+    def list_hung_batches(self) -> dict[int, tuple[int, ...]]:
+        """Return, by batch, the late groups whose hang on it is confirmed."""
+        groups: dict[int, tuple[int, ...]] = {}
+        for group, index in self._hung_batches.items():
+            groups[index] = (*groups.get(index, ()), group)
+        return groups
 
     def forget_hangs(self, batch_indexes: set[int]) -> None:
         self._hung_batches = {g: i for g, i in self._hung_batches.items() if i not in batch_indexes}

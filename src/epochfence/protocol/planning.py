@@ -1,0 +1,160 @@
+"""Derives the next schedule from the previous one."""
+
+from collections.abc import Collection, Sequence
+from itertools import chain, count, product
+
+from epochfence.protocol.records import FailedBatch, Schedule
+from epochfence.protocol.schedule import get_batch_indexes, get_remaining_pool
+
+MAX_SUSPECT_ROW_COUNT = 64
+DEFERRED_ROW_INDEX = 2
+"""A crash in the speculative computation of row 1 would keep row 0 from being saved."""
+
+
+class _Assignment:
+    """The explicit rows of a schedule under construction, and the issued batches outside them."""
+
+    def __init__(
+        self, previous: Schedule, first_step: int, lookahead: int, contributors: list[int]
+    ) -> None:
+        end_step = max(first_step + lookahead, previous.first_step + len(previous.rows))
+        self.rows = [get_batch_indexes(previous, step) for step in range(first_step, end_step)]
+        returned, self._next_index = get_remaining_pool(previous, end_step)
+        self.unassigned = set(returned)
+        self._contributors = contributors
+
+    def return_batches(self, row_index: int, groups: Collection[int]) -> set[int]:
+        row = self.rows[row_index]
+        batch_indexes = {row.pop(group) for group in groups if group in row}
+        self.unassigned |= batch_indexes
+        return batch_indexes
+
+    def _assign_batch(self, row_index: int, group: int, batch_index: int) -> None:
+        self.return_batches(row_index, [group])
+        self.unassigned.remove(batch_index)
+        self.rows[row_index][group] = batch_index
+
+    def assign_to_first_row(self, batch_index: int, avoided_group: int | None) -> None:
+        """Displaces another batch if the row is full."""
+        group = min(self._contributors, key=lambda g: (g == avoided_group, g in self.rows[0]))
+        self._assign_batch(0, group, batch_index)
+
+    def assign_suspect(
+        self, suspect: FailedBatch, first_row_index: int, suspects: Collection[int]
+    ) -> None:
+        """Assign `suspect` to a group on which it has failed least, in a new row if necessary."""
+        rows, fewest = self.rows, min(map(suspect.groups.count, self._contributors))
+        candidates = [g for g in self._contributors if suspect.groups.count(g) == fewest]
+        for index, group in product(range(first_row_index, MAX_SUSPECT_ROW_COUNT), candidates):
+            rows += [{} for _ in range(len(rows), index + 1)]
+            # A crash in a speculative computation may be attributed to the group's previous batch.
+            neighbors = (row.get(group) for row in rows[max(0, index - 1) : index + 2])
+            if group not in rows[index] and not any(batch in suspects for batch in neighbors):
+                self._assign_batch(index, group, suspect.batch_index)
+                return
+
+    def fill_first_row_with_new_batches(self) -> None:
+        for group in sorted(set(self._contributors).difference(self.rows[0])):
+            self.rows[0][group] = self._next_index
+            self._next_index += 1
+
+    def fill_rows(self, first_row_index: int, failed: set[int]) -> tuple[tuple[int, ...], int]:
+        """Give every contributor a batch that has not `failed`. Return the remaining pool."""
+        remaining, fresh_indexes = iter(sorted(self.unassigned - failed)), count(self._next_index)
+        pool = chain(remaining, fresh_indexes)
+        for row, group in product(self.rows[first_row_index:], self._contributors):
+            if group not in row:
+                row[group] = next(pool)
+        return (*remaining, *sorted(self.unassigned & failed)), next(fresh_indexes)
+
+
+def _select_contributors(
+    previous: Schedule,
+    groups: Sequence[int],
+    continuing: set[int],
+    rejected: Collection[int],
+    limit: int | None,
+) -> list[int]:
+    contributing = continuing.intersection(previous.contributors)
+    by_preference = sorted(
+        groups, key=lambda g: (g in rejected, g not in contributing, g not in continuing, g)
+    )
+    return sorted(by_preference[:limit])
+
+
+def _assign_suspects(
+    assignment: _Assignment,
+    suspects: dict[int, FailedBatch],
+    first_step: int,
+    rejected_batches: set[int],
+    *,
+    is_first_row_fixed: bool,
+    is_first_row_open: bool,
+) -> None:
+    for index in sorted(assignment.unassigned.intersection(suspects)):
+        suspect = suspects[index]
+        # Beside a tiny gradient, every replacement for this batch would be an outlier too.
+        is_outlier = suspect.fault == "outlier" and index in rejected_batches
+        if (suspect.is_blocking and not is_first_row_fixed) or (is_outlier and is_first_row_open):
+            assignment.assign_to_first_row(index, suspect.groups[-1] if is_outlier else None)
+            continue
+        # Row 0 may be a process's first computation, in which a hang looks like a compilation.
+        is_immediate = is_first_row_open and suspect.step < first_step and suspect.fault != "hung"
+        assignment.assign_suspect(suspect, 0 if is_immediate else DEFERRED_ROW_INDEX, suspects)
+
+
+def plan_schedule(
+    previous: Schedule,
+    first_step: int,
+    groups: Sequence[int],
+    *,
+    lookahead: int,
+    min_contributors: int = 1,
+    contributor_limit: int | None = None,
+    admitted: Collection[int] = (),
+    rejected: Collection[int] = (),
+    is_first_row_fixed: bool = False,
+    requeued: Collection[int] = (),
+) -> Schedule:
+    """Return the schedule of an epoch of `groups` whose first unsaved step is `first_step`.
+
+    A group that has no batch in `first_step` gets one only if fewer than `min_contributors` have,
+    or if `contributor_limit` asks for a full step. `rejected` groups return their batch of
+    `first_step`, because its gradient was rejected. `previous` has the new suspects and
+    quarantined batches, and `requeued` batches leave its quarantine.
+    """
+    continuing = set(groups).difference(admitted)
+    contributors = _select_contributors(previous, groups, continuing, rejected, contributor_limit)
+    retaining = continuing.intersection(contributors)
+    quarantined = tuple(b for b in previous.quarantined if b.batch_index not in requeued)
+
+    assignment = _Assignment(previous, first_step, lookahead, contributors)
+    rejected_batches = assignment.return_batches(0, () if is_first_row_fixed else rejected)
+    for index in range(int(is_first_row_fixed), len(assignment.rows)):
+        assignment.return_batches(index, assignment.rows[index].keys() - retaining)
+    assignment.unassigned.update(requeued)
+    assignment.unassigned.difference_update(batch.batch_index for batch in quarantined)
+
+    scheduled = assignment.unassigned.union(*(row.values() for row in assignment.rows))
+    suspects = {b.batch_index: b for b in previous.suspects if b.batch_index in scheduled}
+    is_first_row_open = not is_first_row_fixed and (
+        len(assignment.rows[0]) < min_contributors or contributor_limit is not None
+    )
+    _assign_suspects(
+        assignment,
+        suspects,
+        first_step,
+        rejected_batches,
+        is_first_row_fixed=is_first_row_fixed,
+        is_first_row_open=is_first_row_open,
+    )
+    if is_first_row_open and any(
+        (b.fault, b.step) == ("hung", first_step) for b in suspects.values()
+    ):
+        # Bad batches are often adjacent, and the returned ones follow the one that has hung.
+        assignment.fill_first_row_with_new_batches()
+    pool = assignment.fill_rows(0 if is_first_row_open else 1, rejected_batches.union(suspects))
+    rows = tuple(assignment.rows)
+    return Schedule(
+        first_step, rows, tuple(contributors), *pool, tuple(suspects.values()), quarantined
+    )
