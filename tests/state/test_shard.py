@@ -184,6 +184,21 @@ def test_pins_hold_at_most_one_shard(monkeypatch):
     assert [bool(pin.chunks) for pin in pins] == [False, True]
 
 
+@pytest.mark.parametrize("old_step", [0, 3])
+def test_chunk_that_is_corrupted_after_its_receipt_is_staged_again(old_step):
+    state, source = {"a": np.zeros(100_000)}, save_shard({"a": np.ones(100_000)})
+    shard = Shard(state)
+    shard.save_step(shard.compute_manifest(), old_step)
+    old_checksum = shard.position[1]
+    staging = stage_state(shard, source)
+    staging.targets[2][0] ^= 1
+    assert not shard.install_staging(staging, 5)
+    assert shard.position == (old_step, old_checksum if old_step else "")
+    retry = shard.begin_staging(staging.manifest, lambda: False)
+    assert set(range(len(retry.targets))) - retry.chunks.keys() == {2}
+    assert shard.install_staging(stage_state(shard, source), 5) and (state["a"] == 1).all()
+
+
 def test_staging_leaves_the_position_valid_and_is_revoked_by_a_save():
     state = {"a": np.zeros(100_000)}
     shard = save_shard(state)

@@ -292,6 +292,8 @@ class HealSession:
         self._fetcher.fetch_state(staging, step, scope)
         history.resolve_base(step, manifest.checksum, scope)
         if not self._mutate_state(lambda: self._shard.install_staging(staging, step), scope):
+            if not self._shard.position[1]:
+                self._report_position(self._shard.position)
             raise DownloadCancelledError
         self._staging, self._verified_bytes = None, manifest.byte_count
         self._report_position((step, manifest.checksum))

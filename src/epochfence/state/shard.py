@@ -198,15 +198,23 @@ class Shard:
             return self._saved.begin_staging(manifest)
 
     def install_staging(self, staging: Staging, step: int) -> bool:
-        """Verify `staging` and copy it to the live arrays. Returns False if it is incomplete."""
+        """Copy `staging` to the live arrays and verify them. Returns False if it is incomplete.
+
+        A chunk that became corrupt after its receipt is discarded. The position survives that,
+        unless it is an initial state that `step` has superseded, which is not worth another pass.
+        """
         with self._lock:
             if self._saved.content is not staging:
                 return False
             staging.revoke_writers()
-            if staging.discard_corrupt_chunks() or not staging.is_complete:
+            if not self.position[0] <= 0 < step:
+                staging.discard_corrupt_chunks()
+            if not staging.is_complete:
                 return False
             self.invalidate_position()
             if self._layout.load_bytes(self._saved.data).checksum != staging.manifest.checksum:
+                if staging.discard_corrupt_chunks():
+                    return False
                 raise ConfigurationError(
                     f"the state arrays differ from state {staging.manifest.checksum} after a copy "
                     "of it; they overlap differently than its source's, or a thread writes them"
