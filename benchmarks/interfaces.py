@@ -29,6 +29,7 @@ CASES = {
     "small": (16, 1 << 14),
     "tiny": (4000, 64),
     "many": (40_000, 16),
+    "few": (4, 160_000),
     "large": (32, 1 << 20),
     "huge": (1, 1 << 25),
 }
@@ -65,6 +66,22 @@ class NumpyWorkload:
 
     def get_weight(self) -> float:
         return float(self.weights["w0"][-1])
+
+
+class CoreWorkload(NumpyWorkload):
+    """Submits the same arrays in each step and changes one tensor in 200, which is nearly free."""
+
+    def __init__(self, tensor_count: int, element_count: int) -> None:
+        super().__init__(tensor_count, element_count)
+        super().compute_gradients()
+        self.state, self._changed_names = self.weights, list(self.weights)[::200]
+
+    def compute_gradients(self) -> None:
+        pass
+
+    def apply_update(self, state: dict[str, Array], gradients: dict[str, Array], _: int) -> None:
+        for name in self._changed_names:
+            state[name] -= 0.01 * gradients[name]
 
 
 class TorchWorkload:
@@ -119,6 +136,9 @@ class TorchWorkload:
         return self.parameters[0][-1].item()
 
 
+WORKLOADS: dict[str, Any] = {"core": CoreWorkload, "numpy": NumpyWorkload, "torch": TorchWorkload}
+
+
 def time_steps(
     steps: Iterable[object], workload: Any, run_update: Callable[[], None], compute_ms: float
 ) -> list[tuple[float, float]]:
@@ -136,7 +156,7 @@ def measure_loop(
     interface: str, case: str, loop: str, step_count: int, compute_ms: float
 ) -> tuple[dict[str, float], float]:
     """Return the timings in milliseconds, and a final weight."""
-    workload = (NumpyWorkload if interface == "numpy" else TorchWorkload)(*CASES[case])
+    workload = WORKLOADS[interface](*CASES[case])
     step_count += WARM_UP_STEP_COUNT + 1
     seconds = {}
     if loop == "replica":
@@ -156,7 +176,7 @@ def measure_loop(
                 seconds["export_ms"] = time.perf_counter() - export_started_at
     else:
         is_plain = loop == "plain"
-        run_update = workload.run_plain_update if is_plain else workload.create_adapter_update()  # type: ignore[union-attr]
+        run_update = workload.run_plain_update if is_plain else workload.create_adapter_update()
         start_times = time_steps(range(step_count), workload, run_update, compute_ms)
     means = np.diff(start_times[WARM_UP_STEP_COUNT:], axis=0).mean(axis=0).tolist()
     seconds[f"{loop}_step_ms"], seconds[f"{loop}_cpu_ms"] = means
@@ -189,7 +209,7 @@ def measure_case(interface: str, case: str, arguments: argparse.Namespace) -> di
 
 def run_benchmark() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    interfaces = ["numpy", "torch"]
+    interfaces = list(WORKLOADS)
     parser.add_argument("--interfaces", nargs="+", choices=interfaces, default=interfaces)
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
     parser.add_argument("--steps", type=int, default=12)

@@ -3,6 +3,8 @@
 from collections.abc import Mapping
 from operator import is_
 
+from epochfence.state._small_tensors import match_entries
+
 
 class Bindings:
     """The keys and values that `mapping` has at construction."""
@@ -13,4 +15,6 @@ class Bindings:
     def is_unchanged(self) -> bool:
         """Return whether the mapping has the same entries in the same order."""
         mapping = self._mapping
+        if type(mapping) is dict and match_entries(mapping, self._keys, self._values):
+            return True
         return list(mapping) == self._keys and all(map(is_, mapping.values(), self._values))

@@ -3,16 +3,15 @@
 import math
 import re
 from collections.abc import Collection, Iterable, Mapping
-from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cache
 from itertools import groupby
-from operator import attrgetter, eq
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from epochfence.errors import ConfigurationError
+from epochfence.state._small_tensors import join_arrays, match_arrays
 from epochfence.state.encodings import Dtype, Encoding, find_magnitude
 from epochfence.state.layout import copy_elements, group_small_items
 from epochfence.state.manifest import ChunkSet, Manifest, TensorSpec, choose_chunk_bytes
@@ -112,14 +111,13 @@ class _Run(NamedTuple):
     """One piece, or several small whole tensors that need no conversion."""
 
     pieces: list[_Piece]
-    names: list[str]
+    names: tuple[str, ...]
     destination: memoryview
 
     def store_arrays(self, arrays: Mapping[str, Any]) -> None:
-        if len(self.names) > 1:
-            with suppress(TypeError):  # `join` refuses an array that is not C-contiguous.
-                self.destination[:] = b"".join(map(arrays.__getitem__, self.names))
-                return
+        # `join_arrays` returns False for an array that is not C-contiguous.
+        if len(self.names) > 1 and join_arrays(arrays, self.names, self.destination):
+            return
         for name, start, destination in self.pieces:
             array = arrays[name]
             if destination.size == array.size:
@@ -139,16 +137,9 @@ class _Block:
 class _Plan:
     """What a submission with one sequence of names must contain, and how it is copied."""
 
-    shapes: list[tuple[int, ...]]
-    dtypes: list[Dtype]
+    shapes: tuple[tuple[int, ...], ...]
+    dtypes: tuple[Dtype, ...]
     blocks: list[_Block]
-
-    def matches_arrays(self, arrays: list[Array]) -> bool:
-        return (
-            list(map(type, arrays)).count(np.ndarray) == len(arrays)
-            and list(map(attrgetter("dtype"), arrays)) == self.dtypes
-            and all(map(eq, map(attrgetter("shape"), arrays), self.shapes))
-        )
 
 
 class GradientBuffer:
@@ -201,7 +192,7 @@ class GradientBuffer:
         """Return `gradients` as arrays. Raises ConfigurationError unless the layout has each."""
         arrays = dict(gradients)
         plan = self._plans.get(tuple(arrays))
-        if plan and plan.matches_arrays(list(arrays.values())):
+        if plan and match_arrays(tuple(arrays.values()), plan.shapes, plan.dtypes):
             return arrays
         arrays = {name: np.asarray(value) for name, value in arrays.items()}
         for name, array in arrays.items():
@@ -237,7 +228,9 @@ class GradientBuffer:
             data = self._get_values(block).view(np.uint8).data
             for pieces in group_small_items(block.pieces, self._count_joinable_bytes):
                 byte_count = sum(destination.nbytes for _, _, destination in pieces)
-                block.runs.append(_Run(pieces, [name for name, _, _ in pieces], data[:byte_count]))
+                block.runs.append(
+                    _Run(pieces, tuple(piece[0] for piece in pieces), data[:byte_count])
+                )
                 data = data[byte_count:]
         return blocks
 
@@ -256,7 +249,9 @@ class GradientBuffer:
             if self._planned_tensor_count + len(names) > MAX_PLANS_PER_TENSOR * len(self._slots):
                 self._plans, self._planned_tensor_count = {}, 0
             slots = [self._slots[name] for name in names]
-            shapes, dtypes = [s.shape for s in slots], [s.submitted_dtype for s in slots]
+            distinct_shapes = {slot.shape: slot.shape for slot in slots}  # These stay in the cache.
+            shapes = tuple(distinct_shapes[slot.shape] for slot in slots)
+            dtypes = tuple(slot.submitted_dtype for slot in slots)
             plan = self._plans[names] = _Plan(shapes, dtypes, self._plan_blocks(names))
             self._planned_tensor_count += len(names)
         return plan
