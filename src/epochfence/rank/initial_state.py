@@ -6,6 +6,7 @@ If that happens to every group, no whole state would be left to become step 0.
 
 from collections.abc import Mapping
 
+from epochfence.errors import RefusedError
 from epochfence.state import Shard
 from epochfence.state.memory import Array
 
@@ -33,7 +34,14 @@ class InitialState:
         self._copies = {}
 
     def restore_copy(self) -> None:
-        if self.is_replaced and (copies := self._copies):
-            for name, copy in copies.items():
-                self._state[name][...] = copy
-            self._shard.save_initial_state()
+        """Raises RefusedError if only a new process can recreate the initial state."""
+        if not self.is_replaced:
+            return
+        if not (copies := self._copies):
+            raise RefusedError(
+                "the job has abandoned its step 0 and needs an initial state, which this process "
+                "has overwritten; restart it"
+            )
+        for name, copy in copies.items():
+            self._state[name][...] = copy
+        self._shard.save_initial_state()

@@ -14,6 +14,7 @@ from epochfence.rank.machine import RankMachine
 from epochfence.rank.runner import RankRunner
 from epochfence.rank.trainer_queue import TrainerQueue
 from epochfence.testing.simulator import data_model
+from epochfence.testing.simulator.invariants import InvariantError
 from epochfence.testing.simulator.leader import LeaderShell
 from epochfence.testing.simulator.peers import HealModel, ReduceModel
 from epochfence.testing.simulator.world import Endpoint, Process, connect_processes
@@ -314,9 +315,17 @@ class MemberProcess(Process):
 
         self.schedule_action(self.world.draw_delay() + self.world.random.random() / 3, finish_write)
 
+    def _exit_for_initial_state(self) -> None:
+        if not self.job.operator.has_forced_recovery:
+            raise InvariantError("P6", f"{self.name} must restart without a forced recovery")
+        self.kill()
+
     def _restore_state(self, effect: work.RestoreState) -> None:
         if effect.restores_initial_state and not self._is_step_zero_saved:
             self.saved_state, self.saved_step = self._initial_state, 0
+        elif effect.restores_initial_state and self.saved_state != self._initial_state:
+            self.schedule_action(self.world.draw_delay(), self._exit_for_initial_state)
+            return
         self._finish_verification()
         self.state, self.has_corrupt_optimizer = self.saved_state, False
         is_copied = self.state != self._initial_state

@@ -22,6 +22,8 @@ class Operator(Process):
         self._job = job
         self.drain_results: list[CommandResult] = []
         self.forced_recovery_count = 0
+        self.has_forced_recovery = False
+        """The command was sent, although its answer may be lost."""
         self.has_lost_groups = False
         """Groups that a proof may need are permanently lost."""
 
@@ -57,6 +59,7 @@ class Operator(Process):
         def count_result(result: CommandResult) -> None:
             self.forced_recovery_count += result.is_successful and result.risk is not None
 
+        self.has_forced_recovery = True
         self._job.invariants.permit_forced_recovery()
         self._job.reductions.clear()  # The numbers of abandoned epochs may be used again.
         self._send_command(service, Recover(True, accepted_risk), count_result)
@@ -77,14 +80,6 @@ class Operator(Process):
         if is_required and service in services[:1] and not any(s.machine.state for s in services):
             self._send_command(service, Recover(take_over=True), lambda _: None)
 
-    def _restart_trained_groups(self, service: ServiceProcess) -> None:
-        """After a forced return to step 0, only new processes have an initial state."""
-        job, state = self._job, service.machine.state
-        is_forced = self.forced_recovery_count and job.invariants.tolerated_disk_loss_count < 0
-        if is_forced and state and state.is_recovered and state.head is None:
-            for member in list(job.iter_members()):
-                member.kill()
-
     def resolve_stall(self, service: ServiceProcess) -> None:
         """Intervene only if the stall is one of the documented limits that require it."""
 
@@ -98,5 +93,4 @@ class Operator(Process):
             if result.risk and is_required:
                 self.force_recovery(service, result.risk)
 
-        self._restart_trained_groups(service)
         self._send_command(service, Recover(), handle_diagnosis)
