@@ -1,52 +1,116 @@
-"""The pacing rate follows the link, and only a backlog counts as a measurement."""
+"""Windows follow the link, and an abort on a slow link leaves few bytes to send."""
 
 import socket
 import time
-from contextlib import suppress
+from contextlib import closing
 
 import pytest
+from collective.cluster import Cluster, Round, wait_until
+from collective.relay import Relay
+from xxhash import xxh3_64_intdigest
 
-from epochfence.collective.pacing import DeliveryMeter, Flow, RateController
+from epochfence.collective import Topology, Tuning
+from epochfence.collective.connection import PayloadState, PeerConnection
+from epochfence.collective.frames import Header, Kind, encode_header
+from epochfence.collective.pacing import ReceiveMeter, compute_flow_limits
+from epochfence.errors import ProtocolError
 
-
-def run_operations(controller, link_rate, count):
-    """An overloaded link loses 3% to retransmissions."""
-    for _ in range(count):
-        is_paced = controller.rate and controller.rate <= link_rate
-        controller.update_rate(controller.rate if is_paced else 0.97 * link_rate)
-
-
-@pytest.mark.parametrize("later_rate", [30, 100, 1000])
-def test_rate_follows_a_link_that_changes(later_rate):
-    controller = RateController()
-    run_operations(controller, 100, 10)
-    run_operations(controller, later_rate, 30)
-    assert 0.95 * later_rate < controller.rate < 1.1 * later_rate
-    controller.update_rate(None)
-    assert controller.rate is None
+PAYLOAD = bytes(range(251)) * 2000
 
 
-@pytest.mark.parametrize("is_backlogged", [True, False])
-def test_meter_measures_a_limited_flow_only_while_it_has_unsent_bytes(is_backlogged):
+@pytest.fixture
+def connections():
     with (
         socket.create_server(("127.0.0.1", 0)) as listener,
-        socket.create_connection(listener.getsockname()) as sender,
-        listener.accept()[0] as receiver,
+        socket.create_connection(listener.getsockname()) as client,
+        listener.accept()[0] as server,
     ):
-        meter = DeliveryMeter([Flow(sender, 0.5)])
-        meter.limit_flows(2e6)
-        for _ in range(12):
-            with suppress(BlockingIOError):
-                sender.send(bytes(4 << 20 if is_backlogged else 1), socket.MSG_DONTWAIT)
-            meter.take_sample(time.monotonic())
-            receiver.recv(200_000 if is_backlogged else 1, socket.MSG_WAITALL)
-    rate = meter.get_delivery_rate()
-    assert 0 < rate < 3e6 if is_backlogged else rate is None
+        sender = PeerConnection(client)
+        sender.limit_flow(1000)
+        yield sender, PeerConnection(server)
 
 
-def test_pacing_that_lengthens_operations_becomes_rare():
-    controller, paced_count = RateController(), 0
-    for _ in range(200):
-        paced_count += controller.rate is not None
-        controller.update_rate(25, 80 if controller.rate else 20)
-    assert paced_count == 5
+def start_frame(sender):
+    fields = (len(PAYLOAD), xxh3_64_intdigest(PAYLOAD), sender.fragment_bytes)
+    sender.start_frame(encode_header(Header(Kind.RESULT, *[0] * 10, *fields)), memoryview(PAYLOAD))
+
+
+def transfer_frame(sender, receiver):
+    receiver.destination = memoryview(bytearray(len(PAYLOAD)))
+    header, deadline = None, time.monotonic() + 30
+    while time.monotonic() < deadline:
+        if sender.unsent:
+            sender.write_unsent()
+        header = header or receiver.read_header()
+        if header and (state := receiver.read_payload(header)) is not PayloadState.PARTIAL:
+            return state
+    raise TimeoutError
+
+
+@pytest.mark.parametrize("write_count", [0, 1, 3])
+def test_frame_after_an_abandoned_frame_is_intact(connections, write_count):
+    sender, receiver = connections
+    start_frame(sender)
+    for _ in range(write_count):
+        sender.write_unsent()
+    assert sender.release_arrays()
+    assert transfer_frame(sender, receiver) is PayloadState.ABANDONED
+    start_frame(sender)
+    assert transfer_frame(sender, receiver) is PayloadState.COMPLETE
+    assert receiver.destination == PAYLOAD
+
+
+def test_corrupt_marker_is_an_error(connections):
+    sender, receiver = connections
+    start_frame(sender)
+    sender.unsent.append(b"\xa4")
+    with pytest.raises(ProtocolError, match="invalid marker 164"):
+        transfer_frame(sender, receiver)
+
+
+def test_window_covers_the_round_trip_and_fast_flows_are_unlimited():
+    assert compute_flow_limits(1e6, 1448, 0.08).window_bytes > 4 * 80_000
+    assert 1448 <= compute_flow_limits(100, 1448, 0.001).window_bytes < 10_000
+    assert compute_flow_limits(1e8, 1448, 0.001) is None
+
+
+def test_meter_keeps_the_peak_until_an_operation_does_not_wait_for_the_link():
+    meter = ReceiveMeter()
+    for now, received_bytes in enumerate([100, 400, 500, None, 9000]):
+        meter.add_sample(now, received_bytes)
+    meter.end_operation(is_complete=True)
+    meter.add_sample(9, 99_000)
+    meter.end_operation(is_complete=False)
+    assert meter.get_rate() == 300
+    meter.end_operation(is_complete=True)
+    assert meter.get_rate() is None
+
+
+def test_abort_on_a_slow_link_omits_the_rest_of_a_frame():
+    forwarded_sizes = []
+
+    def delay_bytes(data):
+        time.sleep(len(data) / 1e6)
+        return count_bytes(data)
+
+    def count_bytes(data):
+        forwarded_sizes.append(len(data))
+        return data
+
+    frame_bytes = 4 << 20
+    with (
+        closing(Cluster(range(2), Tuning(Topology.DIRECT, 1, frame_bytes))) as cluster,
+        closing(Relay(cluster.addresses[1])) as relay,
+    ):
+        cluster.addresses[1] = relay.address
+        cluster.set_epoch(1)
+        relay.filters.update(upstream=delay_bytes, downstream=delay_bytes)
+        cluster.start_round(Round(range(2), (500_000,)), 1).check_results()
+        forwarded_sizes.clear()
+        cluster.start_round(Round(range(2), (frame_bytes // 2,)), 2)
+        wait_until(lambda: sum(forwarded_sizes) > 100_000)
+        for member in cluster.members.values():
+            member.abort()
+        relay.filters.update(upstream=count_bytes, downstream=count_bytes)
+        cluster.start_round(Round(range(2), (100,)), 2, attempt=1).check_results()
+        assert sum(forwarded_sizes) < 1.5 * frame_bytes  # Each direction had started a frame.

@@ -4,7 +4,6 @@ import socket
 import threading
 import time
 from bisect import bisect_left
-from collections import Counter
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import ExitStack
@@ -14,7 +13,6 @@ import numpy as np
 
 from epochfence.collective.frames import BEFORE_FIRST_STEP, Header, OperationKey, hash_text
 from epochfence.collective.lane import Lane
-from epochfence.collective.pacing import DeliveryMeter, Flow, RateController
 from epochfence.collective.plans import split_range
 from epochfence.collective.reduction import (
     Block,
@@ -58,12 +56,11 @@ class Collective:
         self._group = group
         self._token = token
         self._tuning = tuning or Tuning()
-        self._lanes = [Lane(0, group, token, self._route_socket)]
+        self._lanes = [self._create_lane(0)]
         self._job_id: str | None = None
         self._groups: tuple[int, ...] = ()
         self._key: OperationKey = (0, BEFORE_FIRST_STEP, 0)
         self._reduction: Reduction | None = None
-        self._controller = RateController()
 
     @property
     def rejected_count(self) -> int:
@@ -94,7 +91,7 @@ class Collective:
         neighbors = {peer: peers[peer] for peer in neighbor_groups}
         lane_count = self._tuning.get_lane_count(len(peers))
         for index in range(len(self._lanes), lane_count):
-            self._lanes.append(Lane(index, self._group, self._token, self._route_socket))
+            self._lanes.append(self._create_lane(index))
         # Lane 0 is last, since it passes the epoch's accepted sockets to the other lanes.
         for index, lane in reversed(list(enumerate(self._lanes))):
             addresses = neighbors if index < lane_count else {}
@@ -132,8 +129,7 @@ class Collective:
             (s.encoding.input_dtype.itemsize, s.output.itemsize, s.output.size) for s in segments
         ]
         layout = hash_text(f"{layout_digest} {shapes} {sorted(contributors)} {tuning}")
-        meter = self._pace_flows(blocks, lane_count, topology)
-        reduction = Reduction(key, layout, len(contributors), lane_count, self._abort_lanes, meter)
+        reduction = Reduction(key, layout, len(contributors), lane_count, self._abort_lanes)
         # The lanes run beside the program's backward pass, and need the GIL for every frame.
         scope = ExitStack()
         scope.enter_context(shorten_switch_interval())
@@ -182,33 +178,8 @@ class Collective:
             for lane in self._lanes:
                 lane.thread.join()
 
-    def _pace_flows(
-        self, blocks: list[Block], lane_count: int, topology: Topology
-    ) -> DeliveryMeter:
-        controller, previous = self._controller, self._reduction
-        was_paced = controller.rate is not None
-        if topology is not Topology.DIRECT or not self._tuning.is_paced:
-            controller.update_rate(None)  # The flows of other topologies are needed in turn.
-        elif previous and not previous.is_aborted:
-            controller.update_rate(
-                previous.meter.get_delivery_rate(), previous.meter.interval_count
-            )
-        flow_bytes: Counter[tuple[int, int]] = Counter()
-        for (index, plan), count in Counter(
-            (i % lane_count, b.plan) for i, b in enumerate(blocks)
-        ).items():
-            flow_bytes.update({(index, peer): count * n for peer, n in plan.send_bytes.items()})
-        total_bytes = flow_bytes.total()
-        meter = DeliveryMeter(
-            [
-                Flow(connection, byte_count / total_bytes)
-                for (index, peer), byte_count in flow_bytes.items()
-                if (connection := self._lanes[index].get_socket(peer))
-            ]
-        )
-        if was_paced or controller.rate:
-            meter.limit_flows(controller.rate)
-        return meter
+    def _create_lane(self, index: int) -> Lane:
+        return Lane(index, self._group, self._token, self._route_socket, self._tuning.is_paced)
 
     def _is_lane_thread(self) -> bool:
         return any(lane.thread is threading.current_thread() for lane in self._lanes)

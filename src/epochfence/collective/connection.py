@@ -1,19 +1,43 @@
 """Frame I/O on one non-blocking socket, without copies."""
 
 import socket
+from contextlib import suppress
+from enum import Enum, auto
 
 from xxhash import xxh3_64_intdigest
 
-from epochfence.collective.frames import HEADER_BYTES, Header, decode_header, is_valid_header
+from epochfence.collective.frames import (
+    HEADER_BYTES,
+    Header,
+    Marker,
+    decode_header,
+    is_valid_header,
+)
+from epochfence.collective.pacing import FlowLimits, compute_flow_limits
 from epochfence.errors import ProtocolError
-from epochfence.transport.sockets import TCP_THIN_LINEAR_TIMEOUTS, TCP_USER_TIMEOUT
+from epochfence.transport.sockets import (
+    TCP_NOTSENT_LOWAT,
+    TCP_THIN_LINEAR_TIMEOUTS,
+    TCP_USER_TIMEOUT,
+)
+from epochfence.transport.tcp_progress import read_tcp_progress
 
 DISCARD_BYTES = 256 << 10
+TCP_WINDOW_CLAMP = 10
+UNLIMITED = FlowLimits(window_bytes=1 << 30, fragment_bytes=0)
 TCP_RTO_MAX_MS = 44
 MAX_RETRANSMISSION_TIMEOUT_MS = 1000
 """One flow whose backoff has grown to many seconds would hold up the whole all-reduce."""
 MAX_USER_TIMEOUT_MS = 3_600_000
 _TCP_QUICKACK: int | None = getattr(socket, "TCP_QUICKACK", None)
+_CONTINUE = bytes([Marker.CONTINUE])
+
+
+class PayloadState(Enum):
+    PARTIAL = auto()
+    COMPLETE = auto()
+    """And verified, unless it was discarded."""
+    ABANDONED = auto()
 
 
 def _bound_backoff(connected: socket.socket) -> bool:
@@ -55,6 +79,27 @@ class PeerConnection:
         self._header_buffer = memoryview(bytearray(HEADER_BYTES))
         self._header_fill = 0
         self._payload_fill = 0
+        self._fragment_index = 0
+        self._later_fragments: tuple[memoryview, int] | None = None
+        """The payload that follows `unsent`, and its fragment size."""
+        self._limits = UNLIMITED
+
+    @property
+    def fragment_bytes(self) -> int:
+        return self._limits.fragment_bytes
+
+    def limit_flow(self, flow_rate: float | None) -> None:
+        """Size the socket's queues for `flow_rate` bytes per second. Raises nothing."""
+        with suppress(OSError):
+            limits = UNLIMITED
+            if flow_rate and (progress := read_tcp_progress(self.socket)):
+                segment_bytes = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
+                round_trip_seconds = progress.min_round_trip_us / 1e6
+                limits = compute_flow_limits(flow_rate, segment_bytes, round_trip_seconds) or limits
+            if limits != self._limits:
+                self._limits = limits
+                self._clamp_window()
+                self.socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, limits.fragment_bytes)
 
     def read_header(self, may_read_socket: bool = True) -> Header | None:
         if self._header_fill < HEADER_BYTES and may_read_socket:
@@ -64,26 +109,36 @@ class PeerConnection:
         self._header_fill = 0
         return decode_header(self._header_buffer)
 
-    def read_payload(self, header: Header) -> bool:
-        """Read a part of the payload, and return whether it is complete and verified."""
-        missing_bytes = header.payload_bytes - self._payload_fill
+    def read_payload(self, header: Header) -> PayloadState:
+        """Read a part of the payload, at most to the end of a fragment."""
+        fragment_end = (self._fragment_index + 1) * header.fragment_bytes
+        has_marker = 0 < fragment_end < header.payload_bytes
+        missing_bytes = (fragment_end if has_marker else header.payload_bytes) - self._payload_fill
         if self.destination is None:
             target = memoryview(bytearray(min(missing_bytes, DISCARD_BYTES)))
         else:
-            target = self.destination[self._payload_fill :]
-        # Reading the next header in the same call saves a system call per frame.
+            target = self.destination[self._payload_fill : self._payload_fill + missing_bytes]
+        # Reading the next marker or header in the same call saves a system call.
+        trailer = self._header_buffer[:1] if has_marker else self._header_buffer
         is_last_part = len(target) == missing_bytes
-        byte_count = self._receive_into([target, self._header_buffer] if is_last_part else [target])
-        if byte_count < missing_bytes:
-            self._payload_fill += byte_count
+        byte_count = self._receive_into([target, trailer] if is_last_part else [target])
+        self._payload_fill += min(byte_count, missing_bytes)
+        if byte_count < missing_bytes + has_marker:
             # After lost bytes, keepalives would otherwise fill the payload for minutes.
             if byte_count >= HEADER_BYTES and is_valid_header(
                 target[byte_count - HEADER_BYTES : byte_count]
             ):
                 raise ProtocolError(f"a frame of {header.payload_bytes} bytes is truncated")
-            return False
+            return PayloadState.PARTIAL
+        if has_marker and trailer[0] == Marker.CONTINUE:
+            self._fragment_index += 1
+            return PayloadState.PARTIAL
+        self._payload_fill = self._fragment_index = 0
+        if has_marker:
+            if trailer[0] != Marker.ABANDON:
+                raise ProtocolError(f"a fragment is followed by the invalid marker {trailer[0]}")
+            return PayloadState.ABANDONED
         self._header_fill = byte_count - missing_bytes
-        self._payload_fill = 0
         if _TCP_QUICKACK is not None:
             # BBR takes a delayed acknowledgement for a slow link, and then paces frames for over
             # 100 ms. See journal/all-reduce.md.
@@ -91,10 +146,15 @@ class PeerConnection:
         destination = self.destination
         if destination is not None and xxh3_64_intdigest(destination) != header.payload_checksum:
             raise ProtocolError(f"a frame of {len(destination)} bytes has an incorrect checksum")
-        return True
+        return PayloadState.COMPLETE
+
+    def start_frame(self, header: bytes, payload: memoryview) -> None:
+        """`header` must state the current `fragment_bytes`."""
+        self.has_unsent_payload = True
+        self._queue_fragment(header, payload, self.fragment_bytes or len(payload))
 
     def write_unsent(self) -> bool:
-        """Write as much as the socket accepts, and return whether that was all."""
+        """Write at most one fragment, and return whether the frame is complete."""
         unsent = self.unsent
         try:
             byte_count = self.socket.sendmsg(unsent)
@@ -104,17 +164,39 @@ class PeerConnection:
             byte_count -= len(unsent.pop(0))
         if unsent:
             unsent[0] = unsent[0][byte_count:]
-        self.is_write_blocked = bool(unsent)
-        return not unsent
+        elif self._later_fragments:
+            self._queue_fragment(_CONTINUE, *self._later_fragments)
+        self.is_write_blocked = bool(self.unsent)
+        return not self.unsent
 
-    def release_arrays(self) -> None:
-        """Drop all references to the operation's memory, keeping both streams well-formed."""
-        self.destination = None
-        self.has_unsent_payload = False
+    def release_arrays(self) -> bool:
+        """Drop all references to the operation's memory, keeping both streams well-formed.
+
+        Return whether a partly sent frame was abandoned.
+        """
+        is_between_fragments = bool(self.unsent) and self.unsent[0] is _CONTINUE
+        is_abandoned = is_between_fragments or self._later_fragments is not None
+        if is_between_fragments:
+            self.unsent = []
+        if is_abandoned:
+            self.unsent.append(bytes([Marker.ABANDON]))
         if self.unsent:
             self.unsent = [memoryview(b"".join(self.unsent))]
+        self.destination = self._later_fragments = None
+        self.has_unsent_payload = False
+        return is_abandoned
+
+    def _queue_fragment(self, prefix: bytes, payload: memoryview, fragment_bytes: int) -> None:
+        self.unsent = [prefix, payload[:fragment_bytes]]
+        is_last = len(payload) <= fragment_bytes
+        self._later_fragments = None if is_last else (payload[fragment_bytes:], fragment_bytes)
+
+    def _clamp_window(self) -> None:
+        self.socket.setsockopt(socket.IPPROTO_TCP, TCP_WINDOW_CLAMP, self._limits.window_bytes)
 
     def _receive_into(self, buffers: list[memoryview]) -> int:
+        if self._limits is not UNLIMITED:
+            self._clamp_window()  # The kernel's buffer autotuning overwrites the clamp.
         try:
             byte_count = self.socket.recvmsg_into(buffers)[0]
         except BlockingIOError:

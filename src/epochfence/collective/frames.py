@@ -11,7 +11,7 @@ from epochfence.errors import ProtocolError
 MAGIC = b"EFAR"
 MAX_PAYLOAD_BYTES = 16 << 20
 BEFORE_FIRST_STEP = -(1 << 63)
-_FIELDS = struct.Struct("<4sBBIQqqqQIIIIQ")
+_FIELDS = struct.Struct("<4sBBIQqqqQIIIIQI")
 _CHECKSUM = struct.Struct("<Q")
 HEADER_BYTES = _FIELDS.size + _CHECKSUM.size
 
@@ -30,6 +30,12 @@ class Kind(IntEnum):
     KEEPALIVE = 5
 
 
+class Marker(IntEnum):
+    CONTINUE = 0xA5
+    ABANDON = 0x5A
+    """The sender has aborted the operation, and omits the remaining fragments."""
+
+
 class Header(NamedTuple):
     kind: int
     lane: int
@@ -46,6 +52,8 @@ class Header(NamedTuple):
     """The index of the payload's first element in the block."""
     payload_bytes: int = 0
     payload_checksum: int = 0
+    fragment_bytes: int = 0
+    """If not 0, a `Marker` byte separates the payload into fragments of this size."""
 
 
 def hash_text(text: str) -> int:

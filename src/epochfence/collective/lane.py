@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from epochfence.collective.connection import PeerConnection
+from epochfence.collective.connection import PayloadState, PeerConnection
 from epochfence.collective.frames import (
     BEFORE_FIRST_STEP,
     Header,
@@ -20,6 +20,7 @@ from epochfence.collective.frames import (
 from epochfence.collective.link import Link
 from epochfence.collective.mesh import UNREACHABLE_TICKS, Mesh
 from epochfence.collective.operation import Operation, Scratch
+from epochfence.collective.pacing import ReceiveMeter
 from epochfence.collective.poller import Poller
 from epochfence.collective.reduction import Block, CollectiveError, InputProgress, Reduction
 from epochfence.errors import ProtocolError
@@ -42,6 +43,7 @@ class Lane:
         group: int,
         token: Token,
         hand_over: Callable[[socket.socket, Header], None],
+        is_paced: bool,
     ) -> None:
         self.poller = Poller()
         self.unreachable: tuple[int, ...] = ()
@@ -51,6 +53,8 @@ class Lane:
         self._group = group
         self._hand_over = hand_over
         self._mesh = Mesh(group, token, self.poller, self._send_hello)
+        self._is_paced = is_paced
+        self._meter = ReceiveMeter()
         self._job: int | None = None
         # The key and layout of the latest operation, whether or not it still runs.
         self._key: OperationKey = (0, BEFORE_FIRST_STEP, 0)
@@ -179,7 +183,11 @@ class Lane:
             for link in self._mesh.links.values():
                 link.queue.clear()
                 if link.connection is not None:
-                    link.connection.release_arrays()
+                    # The peer must not take an abandoned frame for a lost one.
+                    link.sent_count -= link.connection.release_arrays()
+        self._meter.end_operation(is_complete)
+        if self._meter.get_rate() is None:
+            self._mesh.limit_flows(None)
         operation.reduction.release_lane(is_complete, error)
 
     def _fail_operation(self, peer: int, reason: str) -> None:
@@ -207,15 +215,15 @@ class Lane:
             header = connection.header
             if header is None or connection.is_parked or connection.is_closed:
                 return
-            is_complete = connection.read_payload(header)
+            state = connection.read_payload(header)
             if connection.destination is None:
                 self._schedule_tick()
                 connection.is_keepalive_due = True
             else:
                 self._ticks_without_payload, self.received_at = 0, time.monotonic()
-            if not is_complete:
+            if state is PayloadState.PARTIAL:
                 return
-            is_accepted = connection.destination is not None
+            is_accepted = state is PayloadState.COMPLETE and connection.destination is not None
             connection.header = connection.destination = None
             if is_accepted and self._operation is not None:
                 self._mesh.links[header.sender].received_count += 1
@@ -319,11 +327,11 @@ class Lane:
                 payload = link.queue.popleft()
                 header = self._encode_header(
                     payload.kind, link.sent_count, payload.block, payload.start,
-                    len(payload.data), payload.get_checksum(),
+                    len(payload.data), payload.get_checksum(), connection.fragment_bytes,
                 )  # fmt: skip
                 link.sent_count += 1
-                link.is_connection_used = connection.has_unsent_payload = True
-                connection.unsent = [header, payload.data]
+                link.is_connection_used = True
+                connection.start_frame(header, payload.data)
                 self._write_unsent(connection)
 
     def _send_hello(self, link: Link, connection: PeerConnection) -> None:
@@ -368,8 +376,9 @@ class Lane:
     def _run_tick(self) -> None:
         """Silence is counted in ticks, so a pause of this process makes no peer unreachable."""
         self._next_tick, self._keepalive_at = None, time.monotonic()
-        if self._operation is not None and self._operation.has_all_inputs() and not self._index:
-            self._operation.reduction.meter.take_sample(self._keepalive_at)
+        if self._operation is not None and self._is_paced:
+            self._meter.add_sample(self._keepalive_at, self._mesh.count_received_bytes())
+            self._mesh.limit_flows(self._meter.get_rate())
         unreachable = []
         self._tick_count += 1
         # While payloads arrive no peer is reported, and pings would only compete with them.

@@ -10,6 +10,7 @@ from epochfence.collective.link import Link
 from epochfence.collective.poller import Poller
 from epochfence.protocol.records import Address
 from epochfence.transport.credentials import Token
+from epochfence.transport.tcp_progress import read_tcp_progress
 
 UNREACHABLE_TICKS = 5
 
@@ -30,6 +31,7 @@ class Mesh:
         self._token = token
         self._poller = poller
         self._on_connected = on_connected
+        self._flow_rate: float | None = None
 
     def set_neighbors(self, epoch: int, neighbors: dict[int, Address]) -> None:
         for peer, link in list(self.links.items()):
@@ -53,6 +55,21 @@ class Mesh:
                 self.links[peer] = Link(peer, address, epoch)
                 self._start_connecting(self.links[peer])
 
+    def count_received_bytes(self) -> int | None:
+        """Return the kernel's total of all connections, or None if no frame is partly received."""
+        if all(connection.destination is None for connection in self.connections):
+            return None
+        samples = (read_tcp_progress(connection.socket) for connection in self.connections)
+        return sum(progress.received_bytes for progress in samples if progress)
+
+    def limit_flows(self, rate: float | None) -> None:
+        """Divide `rate`, in bytes per second, among the links. None removes the limits."""
+        flow_rate = rate / len(self.links) if rate and self.links else None
+        if flow_rate != self._flow_rate:
+            self._flow_rate = flow_rate
+            for connection in self.connections:
+                connection.limit_flow(flow_rate)
+
     def find_link(self, hello: Header) -> Link | None:
         """Return the link that an accepted connection belongs to."""
         link = self.links.get(hello.sender)
@@ -68,6 +85,7 @@ class Mesh:
         if link is not None:
             connection.peer = link.peer
             link.connection = connection
+            connection.limit_flow(self._flow_rate)
 
     def remove_connection(self, connection: PeerConnection) -> None:
         """Stop polling `connection`, but leave its socket open."""

@@ -10,7 +10,6 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from epochfence.collective.frames import OperationKey
-from epochfence.collective.pacing import DeliveryMeter
 from epochfence.collective.topology import Plan
 from epochfence.errors import EpochfenceError
 from epochfence.state.encodings import Encoding
@@ -90,9 +89,8 @@ class Reduction:
         contributor_count: int,
         lane_count: int,
         abort_lanes: Callable[["Reduction"], None],
-        meter: DeliveryMeter,
     ) -> None:
-        self.key, self.meter = key, meter
+        self.key = key
         self.layout = layout
         self.contributor_count = contributor_count
         self.future: Future[None] = Future()

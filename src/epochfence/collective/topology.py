@@ -55,7 +55,7 @@ class Tuning:
     window_blocks: int | None = None
     """The blocks that a lane reduces concurrently."""
     is_paced: bool = True
-    """Whether the flows of DIRECT share a saturated link equally."""
+    """Whether the flows on a saturated link get equal, small windows."""
     min_lane_bytes: int = 2 << 20
     """An operation uses at most one lane per this many bytes."""
 
