@@ -19,13 +19,13 @@ from contextlib import closing, suppress
 import uvloop
 
 from epochfence.launcher.exports import wait_for_election
-from epochfence.launcher.rendezvous import RendezvousClient, enable_keepalive
+from epochfence.launcher.rendezvous import RendezvousClient
 from epochfence.launcher.watcher import StatusWatcher
 from epochfence.protocol.records import Address, parse_address
 from epochfence.testing.lightweight import GC_THRESHOLD, parse_group_range
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import RESPONSE, Channel, load_token
-from epochfence.transport.sockets import LISTEN_BACKLOG, raise_file_limit
+from epochfence.transport.sockets import LISTEN_BACKLOG, enable_keepalive, raise_file_limit
 
 REPORT_SECONDS = 0.25
 START_SPREAD_SECONDS = 2.0

@@ -7,12 +7,14 @@ import pytest
 from healing.healing_cluster import JOB_ID, TOKEN, wait_until
 
 from epochfence.healing import download, exchange, pacing, server, uploads
+from epochfence.healing.exchange import Exchange
 from epochfence.healing.messages import Request, Response, TransferTag
 from epochfence.healing.uploads import MAX_CLIENT_COUNT, UploadScheduler
 from epochfence.transport.blocking import receive_frame
 from epochfence.transport.framing import HEADER, MAX_FRAME_BYTES, encode_frame
 from epochfence.transport.handshake import Channel
-from epochfence.transport.sockets import connect_blocking, receive_exactly
+from epochfence.transport.sockets import connect_blocking
+from epochfence.transport.stream import receive_exactly
 
 
 class FaultySocket(socket.socket):
@@ -72,6 +74,24 @@ def test_save_does_not_spoil_the_chunks_of_a_slow_request(create_job, monkeypatc
         assert is_copied.wait(60)
         job.run_steps(1)
         assert receive_exactly(connection, manifest.byte_count)[8:] == expected.tobytes()
+
+
+def test_connection_with_an_invalid_trailer_is_not_reused(create_job, monkeypatch):
+    """Bytes were lost or inserted, so the next response would not start at a frame boundary."""
+    job, outcomes, run_request = create_job(1), [], Exchange.run_request
+
+    def record_outcome(exchange, *arguments):
+        run_request(exchange, *arguments)
+        if exchange.verified:
+            outcomes.append(exchange.has_failed)
+
+    monkeypatch.setattr(Exchange, "run_request", record_outcome)
+    monkeypatch.setattr(server, "INTACT_TRAILER", bytes(len(server.INTACT_TRAILER)))
+    learner = job.add_member(9)
+    learner.healer.start_heal(job.create_command())
+    learner.wait_for_step(job.value)
+    wait_until(lambda: outcomes)
+    assert all(outcomes)
 
 
 def test_dead_source_is_skipped(create_job):

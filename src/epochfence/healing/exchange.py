@@ -8,17 +8,18 @@ from collections.abc import Callable
 from contextlib import ExitStack
 
 from epochfence.errors import ProtocolError, RefusedError
-from epochfence.healing.messages import Request, Response
+from epochfence.healing.messages import INTACT_TRAILER, OVERWRITTEN_TRAILER, Request, Response
 from epochfence.healing.receive_window import ReceiveWindow
 from epochfence.protocol.records import Address
 from epochfence.state.memory import allocate_buffer
 from epochfence.state.saved_copy import Staging
 from epochfence.storage.files import transfer_vector
-from epochfence.transport.blocking import receive_frame, set_kernel_timeouts, shut_down
+from epochfence.transport.blocking import receive_frame, send_frame, set_kernel_timeouts, shut_down
 from epochfence.transport.credentials import Token
-from epochfence.transport.framing import MAX_FRAME_BYTES, encode_frame
+from epochfence.transport.framing import MAX_FRAME_BYTES
 from epochfence.transport.handshake import Channel
 from epochfence.transport.sockets import connect_blocking
+from epochfence.transport.stream import receive_buffers
 from epochfence.transport.tcp_progress import read_tcp_progress
 
 logger = logging.getLogger(__name__)
@@ -153,7 +154,7 @@ class Exchange:
                     raise InterruptedError("the request was cancelled")
                 self._connection = connection
             send_time = time.monotonic()
-            connection.sendall(encode_frame(self.request))
+            send_frame(connection, self.request)
             self.response = receive_frame(connection, Response, MAX_FRAME_BYTES)
             self.latency_seconds = time.monotonic() - send_time
             if self.response.chunks:
@@ -175,10 +176,10 @@ class Exchange:
         views = [staging.targets[index] for index in indexes]
         if self.is_duplicate:
             views = [allocate_buffer(len(view)).data for view in views]
-        trailer = bytearray(1)
+        trailer = bytearray(len(INTACT_TRAILER))
 
         def receive_part(part: list[memoryview]) -> int:
-            byte_count = connection.recvmsg_into(part, 0, socket.MSG_WAITALL)[0]
+            byte_count = receive_buffers(connection, part, socket.MSG_WAITALL)
             self.received_bytes += byte_count
             return byte_count
 
@@ -190,6 +191,8 @@ class Exchange:
             try:
                 transfer_vector(receive_part, [*views, memoryview(trailer)])
                 self.received_bytes -= len(trailer)
+                if trailer not in (INTACT_TRAILER, OVERWRITTEN_TRAILER):
+                    raise ProtocolError(f"source {self.address} sent an invalid trailer")
             finally:
                 # After a failure, the chunks that arrived whole are still usable.
                 remaining_bytes = self.received_bytes
@@ -199,7 +202,7 @@ class Exchange:
                         break
                     if staging.manifest.verify_chunk(index, view):
                         self.verified[index] = view
-                    elif not trailer[0]:
+                    elif trailer != OVERWRITTEN_TRAILER:
                         self.corrupt.append(index)
                 if not self.is_duplicate:
                     staging.chunks.update(self.verified)

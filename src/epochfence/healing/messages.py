@@ -1,6 +1,6 @@
 """The chunk protocol: a Request frame, then a Response frame and the chunks that it names.
 
-The chunks are followed by one byte, which is 1 if the source overwrote them during the send.
+The chunks are followed by a frame that says whether the source overwrote them during the send.
 """
 
 from typing import Annotated
@@ -8,11 +8,14 @@ from typing import Annotated
 import msgspec
 
 from epochfence.protocol.records import Record
+from epochfence.transport.framing import encode_frame
 
 MAX_REQUEST_BYTES = 16 << 10
 MAX_REQUEST_CHUNK_COUNT = 512
 MAX_MANIFEST_COUNT = 256
 MAX_CHUNK_COUNT = 1 << 20
+INTACT_TRAILER, OVERWRITTEN_TRAILER = encode_frame(False), encode_frame(True)
+"""Their lengths are equal, so that one system call receives the chunks and their trailer."""
 
 ChunkIndex = Annotated[int, msgspec.Meta(ge=0, le=MAX_CHUNK_COUNT)]
 Ranges = tuple[tuple[ChunkIndex, ChunkIndex], ...]

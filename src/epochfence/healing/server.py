@@ -2,17 +2,24 @@
 
 import errno
 import logging
-import os
 import socket
 import threading
 import time
 from collections.abc import Iterable
 from contextlib import suppress
+from functools import partial
 from itertools import groupby
 from typing import cast
 
 from epochfence.healing.catalog import Catalog, Copy
-from epochfence.healing.messages import MAX_REQUEST_BYTES, Request, Response, TransferTag
+from epochfence.healing.messages import (
+    INTACT_TRAILER,
+    MAX_REQUEST_BYTES,
+    OVERWRITTEN_TRAILER,
+    Request,
+    Response,
+    TransferTag,
+)
 from epochfence.healing.uploads import UploadScheduler
 from epochfence.state import ChunkSet, Manifest, Pin, Shard, Update
 from epochfence.state.layout import copy_memory
@@ -23,17 +30,20 @@ from epochfence.storage import DiskStore, files
 from epochfence.storage.stripe_file import StripeFile
 from epochfence.transport.blocking import (
     receive_frame,
+    send_frame,
     set_kernel_timeout,
     set_kernel_timeouts,
     shut_down,
 )
-from epochfence.transport.framing import encode_frame
 from epochfence.transport.sockets import TCP_NOTSENT_LOWAT
+from epochfence.transport.stream import send_buffers, send_bytes, send_file_part
 
 logger = logging.getLogger(__name__)
 MAX_CONNECTION_COUNT = 256
 MAX_ABORTED_TRANSFER_COUNT = 4096
 MAX_ANCESTOR_BYTES = 1 << 20
+FIRST_REQUEST_TIMEOUT_SECONDS = 5
+"""A client connects to send a request, and a silent one would hold a thread."""
 IDLE_TIMEOUT_SECONDS = 30
 SEND_TIMEOUT_SECONDS = 10
 SHARED_SEND_SECONDS = 0.05
@@ -91,11 +101,12 @@ class ChunkServer:
 
     def _serve_connection(self, connection: socket.socket) -> None:
         try:
-            set_kernel_timeouts(connection, IDLE_TIMEOUT_SECONDS, SEND_TIMEOUT_SECONDS)
+            set_kernel_timeouts(connection, FIRST_REQUEST_TIMEOUT_SECONDS, SEND_TIMEOUT_SECONDS)
             with suppress(OSError):
                 connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, UNSENT_LIMIT_BYTES)
+            request = receive_frame(connection, Request, MAX_REQUEST_BYTES)
+            set_kernel_timeout(connection, socket.SO_RCVTIMEO, IDLE_TIMEOUT_SECONDS)
             while True:
-                request = receive_frame(connection, Request, MAX_REQUEST_BYTES)
                 with self._lock:
                     if connection not in self._last_request_times:
                         return
@@ -104,9 +115,10 @@ class ChunkServer:
                     self.rejected_count += bool(rejection)
                 if rejection:
                     is_superseded = request.tag.job_id == self._job_id
-                    connection.sendall(encode_frame(Response(rejection, is_superseded)))
+                    send_frame(connection, Response(rejection, is_superseded))
                 else:
                     self._serve_request(connection, request)
+                request = receive_frame(connection, Request, MAX_REQUEST_BYTES)
         except OSError as error:
             logger.debug("closing a chunk connection: %r", error)
         finally:
@@ -139,7 +151,7 @@ class ChunkServer:
     def _serve_request(self, connection: socket.socket, request: Request) -> None:
         manifest = self.catalog.find_manifest(request.checksum)
         if manifest is None:
-            connection.sendall(encode_frame(Response()))
+            send_frame(connection, Response())
             return
         copies = self.catalog.find_copies(manifest)
         available: set[int] = set().union(*(copy.locations for copy in copies))
@@ -161,7 +173,7 @@ class ChunkServer:
                 is_contended=is_contended,
                 is_reducing=self.catalog.is_reducing(),
             )
-            connection.sendall(encode_frame(response))
+            send_frame(connection, response)
             if granted:
                 self._send_chunks(connection, manifest, copies, granted, request.copy_index)
 
@@ -187,7 +199,7 @@ class ChunkServer:
                 for start, stop in group_ranges(run):
                     offset = cast(int, locations[start])
                     _send_file_range(connection, manifest, holder, offset, range(start, stop))
-        connection.sendall(bytes([is_overwritten]))
+        send_bytes(connection, OVERWRITTEN_TRAILER if is_overwritten else INTACT_TRAILER)
         with self._lock:
             self.sent_bytes += sum(map(manifest.get_chunk_bytes, indexes))
 
@@ -205,7 +217,7 @@ def _send_or_copy(connection: socket.socket, views: list[memoryview]) -> list[me
     sent_bytes = 0
     set_kernel_timeout(connection, socket.SO_SNDTIMEO, SHARED_SEND_SECONDS)
     with suppress(BlockingIOError):
-        sent_bytes = connection.sendmsg(views)
+        sent_bytes = send_buffers(connection, views)
     set_kernel_timeout(connection, socket.SO_SNDTIMEO, SEND_TIMEOUT_SECONDS)
     copies = []
     for view in views:
@@ -227,9 +239,9 @@ def _send_from_memory(
     if is_small and not is_detached:
         unsent = _send_or_copy(connection, list(views.values()))
     else:
-        files.transfer_vector(connection.sendmsg, list(views.values()))
+        files.transfer_vector(partial(send_buffers, connection), list(views.values()))
     is_overwritten = any(holder.chunks.get(index) is not view for index, view in views.items())
-    files.transfer_vector(connection.sendmsg, unsent)
+    files.transfer_vector(partial(send_buffers, connection), unsent)
     return is_overwritten
 
 
@@ -240,8 +252,8 @@ def _send_file_range(
     try:
         with files.open_descriptor(entry.path) as descriptor:
             while sent_bytes < byte_count:
-                part_bytes = os.sendfile(
-                    connection.fileno(), descriptor, offset + sent_bytes, byte_count - sent_bytes
+                part_bytes = send_file_part(
+                    connection, descriptor, offset + sent_bytes, byte_count - sent_bytes
                 )
                 if not part_bytes:
                     entry.end_offset = offset + sent_bytes

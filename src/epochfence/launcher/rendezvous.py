@@ -21,11 +21,10 @@ from epochfence.protocol.service_messages import Refusal
 from epochfence.transport.connection import Connection
 from epochfence.transport.credentials import Token
 from epochfence.transport.handshake import Channel
-from epochfence.transport.sockets import connect_async
+from epochfence.transport.sockets import connect_async, enable_keepalive
 
 logger = logging.getLogger(__name__)
 RECONNECT_SECONDS = 0.3
-KEEPALIVE_SECONDS = 5
 
 
 class LauncherState(Message, frozen=True):
@@ -55,13 +54,6 @@ class EndRound(Message, frozen=True):
 
 
 ServerMessage = StartRound | EndRound | Refusal
-
-
-def enable_keepalive(connection: socket.socket) -> socket.socket:
-    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
-        connection.setsockopt(socket.IPPROTO_TCP, option, KEEPALIVE_SECONDS)
-    return connection
 
 
 @dataclass

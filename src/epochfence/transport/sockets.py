@@ -22,6 +22,7 @@ LISTEN_BACKLOG = 16384
 TCP_USER_TIMEOUT_MS = 30_000
 """After a long partition, a new connection is faster than the retransmission backoff."""
 EXTENDED_USER_TIMEOUT_MS = 3_600_000
+KEEPALIVE_SECONDS = 5
 FALLBACK_TIMEOUT_SECONDS = 1.5
 """The connect timeout while a host has further addresses. It covers one retransmitted SYN."""
 # A Python that was built against old headers, as by conda-forge, lacks names that Linux supports.
@@ -69,6 +70,13 @@ def extend_user_timeout(connection: socket.socket) -> socket.socket:
     connection.setsockopt(socket.IPPROTO_TCP, TCP_USER_TIMEOUT, EXTENDED_USER_TIMEOUT_MS)
     with suppress(OSError):  # Before Linux 6.15.
         connection.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, 1000)
+    return connection
+
+
+def enable_keepalive(connection: socket.socket) -> socket.socket:
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+        connection.setsockopt(socket.IPPROTO_TCP, option, KEEPALIVE_SECONDS)
     return connection
 
 
