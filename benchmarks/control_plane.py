@@ -264,14 +264,11 @@ def inject_storm(run: Run) -> float | None:
     time.sleep(run.options.downtime_seconds)
     if not nodes:
         return None
+    returned_at = time.time()  # A restart includes the start of the process.
     if kind.startswith("pause"):
-        returned_at = time.time()
         cluster.resume(*nodes)
     else:
         cluster.restart(*nodes, wipe=kind == "restart_service_empty")
-        while nodes[0].is_running and nodes[0].read_log().count("listening on") < 2:
-            time.sleep(0.005)
-        returned_at = time.time()
     cluster.record_event("healthy", {})
     return returned_at
 

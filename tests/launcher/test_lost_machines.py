@@ -44,6 +44,7 @@ def test_exports_continue_without_their_writer(workspace):
     options = ("--export-dir=exports", "--export-interval=0.3", "--export-keep=1000")
     launchers = [start_launcher(workspace, quorum, g, *options * (g != 1)) for g in range(4)]
     launchers[0].wait_for_matches("exported step")
+    assert wait_for_steps(quorum, 0, 1, 2, 3).exporting_group == 0
     kill_command(launchers[0])
     lost_step = wait_for_steps(quorum, 1, 2, 3).saved_step
 

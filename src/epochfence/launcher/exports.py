@@ -30,7 +30,9 @@ async def wait_for_election(watcher: StatusWatcher, group: int) -> None:
     """A higher group needs two claims in a row, so that every lower one has had its turn."""
     was_successful = group == 0
     while True:
-        answer = await _claim_exports(watcher, group)
+        exporter = watcher.status.exporting_group if watcher.status else None
+        can_succeed = exporter is None or group <= exporter
+        answer = await _claim_exports(watcher, group) if can_succeed else None
         is_successful = answer is not None and answer.is_successful
         if is_successful and was_successful:
             return

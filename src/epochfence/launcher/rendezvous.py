@@ -8,8 +8,10 @@ stopped.
 
 import asyncio
 import logging
+import random
 import secrets
 import socket
+import time
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -25,6 +27,8 @@ from epochfence.transport.sockets import connect_async, enable_keepalive
 
 logger = logging.getLogger(__name__)
 RECONNECT_SECONDS = 0.3
+RECONNECT_SPREAD_SECONDS_PER_GROUP = 0.05
+MAX_RECONNECT_SPREAD_SECONDS = 5.0
 
 
 class LauncherState(Message, frozen=True):
@@ -143,6 +147,16 @@ class RendezvousClient:
                 session.cancel()
             if self._refusal:
                 raise RefusedError(self._refusal.reason)
+            await self._spread_reconnection()
+
+    async def _spread_reconnection(self) -> None:
+        """Let the members of a large job reach a restarted service first, while the round runs."""
+        spread = RECONNECT_SPREAD_SECONDS_PER_GROUP * self._state.group
+        deadline = time.monotonic() + random.uniform(0, min(spread, MAX_RECONNECT_SPREAD_SECONDS))
+        while self._state.round_id is not None and not self._state.is_stopping:
+            if (remaining_seconds := deadline - time.monotonic()) <= 0:
+                return
+            await asyncio.sleep(min(remaining_seconds, RECONNECT_SECONDS))
 
     async def _run_session(self, address: Address, token: Token) -> None:
         closed = asyncio.Event()

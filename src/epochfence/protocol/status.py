@@ -87,6 +87,8 @@ class Status(Message, frozen=True, omit_defaults=False):
     quarantined_batches: tuple[FailedBatch, ...] = ()
     has_run_ended: bool = False
     """A run has ended on the last step of the service's log, and no group of a new one runs."""
+    exporting_group: int | None = None
+    """The group whose launcher writes the periodic exports."""
 
 
 class Subscribe(Message, frozen=True):
@@ -100,6 +102,7 @@ class LauncherStatus(Message, frozen=True, rename={
     "group_count": "n", "group_size": "z", "min_replicas": "m", "all_states": "a",
     "group_states": "g", "heal_progress": "h", "standbys": "b", "drained_groups": "d",
     "has_run_ended": "o",
+    "exporting_group": "x",
 }):  # fmt: skip
     """The part of a Status that concerns one launcher. Thousands get it, so its keys are short."""
 
@@ -117,6 +120,7 @@ class LauncherStatus(Message, frozen=True, rename={
     standbys: tuple[str, ...] = ()
     drained_groups: tuple[int, ...] = ()
     has_run_ended: bool = False
+    exporting_group: int | None = None
 
 
 def get_refresh_seconds(group_count: int) -> float:

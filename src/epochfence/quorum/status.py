@@ -197,5 +197,6 @@ def create_status(state: JobState) -> Status:
             for e, time in state.history.recent_epochs
         ),
         quarantined_batches=state.schedule.quarantined if epoch else (),
+        exporting_group=state.readers.get_exporting_group(state.now),
         counters={counter.value: count for counter, count in state.counters.items()},
     )

@@ -67,6 +67,7 @@ class Subscriptions:
             status.standbys,
             tuple(g for g in states if status.group_details[g].detail == DRAIN_CAUSE),
             has_run_ended=status.has_run_ended,
+            exporting_group=status.exporting_group,
         )
 
     def remove_subscription(self, connection: int) -> None:

@@ -93,6 +93,9 @@ class Readers:
             self._export_group, self._export_expires_at = claim.group, now + claim.lease_seconds
         return self._export_group
 
+    def get_exporting_group(self, now: float) -> int | None:
+        return self._export_group if now < self._export_expires_at else None
+
     def request_lease(self, connection: int) -> None:
         self.leases.setdefault(connection, None)
 
