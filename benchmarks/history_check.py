@@ -88,7 +88,7 @@ class GeneratedJob:
         value, number = self._get_commit(max(step - 1, 0))["value"], epoch["number"]
         if not step:
             yield create("sent", "Hello", launcher_id="1")
-            yield create("sent", "Report", membership={"term": TERM}, progress={})
+            yield create("sent", "CheckReport", membership={"term": TERM}, progress={})
             yield create("reply", "RankPosition", step=0, checksum=value["checksums"][rank])
         yield create("received", "Propose", proposal=epoch)
         yield create(

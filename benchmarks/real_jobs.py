@@ -4,7 +4,7 @@ import os
 import sys
 from pathlib import Path
 
-from epochfence.testing.checker import Report, check_history
+from epochfence.testing.checker import CheckReport, check_history
 from epochfence.testing.cluster import Cluster, Node
 
 MIB = 1 << 20
@@ -18,7 +18,7 @@ SERVICE_WITHOUT_BACKOFF = (
 """A few groups stand in for many, so their repeated failures must not count as flapping."""
 
 
-def check_cluster(cluster: Cluster) -> Report:
+def check_cluster(cluster: Cluster) -> CheckReport:
     """Return the report of a closed cluster. Exits unless its history passes."""
     report = check_history(cluster.history_directory)
     if report.verdict != "passed" or cluster.unexpected_exits:

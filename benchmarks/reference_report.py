@@ -20,7 +20,7 @@ from reference_schedule import (
 )
 
 from epochfence.state.memory import get_thread_limit
-from epochfence.testing.checker import Report, check_history
+from epochfence.testing.checker import CheckReport, check_history
 from epochfence.testing.workload import WorkloadSettings, read_workload_file
 
 Figures = dict[str, object]
@@ -38,7 +38,7 @@ def summarize_values(values: Iterable[float]) -> Figures | None:
     return {"count": len(ordered), **{name: round(value, 3) for name, value in figures.items()}}
 
 
-def select_steps(report: Report, intervals: Sequence[Interval]) -> list[tuple[float, int]]:
+def select_steps(report: CheckReport, intervals: Sequence[Interval]) -> list[tuple[float, int]]:
     """Return the duration and the batch count of each step that was saved in `intervals`."""
     return [
         (step.time - previous.time, step.contributor_count)
@@ -47,7 +47,7 @@ def select_steps(report: Report, intervals: Sequence[Interval]) -> list[tuple[fl
     ]
 
 
-def measure_heal(report: Report, plan: Plan, crash: Crash, group: int) -> Interval | None:
+def measure_heal(report: CheckReport, plan: Plan, crash: Crash, group: int) -> Interval | None:
     """Return the times of the first transfer and the admission, unless it crashed again first."""
     later_times = (c.time for c in plan.crashes if group in c.groups and c.time > crash.time)
     end_time = min(later_times, default=math.inf)
@@ -77,7 +77,7 @@ def has_crashed(plan: Plan, group: int, interval: Interval) -> bool:
     return any(group in c.groups and interval[0] <= c.time <= interval[1] for c in plan.crashes)
 
 
-def measure_disturbances(report: Report, plan: Plan) -> Figures:
+def measure_disturbances(report: CheckReport, plan: Plan) -> Figures:
     """Count the removals and the transfer aborts of groups that did not crash."""
     removals: list[str] = []
     admitted_at: dict[int, float] = {}
@@ -122,7 +122,7 @@ def measure_service(directory: Path) -> Figures:
     }
 
 
-def measure_epoch_stalls(report: Report, interval: Interval) -> dict[str, list[float]]:
+def measure_epoch_stalls(report: CheckReport, interval: Interval) -> dict[str, list[float]]:
     """Return by kind the time by which each epoch's first two steps exceed the nearby median."""
     gaps = [later.time - earlier.time for earlier, later in pairwise(report.steps)]
     kinds: dict[int, str] = {}
@@ -140,7 +140,9 @@ def measure_epoch_stalls(report: Report, interval: Interval) -> dict[str, list[f
     return stalls
 
 
-def measure_phase(report: Report, plan: Plan, interval: Interval, step_seconds: float) -> Figures:
+def measure_phase(
+    report: CheckReport, plan: Plan, interval: Interval, step_seconds: float
+) -> Figures:
     """`batch_goodput` is relative to all groups saving a step every `step_seconds`.
 
     `stall_goodput` counts only absent groups and stalls, so drift in the step time cancels out.
@@ -181,7 +183,7 @@ def measure_memory(samples: list[MemorySample], interval: Interval) -> Figures:
     }
 
 
-def measure_phases(directory: Path, report: Report, plan: Plan) -> Figures:
+def measure_phases(directory: Path, report: CheckReport, plan: Plan) -> Figures:
     bounds = accumulate((phase.seconds for phase in plan.phases), initial=plan.start_time)
     phases = list(zip(plan.phases, pairwise(bounds), strict=True))
     group_count = max((len(epoch.groups) for epoch in report.epochs), default=0)

@@ -9,7 +9,7 @@ import msgspec
 
 from epochfence.testing.chaos.scenario import Bounds, Expectations
 from epochfence.testing.chaos.testbed import Testbed
-from epochfence.testing.checker import Report, format_report
+from epochfence.testing.checker import CheckReport, format_report
 
 
 class Result(msgspec.Struct, frozen=True, kw_only=True):
@@ -23,7 +23,7 @@ class Result(msgspec.Struct, frozen=True, kw_only=True):
     causes: list[str]
     directory: str | None
     """Holds `history` and `logs`; None if it was deleted."""
-    report: Report | None
+    report: CheckReport | None
 
 
 class Baseline(msgspec.Struct, frozen=True):
@@ -35,7 +35,7 @@ class Baseline(msgspec.Struct, frozen=True):
     copy_count: int
 
 
-def list_removals(report: Report, baseline: Baseline) -> list[int]:
+def list_removals(report: CheckReport, baseline: Baseline) -> list[int]:
     """Return a group once for each epoch that left it out, or admitted it a second time."""
     removals = []
     for previous, epoch in pairwise(report.epochs):
@@ -48,7 +48,7 @@ def list_removals(report: Report, baseline: Baseline) -> list[int]:
     return removals
 
 
-def _list_heal_seconds(report: Report, baseline: Baseline) -> Iterator[float]:
+def _list_heal_seconds(report: CheckReport, baseline: Baseline) -> Iterator[float]:
     """A heal lasts from its first transfer to the one that completes."""
     started_at: dict[int, float] = {}
     for transfer in (t for t in report.transfers if t.opened_at > baseline.time):
@@ -57,11 +57,11 @@ def _list_heal_seconds(report: Report, baseline: Baseline) -> Iterator[float]:
             yield transfer.ended_at - started_at.pop(transfer.group)
 
 
-def list_causes(report: Report, baseline: Baseline) -> list[str]:
+def list_causes(report: CheckReport, baseline: Baseline) -> list[str]:
     return [epoch.cause for epoch in report.epochs if epoch.number > baseline.epoch]
 
 
-def compute_figures(testbed: Testbed, report: Report, baseline: Baseline) -> dict[str, float]:
+def compute_figures(testbed: Testbed, report: CheckReport, baseline: Baseline) -> dict[str, float]:
     states = [t.state for t in report.transfers if t.opened_at > baseline.time]
     copies = testbed.control.copies[baseline.copy_count :]
     stale_counts = testbed.control.stale_counts.values()

@@ -1,6 +1,6 @@
 """Checks recorded histories against promises P1 to P8, sharing no logic with the service."""
 
 from epochfence.testing.checker.check import check_history
-from epochfence.testing.checker.report import Report, Violation, format_report
+from epochfence.testing.checker.report import CheckReport, Violation, format_report
 
-__all__ = ["Report", "Violation", "check_history", "format_report"]
+__all__ = ["CheckReport", "Violation", "check_history", "format_report"]

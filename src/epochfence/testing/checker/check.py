@@ -19,7 +19,7 @@ from epochfence.testing.checker.files import find_history_files
 from epochfence.testing.checker.progress import check_progress
 from epochfence.testing.checker.reading import read_evidence
 from epochfence.testing.checker.recompute import check_states
-from epochfence.testing.checker.report import PROMISE_TITLES, EpochSummary, Report
+from epochfence.testing.checker.report import PROMISE_TITLES, CheckReport, EpochSummary
 from epochfence.testing.checker.steps import check_steps
 from epochfence.testing.workload import read_workload_file
 
@@ -32,7 +32,7 @@ def _create_pool(process_count: int) -> Executor:
     return ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn"))
 
 
-def check_history(directory: str | Path, *, max_process_count: int = 1) -> Report:
+def check_history(directory: str | Path, *, max_process_count: int = 1) -> CheckReport:
     """Check the history of a job whose processes have stopped.
 
     With `max_process_count` above 1, `multiprocessing` imports the main module in its workers.
@@ -54,7 +54,7 @@ def check_history(directory: str | Path, *, max_process_count: int = 1) -> Repor
         return _check_evidence(evidence, directory, pool)
 
 
-def _check_evidence(evidence: Evidence, directory: Path, pool: Executor) -> Report:
+def _check_evidence(evidence: Evidence, directory: Path, pool: Executor) -> CheckReport:
     workload = read_workload_file(directory)
     check_completeness(evidence, has_workload=workload is not None)
     check_steps(evidence)
@@ -75,7 +75,7 @@ def _check_evidence(evidence: Evidence, directory: Path, pool: Executor) -> Repo
 
     gaps = [later.time - earlier.time for earlier, later in pairwise(steps)]
     step_seconds = statistics.median(gaps) if gaps else None
-    return Report(
+    return CheckReport(
         "failed" if evidence.violations else "inconclusive" if evidence.gaps else "passed",
         sorted(evidence.violations, key=lambda violation: violation.promise),
         list(evidence.gaps),

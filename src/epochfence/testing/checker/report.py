@@ -73,7 +73,7 @@ class FaultStall(Struct, frozen=True):
     seconds: float
 
 
-class Report(Struct, frozen=True):
+class CheckReport(Struct, frozen=True):
     verdict: Literal["passed", "failed", "inconclusive"]
     violations: list[Violation]
     missing_evidence: list[Gap]
@@ -100,7 +100,7 @@ class Report(Struct, frozen=True):
         return [*map(str, self.violations), *map(str, self.missing_evidence)]
 
 
-def _format_promise(report: Report, promise: Promise) -> list[str]:
+def _format_promise(report: CheckReport, promise: Promise) -> list[str]:
     texts = [violation.text for violation in report.violations if violation.promise == promise]
     gaps = [gap.text for gap in report.missing_evidence if promise in gap.promises]
     verdict = "VIOLATED" if texts else "inconclusive" if gaps else "holds"
@@ -112,7 +112,7 @@ def _format_promise(report: Report, promise: Promise) -> list[str]:
     return lines
 
 
-def format_report(report: Report) -> str:
+def format_report(report: CheckReport) -> str:
     lines = [line for promise in PROMISE_TITLES for line in _format_promise(report, promise)]
     lines += ["", *(f"{name.replace('_', ' ')}: {count}" for name, count in report.counts.items())]
     for state, count in Counter(transfer.state for transfer in report.transfers).items():
