@@ -148,7 +148,7 @@ class SavedCopy:
         self._pins: WeakSet[Pin] = WeakSet()
         self._pins_lock = threading.Lock()
         self._pin_buffers = BufferPool(max_free_count=0)
-        self._reserve_limit_bytes = layout.byte_count
+        self._reserve_limit_bytes = MIN_RESERVE_LIMIT_BYTES
         self._refresh_index = 0
         self._inherited_base = self._inherit_content() if is_inherited else None
 
@@ -180,9 +180,8 @@ class SavedCopy:
         the copy. A `group_count` of 0 frees the memory.
         """
         shard_bytes, chunk_bytes = len(self.data), self._layout.chunk_bytes
-        self._reserve_limit_bytes = max(
-            MIN_RESERVE_LIMIT_BYTES, int(MAX_RESERVED_FRACTION * shard_bytes) - 2 * update_bytes
-        )
+        spare_bytes = int(MAX_RESERVED_FRACTION * shard_bytes) - 2 * update_bytes
+        self._reserve_limit_bytes = max(MIN_RESERVE_LIMIT_BYTES, spare_bytes if group_count else 0)
         stripe_bytes = shard_bytes * min(1, STRIPE_COPY_COUNT / max(1, group_count - 1))
         byte_count = min(stripe_bytes, self._reserve_limit_bytes) if group_count else 0
         self._pin_buffers.reserve_buffers(math.ceil(byte_count / chunk_bytes), chunk_bytes)
