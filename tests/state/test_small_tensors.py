@@ -9,7 +9,7 @@ import pytest
 
 from epochfence.errors import ConfigurationError
 from epochfence.rank.submission import Submission
-from epochfence.state import GradientBuffer, UpdateLink
+from epochfence.state import GradientBuffer, UpdateLink, _small_tensors
 from epochfence.state.guard import StateGuard
 from epochfence.state.manifest import compute_digests, split_chunks
 from epochfence.state.shard import Shard
@@ -115,3 +115,18 @@ def test_later_submission_with_another_shape_or_dtype_is_refused(array):
     create_update(buffer, gradients)
     with pytest.raises(ConfigurationError, match="gradient 'w3' is"):
         buffer.validate_gradients(gradients | {"w3": array})
+
+
+def test_native_loops_stay_inside_their_buffers():
+    array, memory = np.arange(4, dtype=np.uint8), bytearray(8)
+    flat, indexes = memoryview(memory)[:6], np.zeros(2, np.intp)
+    assert not _small_tensors.join_arrays((array,), indexes, flat)
+    assert not _small_tensors.join_arrays((b"abc",), indexes, flat)
+    assert memory[4:] == bytes(4)
+    with pytest.raises(IndexError):
+        _small_tensors.join_arrays((array,), indexes + 1, flat)
+    spans = _small_tensors.create_spans([array.data, array.data])
+    with pytest.raises(ValueError, match="8 bytes"):
+        _small_tensors.copy_spans(spans, flat, True)
+    with pytest.raises(TypeError, match=r"views\[1\]"):
+        _small_tensors.create_spans([array.data, array.data[::2]])

@@ -30,9 +30,17 @@ class Submission:
         self.progress = GradientProgress()
         self.is_finite = True
         self.is_started = False
-        self.names: set[str] = set()
+        self._names: set[str] = set()
+        self._unhashed_names: list[str] = []
         self.pending: dict[str, Array] = {}
         """Copies of parts that came while the buffer held the previous step's gradient."""
+
+    @property
+    def names(self) -> set[str]:
+        """Updated on demand, since nothing reads the names of a step's last part."""
+        self._names.update(self._unhashed_names)
+        self._unhashed_names.clear()
+        return self._names
 
     def check_new_gradients(self, gradients: Gradients) -> None:
         if not isinstance(gradients, Mapping):
@@ -46,7 +54,7 @@ class Submission:
 
     def store_gradients(self, buffer: GradientBuffer, arrays: dict[str, Array]) -> None:
         """Copy validated `arrays`, and offer them to the all-reduce."""
-        self.names.update(arrays)
+        self._unhashed_names.extend(arrays)
         self.is_started = True
         if self.pending:
             arrays, self.pending = buffer.validate_gradients(self.pending) | arrays, {}

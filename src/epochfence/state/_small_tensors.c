@@ -79,14 +79,16 @@ static PyObject *copy_spans(PyObject *module, PyObject *arguments) {
 }
 
 static PyObject *match_entries(PyObject *module, PyObject *arguments) {
-    PyObject *dict, *keys, *values, *key, *value;
-    if (!PyArg_ParseTuple(arguments, "O!O!O!", &PyDict_Type, &dict, &PyList_Type, &keys,
+    PyObject *dict, *keys, *values = NULL, *key, *value;
+    if (!PyArg_ParseTuple(arguments, "O!O!|O!", &PyDict_Type, &dict, &PyList_Type, &keys,
                           &PyList_Type, &values))
         return NULL;
     Py_ssize_t count = PyDict_GET_SIZE(dict), position = 0;
-    if (count != PyList_GET_SIZE(keys) || count != PyList_GET_SIZE(values)) Py_RETURN_FALSE;
+    if (count != PyList_GET_SIZE(keys) || (values && count != PyList_GET_SIZE(values)))
+        Py_RETURN_FALSE;
     for (Py_ssize_t i = 0; PyDict_Next(dict, &position, &key, &value); i++)
-        if (key != PyList_GET_ITEM(keys, i) || value != PyList_GET_ITEM(values, i)) Py_RETURN_FALSE;
+        if (key != PyList_GET_ITEM(keys, i) || (values && value != PyList_GET_ITEM(values, i)))
+            Py_RETURN_FALSE;
     Py_RETURN_TRUE;
 }
 
@@ -115,13 +117,14 @@ static PyObject *match_arrays(PyObject *module, PyObject *arguments) {
 }
 
 static PyObject *join_arrays(PyObject *module, PyObject *arguments) {
-    PyObject *arrays, *names, *dtype = NULL;
-    Py_buffer flat;
-    if (!PyArg_ParseTuple(arguments, "OO!w*", &arrays, &PyTuple_Type, &names, &flat)) return NULL;
+    PyObject *arrays, *dtype = NULL;
+    Py_buffer indexes, flat;
+    if (!PyArg_ParseTuple(arguments, "O!y*w*", &PyTuple_Type, &arrays, &indexes, &flat))
+        return NULL;
     Py_ssize_t offset = 0, item_bytes = 0;
     bool is_joined = true;
-    for (Py_ssize_t i = 0; is_joined && i < PyTuple_GET_SIZE(names); i++) {
-        Array *array = (Array *)PyObject_GetItem(arrays, PyTuple_GET_ITEM(names, i));
+    for (size_t i = 0; is_joined && i < indexes.len / sizeof(size_t); i++) {
+        Array *array = (Array *)PyTuple_GetItem(arrays, ((Py_ssize_t *)indexes.buf)[i]);
         is_joined = array && Py_IS_TYPE(array, array_type) && array->flags & C_CONTIGUOUS;
         if (is_joined && array->dtype != dtype) {
             Py_XSETREF(dtype, Py_NewRef(array->dtype));
@@ -136,10 +139,10 @@ static PyObject *join_arrays(PyObject *module, PyObject *arguments) {
             memmove((char *)flat.buf + offset, array->data, byte_count);
             offset += byte_count;
         }
-        Py_XDECREF(array);
     }
     is_joined &= offset == flat.len;
     Py_XDECREF(dtype);
+    PyBuffer_Release(&indexes);
     PyBuffer_Release(&flat);
     return PyErr_Occurred() ? NULL : PyBool_FromLong(is_joined);
 }

@@ -2,16 +2,16 @@
 
 import math
 import re
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from functools import cache
 from itertools import groupby
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
 from epochfence.errors import ConfigurationError
-from epochfence.state._small_tensors import join_arrays, match_arrays
+from epochfence.state._small_tensors import join_arrays, match_arrays, match_entries
 from epochfence.state.encodings import Dtype, Encoding, find_magnitude
 from epochfence.state.layout import copy_elements, group_small_items
 from epochfence.state.manifest import ChunkSet, Manifest, TensorSpec, choose_chunk_bytes
@@ -111,15 +111,16 @@ class _Run(NamedTuple):
     """One piece, or several small whole tensors that need no conversion."""
 
     pieces: list[_Piece]
-    names: tuple[str, ...]
+    indexes: Array
+    """The position of each piece's tensor in the submission, as `intp`."""
     destination: memoryview
 
-    def store_arrays(self, arrays: Mapping[str, Any]) -> None:
+    def store_arrays(self, arrays: tuple[Array, ...]) -> None:
         # `join_arrays` returns False for an array that is not C-contiguous.
-        if len(self.names) > 1 and join_arrays(arrays, self.names, self.destination):
+        if len(self.pieces) > 1 and join_arrays(arrays, self.indexes, self.destination):
             return
-        for name, start, destination in self.pieces:
-            array = arrays[name]
+        for index, (_, start, destination) in zip(self.indexes.tolist(), self.pieces, strict=True):
+            array = arrays[index]
             if destination.size == array.size:
                 destination[...] = array
             else:
@@ -137,6 +138,7 @@ class _Block:
 class _Plan:
     """What a submission with one sequence of names must contain, and how it is copied."""
 
+    names: list[str]
     shapes: tuple[tuple[int, ...], ...]
     dtypes: tuple[Dtype, ...]
     blocks: list[_Block]
@@ -179,11 +181,19 @@ class GradientBuffer:
         """Discard the stored gradient, and free the buffer that the next update would reuse."""
         self.segments: list[Array] = []
         self._plans: dict[tuple[str, ...], _Plan] = {}
+        self._last_plan: _Plan | None = None
         self._planned_tensor_count = 0
         self._pool = BufferPool(max_free_count=1)
 
+    def _find_plan(self, names: Collection[str]) -> _Plan | None:
+        """Keys that are the last plan's own objects need no hashing."""
+        plan = self._last_plan
+        if plan and type(names) is dict and match_entries(names, plan.names):
+            return plan
+        return self._plans.get(tuple(names))
+
     def check_names(self, names: Collection[str]) -> None:
-        if len(names) == len(self._slots) and tuple(names) in self._plans:
+        if len(names) == len(self._slots) and self._find_plan(names):
             return
         if missing := self._slots.keys() - names:
             raise GradientLayoutError(f"gradient {min(missing)!r} is missing")
@@ -191,7 +201,7 @@ class GradientBuffer:
     def validate_gradients(self, gradients: Gradients) -> dict[str, Array]:
         """Return `gradients` as arrays. Raises ConfigurationError unless the layout has each."""
         arrays = dict(gradients)
-        plan = self._plans.get(tuple(arrays))
+        plan = self._find_plan(arrays)
         if plan and match_arrays(tuple(arrays.values()), plan.shapes, plan.dtypes):
             return arrays
         arrays = {name: np.asarray(value) for name, value in arrays.items()}
@@ -207,7 +217,8 @@ class GradientBuffer:
                 )
         return arrays
 
-    def _plan_blocks(self, names: Iterable[str]) -> list[_Block]:
+    def _plan_blocks(self, names: tuple[str, ...]) -> list[_Block]:
+        positions = {name: index for index, name in enumerate(names)}
         blocks: list[_Block] = []
         for name in sorted(names, key=lambda name: self._slots[name].elements):
             (segment, first, end), shape, _, dtype = self._slots[name]
@@ -228,9 +239,8 @@ class GradientBuffer:
             data = self._get_values(block).view(np.uint8).data
             for pieces in group_small_items(block.pieces, self._count_joinable_bytes):
                 byte_count = sum(destination.nbytes for _, _, destination in pieces)
-                block.runs.append(
-                    _Run(pieces, tuple(piece[0] for piece in pieces), data[:byte_count])
-                )
+                indexes = np.array([positions[name] for name, _, _ in pieces], np.intp)
+                block.runs.append(_Run(pieces, indexes, data[:byte_count]))
                 data = data[byte_count:]
         return blocks
 
@@ -244,16 +254,18 @@ class GradientBuffer:
         segment, start, stop = block.elements
         return self.segments[segment][start:stop]
 
-    def _ensure_plan(self, names: tuple[str, ...]) -> _Plan:
-        if (plan := self._plans.get(names)) is None:
+    def _ensure_plan(self, arrays: Gradients) -> _Plan:
+        if (plan := self._find_plan(arrays)) is None:
+            names = tuple(arrays)
             if self._planned_tensor_count + len(names) > MAX_PLANS_PER_TENSOR * len(self._slots):
                 self._plans, self._planned_tensor_count = {}, 0
             slots = [self._slots[name] for name in names]
             distinct_shapes = {slot.shape: slot.shape for slot in slots}  # These stay in the cache.
             shapes = tuple(distinct_shapes[slot.shape] for slot in slots)
             dtypes = tuple(slot.submitted_dtype for slot in slots)
-            plan = self._plans[names] = _Plan(shapes, dtypes, self._plan_blocks(names))
+            plan = self._plans[names] = _Plan(list(names), shapes, dtypes, self._plan_blocks(names))
             self._planned_tensor_count += len(names)
+        self._last_plan = plan
         return plan
 
     def store_gradients(self, arrays: Gradients) -> StoredGradients | None:
@@ -265,12 +277,12 @@ class GradientBuffer:
             allocate_buffer(ends[-1] * encoding.input_dtype.itemsize).view(encoding.input_dtype)
             for encoding, ends in zip(self.encodings, self.tensor_ends, strict=True)
         ]
-        blocks = self._ensure_plan(tuple(arrays)).blocks
+        blocks, values = self._ensure_plan(arrays).blocks, tuple(arrays.values())
 
         def store_block(block: _Block) -> float:
             with np.errstate(all="ignore"):
                 for run in block.runs:
-                    run.store_arrays(arrays)
+                    run.store_arrays(values)
             return find_magnitude(self._get_values(block))
 
         piece_count = sum(len(block.pieces) for block in blocks)
