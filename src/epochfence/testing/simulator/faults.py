@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 
 from epochfence.protocol.rank_messages import Compute
-from epochfence.protocol.records import LogRecord
+from epochfence.protocol.records import BatchFault, LogRecord
 from epochfence.protocol.service_messages import Leave, Stop
 from epochfence.testing.simulator.data_model import Disk
 from epochfence.testing.simulator.job import Job
@@ -34,8 +34,10 @@ class FaultInjector:
         self.fault_count = 0
         self.is_active = True
         self._world.exit_loss_probability = self._random.choice((0.0, 0.5))
-        if self._world.seed % 11 == 10:  # This fault outlasts `stop_faults`.
-            job.bad_batch_index = self._world.seed % 23
+        if self._world.seed % 11 in (5, 10):  # This fault outlasts `stop_faults`.
+            is_fatal = self._world.seed % 11 == 5
+            job.bad_batches[self._world.seed % 23] = "exited" if is_fatal else "non_finite"
+            job.on_bad_batch = self._schedule_restart if is_fatal else None
         self._loses_service_disks = self._random.random() < 0.85
         if self._random.random() < 0.4:
             self._world.schedule_action(self._random.uniform(0.0, 2.0), self._back_up_disks)
@@ -102,6 +104,39 @@ class FaultInjector:
         while self._undo_actions:
             self._undo_actions.pop(next(iter(self._undo_actions)))()
 
+    def add_bad_batches(self, first_index: int) -> bool:
+        """Make up to three adjacent batches fail. Return whether another fault will coincide."""
+        job, random = self._job, self._random
+        kinds: list[BatchFault] = ["exited", "non_finite", "hung"]
+        kinds = random.choices(
+            random.sample(kinds, random.choice((1, 1, 2))), k=random.randint(1, 3)
+        )
+        job.bad_batches.update(enumerate(kinds, first_index))
+        companions = [
+            self._crash_service,
+            self._crash_service_in_broadcast,
+            self._partition_hosts,
+            self._partition_link,
+            self._reset_connection,
+            self._pause_process,
+            self._kill_member,
+            self._lose_all_power,
+        ]
+        if "hung" in kinds:  # A hang in the first computations of most groups takes 30 minutes.
+            companions = [self._crash_service, self._partition_link, self._reset_connection]
+        companion = random.choice(companions) if random.random() < 0.7 else None
+        self._world.log_event("BAD BATCHES", (first_index, kinds, companion and companion.__name__))
+        triggers = [*[False] * random.randrange(3), True]
+
+        def inject_companion(_: MemberProcess) -> None:
+            if companion and triggers and triggers.pop(0):
+                self.fault_count += 1
+                delay = random.uniform(0, 8) * self._world.draw_delay()
+                self._world.schedule_action(delay, companion)
+
+        job.on_bad_batch = inject_companion
+        return companion is not None
+
     def destroy_groups(self, groups: list[int]) -> None:
         """Remove `groups` and their disks permanently, usually together with the services."""
         job = self._job
@@ -126,7 +161,10 @@ class FaultInjector:
             self._world.log_event("KILL", member.name)
             member.is_machine_off = is_silent
             member.kill(is_silent=is_silent)
-            self._schedule_undo(partial(self._job.start_member, member.group, member.rank))
+            self._schedule_restart(member)
+
+    def _schedule_restart(self, member: MemberProcess) -> None:
+        self._schedule_undo(partial(self._job.start_member, member.group, member.rank))
 
     def _get_group(self, group: int) -> list[MemberProcess]:
         return [member for member in self._job.iter_members() if member.group == group]

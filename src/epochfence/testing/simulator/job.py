@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from epochfence.protocol.records import Address, LogRecord, Term
+from epochfence.protocol.records import Address, BatchFault, LogRecord, Term
 from epochfence.protocol.service_messages import Directive, Propose
 from epochfence.quorum.settings import QuorumSettings, get_majority
 from epochfence.testing.simulator.data_model import Disk, SimulatedUpdateLink, compute_digest
@@ -56,8 +56,9 @@ class Job:
         self.lost_versions: dict[int, HistoryVersion] = {}
         """What each rolled-back leader's disk had synced."""
         self.has_resumed_old_history = False
-        self.bad_batch_index: int | None = None
-        """The gradient of this batch is never finite on the last rank."""
+        self.bad_batches: dict[int, BatchFault] = {}
+        """How every computation of each of these batches fails on the last rank."""
+        self.on_bad_batch: Callable[[MemberProcess], None] | None = None
         self.operator = Operator(self)
         self.links: dict[str, SimulatedUpdateLink] = {}
         self.reductions: dict[tuple[Term | None, int, int, int, int], dict[int, Any]] = {}

@@ -222,6 +222,9 @@ class MemberProcess(Process):
                 self.name, self.rank, command.step, self.saved_state
             )
 
+        is_last_rank = self.rank == self.job.group_size - 1
+        fault = self.job.bad_batches.get(command.batch_index) if is_last_rank else None
+
         def submit_partial_gradient() -> None:
             can_store = self._has_layout and self._queue.is_base_saved(command)
             if can_store and not self.is_hung:
@@ -232,8 +235,7 @@ class MemberProcess(Process):
                 self._finish_verification()
                 self._has_computed = self._has_layout = True
                 is_finite, self.has_non_finite_gradient = not self.has_non_finite_gradient, False
-                is_bad_batch = command.batch_index == self.job.bad_batch_index
-                is_finite &= not (is_bad_batch and self.rank == self.job.group_size - 1)
+                is_finite &= fault != "non_finite"
                 is_intact = self.state == self.saved_state
                 self._verification = work.VerificationEnded(command.request_id, is_intact)
                 seconds_to_verify = self.world.draw_delay() * (20 if self.on_verified else 1)
@@ -244,6 +246,12 @@ class MemberProcess(Process):
                 )
 
         def finish_compute() -> None:
+            if fault and self.job.on_bad_batch:
+                self.job.on_bad_batch(self)
+            if fault == "exited":
+                self.kill()
+            if fault in ("exited", "hung"):
+                return
             self._is_computing, self._submission = False, submit_gradient
             self.run_trainer()
 

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 
 from epochfence.protocol.service_messages import CommandResult, Drain, Recover, Refusal
 from epochfence.quorum.standby import MANUAL_COMMAND
+from epochfence.quorum.state.group import Role
 from epochfence.testing.simulator.data_model import Disk
 from epochfence.testing.simulator.service import ServiceProcess
 from epochfence.testing.simulator.world import Process, connect_processes
@@ -49,6 +50,15 @@ class Operator(Process):
                 if member and not member.is_alive and job.invariants.saved_step < job.final_step:
                     member.has_exited_cleanly = False
                 job.start_member(group, rank)
+
+    def kill_hung_groups(self) -> None:
+        """Do what a launcher does. `restart_processes` then replaces them."""
+        for state in filter(None, (service.machine.state for service in self._job.iter_services())):
+            for group in (group for group in state.groups if group.role is Role.HUNG):
+                members, hello = self._job.members[group.id], group.session.hello
+                if hello and members[0] and members[0].process_id == hello.process_id:
+                    for member in filter(None, members):
+                        member.kill()
 
     def drain_group(self, group: int, *, force: bool) -> None:
         for service in self._job.iter_services():

@@ -6,7 +6,7 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 
 from epochfence.protocol.records import CommitRecord
-from epochfence.protocol.schedule import list_quarantined_batches
+from epochfence.protocol.schedule import get_remaining_pool, list_quarantined_batches
 from epochfence.testing.simulator.faults import FaultInjector
 from epochfence.testing.simulator.invariants import InvariantError, require
 from epochfence.testing.simulator.job import ENDLESS_STEP, Job
@@ -20,6 +20,7 @@ SUPERVISION_SECONDS = 0.25
 DIAGNOSIS_SECONDS = 15.0
 STABLE_STEP_COUNT = 8
 DESTRUCTION_PROBABILITY = 0.25
+BAD_BATCH_PROBABILITY = 0.3
 
 
 @dataclass(frozen=True)
@@ -92,6 +93,8 @@ def _supervise_until(
             diagnosis_at += DIAGNOSIS_SECONDS
             for service in job.iter_services():
                 job.operator.resolve_stall(service)
+        if "hung" in job.bad_batches.values():  # Every other hang ends by itself.
+            job.operator.kill_hung_groups()
         job.operator.restart_processes(groups)
         world.run_until(world.now + SUPERVISION_SECONDS)
 
@@ -114,12 +117,31 @@ def _wait_for_deferred_batches(job: Job, groups: list[int]) -> None:
         _wait_for_steps(job, groups, 1)
 
 
-def _wait_for_quarantine(job: Job, groups: list[int]) -> None:
-    def is_quarantined() -> bool:
-        return job.bad_batch_index in list_quarantined_batches(job.invariants.get_schedule())
+def _get_quarantine(job: Job) -> set[int]:
+    return set(list_quarantined_batches(job.invariants.get_schedule()))
 
-    if job.bad_batch_index is not None:
-        _supervise_until(job, groups, is_quarantined, CONVERGENCE_SECONDS, "quarantine")
+
+def _wait_for_quarantine(job: Job, groups: list[int]) -> None:
+    """Steps are saved in the meantime, so no bad batch stalls the job for PROGRESS_SECONDS."""
+    deadline = job.world.now + CONVERGENCE_SECONDS
+    while pending := sorted(job.bad_batches.keys() - _get_quarantine(job)):
+        require(job.world.now < deadline, "P5", f"the bad batches {pending} are not quarantined")
+        _wait_for_steps(job, groups, 1)
+
+
+def _check_bad_batches(job: Job, groups: list[int], injector: FaultInjector) -> None:
+    """Exactly the bad batches are quarantined, and rejected gradients alone change no epoch."""
+    invariants = job.invariants
+    expected, epoch_count = _get_quarantine(job), len(invariants.epochs)
+    _, first_index = get_remaining_pool(invariants.get_schedule(), invariants.saved_step + 3)
+    has_other_fault = injector.add_bad_batches(first_index)
+    _wait_for_quarantine(job, groups)
+    injector.stop_faults()
+    unexpected = sorted(_get_quarantine(job).difference(expected, job.bad_batches))
+    require(not unexpected, "P8", f"the good batches {unexpected} are quarantined")
+    kinds = {kind for index, kind in job.bad_batches.items() if index >= first_index}
+    if kinds == {"non_finite"} and not has_other_fault:
+        require(len(invariants.epochs) == epoch_count, "P6", "a rejected gradient costs an epoch")
 
 
 def _check_drain(job: Job, groups: list[int]) -> None:
@@ -145,15 +167,8 @@ def _check_drain(job: Job, groups: list[int]) -> None:
     require(count_aborted_attempts() <= aborted_count, "P6", "a drain aborts an attempt")
 
 
-def check_liveness(job: Job, groups: list[int]) -> None:
-    """Require that the job saves steps and converges to an epoch of `groups`."""
+def _check_convergence(job: Job, groups: list[int]) -> None:
     invariants = job.invariants
-    job.world.log_event("HEALTHY", groups)
-    _wait_for_steps(job, groups, 2)
-    if job.final_step != ENDLESS_STEP:
-        while invariants.saved_step < job.final_step:
-            _wait_for_steps(job, groups, 1)
-        return
 
     def is_complete() -> bool:
         epoch = invariants.last_epoch
@@ -169,6 +184,22 @@ def check_liveness(job: Job, groups: list[int]) -> None:
     require(len(invariants.epochs) == epoch_count, "P6", "epochs keep changing without a fault")
     _wait_for_deferred_batches(job, groups)
     invariants.check_no_batch_is_skipped(len(job.members) * (job.settings.batch_lookahead + 1))
+
+
+def check_liveness(job: Job, groups: list[int], injector: FaultInjector | None = None) -> None:
+    """Require that the job saves steps and converges to an epoch of `groups`."""
+    invariants = job.invariants
+    job.world.log_event("HEALTHY", groups)
+    _wait_for_steps(job, groups, 2)
+    if job.final_step != ENDLESS_STEP:
+        while invariants.saved_step < job.final_step:
+            _wait_for_steps(job, groups, 1)
+        return
+
+    _check_convergence(job, groups)
+    if injector and job.world.random.random() < BAD_BATCH_PROBABILITY:
+        _check_bad_batches(job, groups, injector)
+        _check_convergence(job, groups)
     if job.has_standbys:
         check_takeover(job, groups)
     elif len(groups) > job.settings.min_replicas:
@@ -186,7 +217,7 @@ def simulate_seed(seed: int, trace: Callable[[str], None] | None = None) -> Seed
         job.operator.restart_processes(list(range(job.settings.group_count)))
         world.run_until(world.random.choice((4.0, 8.0, 16.0)))
         injector.stop_faults()
-        check_liveness(job, _choose_healthy_groups(job, injector))
+        check_liveness(job, _choose_healthy_groups(job, injector), injector)
     except UnrecoverableJobError:
         is_unrecoverable = True
     except InvariantError as error:
