@@ -140,6 +140,16 @@ def _remove_hung_majority(state: JobState, members: list[Group]) -> None:
                 _remove_busy_group(state, group, _get_busy_seconds(state, group), Role.HUNG)
 
 
+def _is_hung_outside_epoch(state: JobState, group: Group) -> bool:
+    """A group may be removed for another fault during a hang, and then never becomes a learner."""
+    session = group.session
+    if group.position or group.heal.transfer or not (group.is_learner and session.gradient_layouts):
+        return False
+    slowest = max(state.suspicion.get_slowest_computation(), session.heartbeat.last_compute_seconds)
+    limit = max(state.settings.progress_timeout, JOB_HANG_COMPUTATION_COUNT * slowest)
+    return session.final_step > state.saved_step and session.heartbeat.busy_seconds > limit
+
+
 def remove_hung_groups(state: JobState, members: list[Group], waiting: set[int]) -> None:
     hung_batches = _find_hung_batches(state)
     for group in state.groups:
@@ -149,6 +159,8 @@ def remove_hung_groups(state: JobState, members: list[Group], waiting: set[int])
         ):
             group.mark_hung()
             state.suspicion.confirm_hang(group.id)
+        elif group.role is Role.OUTSIDE and _is_hung_outside_epoch(state, group):
+            group.mark_hung()
     for group in map(state.groups.__getitem__, state.suspicion.suspects):
         if state.get_silence(group) > state.settings.heartbeat_timeout:
             group.reset_blocking_timer()  # The duration of a partition is no evidence of a hang.
