@@ -75,6 +75,7 @@ class MemberProcess(Process):
             1000,
             job.final_step,
             self._has_computed,
+            gradient_layout=self.machine.computed_layout or "",
             epoch_number=self.epoch.epoch if self.epoch else 0,
         )
         identity = (self.group, self.rank, job.group_size, self.process_id)
