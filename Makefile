@@ -3,8 +3,8 @@ VENV ?= .venv
 BIN := $(VENV)/bin
 # The tested release. Pass TORCH=torch for the newest one.
 TORCH ?= torch==2.13.0
-# A multi-process test keeps about four cores busy.
-TEST_WORKERS ?= $(shell cores=$$(env -u OMP_NUM_THREADS nproc); echo $$((cores < 8 ? 1 : cores > 32 ? 8 : cores / 4)))
+# A multi-process test averages under two cores, and needs more while its processes start.
+TEST_WORKERS ?= $(shell cores=$$(env -u OMP_NUM_THREADS nproc); echo $$((cores < 6 ? 1 : cores > 36 ? 12 : cores / 3)))
 
 BUILD_INPUTS := pyproject.toml setup.py $(wildcard src/epochfence/*/*.[ch])
 

@@ -1,9 +1,11 @@
 """Settings and fixtures that all tests share."""
 
+import compileall
 import os
 import signal
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
+from importlib.resources import files
 from itertools import count
 from pathlib import Path
 from typing import Any
@@ -29,6 +31,11 @@ settings.register_profile(
     suppress_health_check=[HealthCheck.too_slow],
 )
 settings.load_profile("seeded")
+
+
+def pytest_sessionstart() -> None:
+    # With PYTHONDONTWRITEBYTECODE, every child process would otherwise compile the package.
+    compileall.compile_dir(files("epochfence"), quiet=2)
 
 
 @pytest.fixture(autouse=True)

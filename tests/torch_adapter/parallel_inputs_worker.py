@@ -82,5 +82,5 @@ def run_rank(directory, kind):
 
 if __name__ == "__main__":
     run_rank(Path(sys.argv[1]), sys.argv[2])
-    # The mesh keeps Gloo's threads alive, and they can abort the interpreter's shutdown.
+    # A Gloo thread that frees a tensor during shutdown aborts. See journal/test-duration.md.
     os._exit(0)

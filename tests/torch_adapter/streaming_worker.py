@@ -110,5 +110,5 @@ torch.testing.assert_close(list_shards(trained_model), expected_shards, rtol=0, 
 (DIRECTORY / f"equal-{os.environ['EPOCHFENCE_GROUP']}-{dist.get_rank()}").touch()
 dist.barrier()
 dist.destroy_process_group()
-# The mesh keeps Gloo's threads alive, and they can abort the interpreter's shutdown.
+# A Gloo thread that frees a tensor during shutdown aborts. See journal/test-duration.md.
 os._exit(0)
