@@ -10,9 +10,9 @@ import time
 from collections import deque
 from contextlib import suppress
 
+from epochfence.transport.sockets import TCP_WINDOW_CLAMP
 from epochfence.transport.tcp_progress import read_tcp_progress
 
-TCP_WINDOW_CLAMP: int = getattr(socket, "TCP_WINDOW_CLAMP", 10)
 QUEUE_SECONDS = 0.4
 """The time that chunks may spend in queues, those that the sources' all-reduce fills included."""
 SAMPLE_SECONDS = 0.25

@@ -22,6 +22,7 @@ LISTEN_BACKLOG = 16384
 TCP_USER_TIMEOUT_MS = 30_000
 """After a long partition, a new connection is faster than the retransmission backoff."""
 EXTENDED_USER_TIMEOUT_MS = 3_600_000
+MAX_RETRANSMISSION_TIMEOUT_MS = 1000
 KEEPALIVE_SECONDS = 5
 FALLBACK_TIMEOUT_SECONDS = 1.5
 """The connect timeout while a host has further addresses. It covers one retransmitted SYN."""
@@ -29,6 +30,7 @@ FALLBACK_TIMEOUT_SECONDS = 1.5
 TCP_USER_TIMEOUT: int = getattr(socket, "TCP_USER_TIMEOUT", 18)
 TCP_NOTSENT_LOWAT: int = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
 TCP_THIN_LINEAR_TIMEOUTS: int = getattr(socket, "TCP_THIN_LINEAR_TIMEOUTS", 16)
+TCP_WINDOW_CLAMP: int = getattr(socket, "TCP_WINDOW_CLAMP", 10)
 TCP_RTO_MAX_MS = 44
 _preferred_routes: dict[Address, Address] = {}
 """The route that last connected, for addresses whose first route did not."""
@@ -69,8 +71,20 @@ def extend_user_timeout(connection: socket.socket) -> socket.socket:
     """Keep a connection that cannot be resumed through a partition, and limit its backoff."""
     connection.setsockopt(socket.IPPROTO_TCP, TCP_USER_TIMEOUT, EXTENDED_USER_TIMEOUT_MS)
     with suppress(OSError):  # Before Linux 6.15.
-        connection.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, 1000)
+        connection.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, MAX_RETRANSMISSION_TIMEOUT_MS)
     return connection
+
+
+def bound_backoff(connection: socket.socket) -> bool:
+    """Make a bulk connection resume soon after any outage. Return False before Linux 6.15."""
+    try:
+        connection.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, MAX_RETRANSMISSION_TIMEOUT_MS)
+        extend_user_timeout(connection)
+        # Without any backoff, the retransmissions of many flows would fill the link.
+        connection.setsockopt(socket.IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 0)
+    except OSError:
+        return False
+    return True
 
 
 def enable_keepalive(connection: socket.socket) -> socket.socket:
