@@ -17,7 +17,14 @@ import peer_member
 from peer_member import MIB, SEED_VARIABLE, Workload
 
 from epochfence.launcher.saved_copies import SavedCopyFile
-from epochfence.protocol.records import CommitRecord, EpochRecord, LogRecord, TransferRecord
+from epochfence.protocol.records import (
+    CommitRecord,
+    EpochRecord,
+    LogRecord,
+    Schedule,
+    ScheduleRevision,
+    TransferRecord,
+)
 from epochfence.protocol.schedule import count_contributors
 from epochfence.testing.checker import check_history, format_report
 from epochfence.testing.cluster import Cluster, Node
@@ -57,6 +64,7 @@ class Job:
         self.cluster, self.settings = cluster, settings
         self.all_groups = frozenset(range(settings.group_count))
         self.commits: list[Commit] = []
+        self._schedule = Schedule()
         self.epochs: list[tuple[float, EpochRecord]] = []
         self.transfers: list[tuple[float, TransferRecord]] = []
         self.step_seconds = 0.0
@@ -75,13 +83,15 @@ class Job:
                     self._add_record(event["time"], record)
 
     def _add_record(self, wall_time: float, record: LogRecord) -> None:
+        if isinstance(record, EpochRecord | ScheduleRevision):
+            self._schedule = record.schedule
         if isinstance(record, EpochRecord):
             self.epochs.append((wall_time, record))
         elif isinstance(record, TransferRecord):
             self.transfers.append((wall_time, record))
         elif isinstance(record, CommitRecord):
             epoch = self.epochs[-1][1]
-            contributor_count = count_contributors(epoch.schedule, record.value.step)
+            contributor_count = count_contributors(self._schedule, record.value.step)
             self.commits.append(Commit(wall_time, frozenset(epoch.groups), contributor_count))
 
     def get_member(self, group: int) -> Node:

@@ -82,6 +82,22 @@ def skip_batch() -> None:
     wrap_function(membership, "plan_schedule", plan_with_gap)
 
 
+def drop_rejected_batch() -> None:
+    """Group 2 rejects its gradient of step 5, and the revised schedule lacks that batch."""
+
+    def reject_once(original: Any, driver: group_steps.StepDriver) -> bool:
+        return (driver._context.group, driver.step, driver.attempt) == (2, 5, 0) or original(driver)
+
+    def plan_without_batch(original: Any, previous: Any, *arguments: Any, **keywords: Any) -> Any:
+        schedule = original(
+            replace(previous, quarantined=previous.suspects), *arguments, **keywords
+        )
+        return replace(schedule, quarantined=())
+
+    wrap_function(group_steps.StepDriver, "_is_gradient_rejected", reject_once)
+    wrap_function(membership, "plan_schedule", plan_without_batch)
+
+
 def start_epoch_with_open_transfer() -> None:
     def forget_transfer(original: Any, state: JobState, group: Group) -> None:
         group.heal.take_transfer()

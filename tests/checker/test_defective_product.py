@@ -41,6 +41,7 @@ def wait_for_unhealed_admission(cluster: Cluster) -> None:
         ("rebuild_epoch_for_transfer", replace_last_group, "P6", "with the same processes"),
         ("skip_stripes", run_steps, "P7", "did not sync stripe"),
         ("skip_batch", run_steps, "P8", "skips"),
+        ("drop_rejected_batch", run_steps, "P8", "skips 1 batches"),
     ],
 )
 def test_defect_is_reported(

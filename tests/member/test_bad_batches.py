@@ -3,11 +3,13 @@
 import json
 import subprocess
 import sys
+from contextlib import ExitStack
 
 import numpy as np
 import pytest
 from jobs.trainer import Trainer
 
+from epochfence.healing.export.stopped_job import open_stopped_job
 from epochfence.protocol.records import Schedule
 from epochfence.quorum.machine import QuorumMachine
 from epochfence.quorum.quarantine import apply_faults
@@ -40,6 +42,7 @@ def test_job_goes_on_without_batches_that_are_never_finite(start_job, group_coun
     status = job.wait_until(lambda status: len(status.quarantined_batches) >= 3)
     assert {batch.batch_index % 50 for batch in status.quarantined_batches} == {7}
     assert status.counters["removals"] == 0
+    assert not any("gradient" in epoch.cause for epoch in status.recent_epochs)
     assert "batch 7 failed 3 times" in job.services[0].read_log()
 
 
@@ -60,6 +63,25 @@ def test_quarantine_survives_the_loss_of_the_service_disk_until_it_is_requeued(s
     assert 7 in job.get_saved_batches()
 
 
+def test_rejections_of_one_epoch_survive_the_loss_of_all_processes(start_job):
+    job = start_job(BadBatchTrainer, period=20)
+    before = job.require_status()
+    batch_count = len(before.quarantined_batches) + 2
+    status = job.wait_until(lambda status: len(status.quarantined_batches) >= batch_count)
+    expected = {batch.batch_index for batch in status.quarantined_batches}
+    assert job.wait_for_more_steps().epoch == before.epoch
+    job.kill(*job.nodes)
+    with ExitStack() as stack:
+        stopped = open_stopped_job([job.directory / "data"], stack)
+        info = stopped.create_export_info(stopped.value.snapshot)
+    assert expected <= set(info.quarantined_batch_indexes)
+    job.restart(job.services[0], wipe=True)
+    job.restart(*job.get_all_members())
+    job.wait_for_groups(job.all_groups)
+    status = job.wait_for_more_steps(10)
+    assert expected <= {batch.batch_index for batch in status.quarantined_batches}
+
+
 def test_bad_group_costs_no_batch(start_job):
     job = start_job()
     job.set_flag("non_finite", *job.get_members(1))
@@ -78,11 +100,11 @@ def test_job_stalls_if_a_large_share_of_batches_fails(create_job):
 @pytest.mark.parametrize("group_size", [1, 2])
 def test_outlying_gradient_is_left_out(start_job, group_size):
     job = start_job(BadBatchTrainer, group_size=group_size)
-    job.wait_until(lambda status: status.quarantined_batches)
+    epoch = job.wait_until(lambda status: status.quarantined_batches).epoch
     job.set_flag("outlier", job.get_members(1)[-1])
     event = job.wait_for_event("outlier")
     assert "1" not in job.wait_for_event("saved", index=event.index).batch_indexes
-    job.wait_for_more_steps(10)
+    assert job.wait_for_more_steps(10).epoch == epoch
     assert event.batch_index in job.get_saved_batches()
 
 

@@ -217,6 +217,18 @@ class ScenarioRunner:
         for member in self._get_processes(groups):
             member.has_non_finite_gradient = True
 
+    def _run_bad_batches(self, batch_indexes, fault):
+        """`bad-batches 7,8 hung`: every computation of these batches fails in that way."""
+        self.job.bad_batches |= dict.fromkeys(map(int, batch_indexes.split(",")), fault)
+
+    def _run_restart_hung_groups(self, seconds):
+        """Act as the launcher for `seconds`."""
+        deadline = self.world.now + float(seconds)
+        while self.world.now < deadline:
+            self.job.operator.kill_hung_groups()
+            self.job.operator.restart_processes(list(range(len(self.job.members))))
+            self._run_sleep(0.25)
+
     def _run_corrupt(self, groups, subject):
         """Flip a bit in the `weights`, the `optimizer` or the next `update` of the last rank."""
         for group in groups.split(","):
@@ -382,6 +394,9 @@ class ScenarioRunner:
         self._run_wait(service, f"groups={groups}")
         bound = self._get_status(service)["counters"]["commits"] + int(step_count) - 1
         self._run_wait(service, f"groups={groups}", f"counters.commits>{bound}")
+
+    def _run_expect_no_skipped_batch(self):
+        self.job.invariants.check_no_batch_is_skipped(window=0)
 
     def _run_expect_transfers_ended(self):
         """Some service has logged the end of every transfer that was sent to a learner."""
