@@ -53,7 +53,6 @@ class GroupMachine:
         progress: ProgressRecord,
         now: float,
     ) -> None:
-        self._identity = identity
         # Request ids start at the random process id, since ranks outlive their leader.
         self.context = GroupContext(
             identity.group, identity.group_size, membership, progress, identity.process_id >> 1

@@ -1,32 +1,29 @@
 """Checks that the directories of a stopped job hold what a cold start needs."""
 
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 from epochfence.errors import ConfigurationError, StorageError
 from epochfence.healing.export.stopped_job import StoppedJob, open_stopped_job
+from epochfence.healing.fetcher import Fetcher
 from epochfence.state import Manifest
-from epochfence.storage import DiskStore
 
 
-def _find_complete_manifest(stores: list[DiskStore], checksum: str) -> Manifest | None:
+def _find_complete_manifest(fetcher: Fetcher, checksum: str) -> Manifest | None:
     """Return the object's manifest if each of its chunks is in a file."""
-    manifest = next(filter(None, (store.read_manifest(checksum) for store in stores)), None)
-    if manifest is None:
-        return None
-    entries = (entry for store in stores for entry in store.find_stripe_files(checksum))
-    indexes = {index for entry in entries for index in entry.get_chunk_offsets(manifest)}
-    return manifest if len(indexes) == manifest.chunk_count else None
+    manifest = fetcher.read_local_manifest(checksum)
+    is_complete = manifest and len(fetcher.find_local_chunks(manifest)) == manifest.chunk_count
+    return manifest if is_complete else None
 
 
 def _can_rebuild_rank(job: StoppedJob, rank: int) -> bool:
-    stores = job.stores[rank]
     checksum, update_checksum = job.value.checksums[rank], job.value.update_checksums[rank]
-    while not _find_complete_manifest(stores, checksum):
-        update = _find_complete_manifest(stores, update_checksum)
-        if update is None or update.link is None:
-            return False
-        checksum, update_checksum = update.link.base_checksum, update.link.previous_checksum
+    with closing(Fetcher("", job.stores[rank])) as fetcher:
+        while not _find_complete_manifest(fetcher, checksum):
+            update = _find_complete_manifest(fetcher, update_checksum)
+            if update is None or update.link is None:
+                return False
+            checksum, update_checksum = update.link.base_checksum, update.link.previous_checksum
     return True
 
 
