@@ -1,6 +1,7 @@
 """A checkpoint keeps no more memory pinned than the pin reserve has."""
 
 import errno
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
 from itertools import pairwise
 
@@ -9,6 +10,7 @@ import pytest
 from state.test_store import create_saved_shard, read_valid_chunks
 
 from epochfence.protocol.records import Stripe
+from epochfence.rank.stripe_writer import StripeWriter
 from epochfence.storage import DiskStore, files
 
 MIB = 1 << 20
@@ -55,3 +57,26 @@ def test_file_system_without_mappings_gets_whole_syncs(pin, tmp_path, monkeypatc
         monkeypatch.setattr(files.mmap, "mmap", refuse_mapping)
         store.write_checkpoint(pin, 0)
         assert len(read_valid_chunks(store, pin.manifest.checksum)) == pin.manifest.chunk_count
+
+
+@pytest.mark.parametrize("is_disk_stalled", [False, True])
+def test_save_waits_for_a_writer_but_not_for_a_stalled_disk(tmp_path, monkeypatch, is_disk_stalled):
+    monkeypatch.setattr("epochfence.rank.stripe_writer.MAX_PAUSE_SECONDS", 60)
+    state = {"a": np.arange(8 * MIB, dtype=np.int64)}
+    shard = create_saved_shard(state)
+    pin = shard.pin_stripe(shard.position[1], Stripe(0, 3))
+    state["a"] += 1
+    with (
+        closing(DiskStore(tmp_path)) as store,
+        closing(StripeWriter(0, shard, store, None, print)) as writer,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        writer.record_computation(0.02 if is_disk_stalled else 120)
+        save = pool.submit(writer.save_step, shard.compute_manifest(), 1)
+        wait([save], 60 if is_disk_stalled else 0.3)
+        assert save.done() == is_disk_stalled
+        store.write_checkpoint(pin, 0)
+        save.result()
+        assert len(read_valid_chunks(store, pin.manifest.checksum)) == pin.manifest.chunk_count
+    detached_bytes = len(pin.detached_indexes) * pin.manifest.chunk_bytes
+    assert detached_bytes == 64 * MIB if is_disk_stalled else detached_bytes <= 8 * MIB

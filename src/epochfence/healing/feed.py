@@ -165,6 +165,7 @@ class UpdateFeed:
         step = self._replay_step
         with self._changed:
             self._pending.add(step)
+        self._catalog.release_updates()  # The next fetch reuses the last replayed buffer.
         update = self._spool.take_update(step)
         with self._changed:
             self._pending.remove(step)

@@ -181,7 +181,7 @@ class RankExecutor:
             case ranks.CommitStep():
                 self._handle_commit()
             case work.SaveState():
-                self.threads.read_state(partial(self.shard.save_step, effect.state, effect.step))
+                self.threads.read_state(partial(self._writer.save_step, effect.state, effect.step))
                 self.trainer.put_item(effect)
             case messages.Ping():
                 self.trainer.stall_reason = effect.stall_reason

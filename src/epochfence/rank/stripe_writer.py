@@ -11,7 +11,7 @@ from epochfence.protocol.rank_messages import RankPosition, RankReply
 from epochfence.protocol.records import Snapshot, Stripe
 from epochfence.protocol.service_messages import StorageFailed
 from epochfence.rank.threads import RankThreads
-from epochfence.state import Shard, Update
+from epochfence.state import Manifest, Shard, Update
 from epochfence.state.saved_copy import CorruptPinError
 from epochfence.storage import DiskStore
 
@@ -37,7 +37,7 @@ class StripeWriter:
         """The job to which the next write binds the disk."""
         self.update_bytes = 0
         """Of the last update, or 0 before the first."""
-        self._pause_seconds = 0.0
+        self._pause_seconds = self._spare_seconds = 0.0
         self._reported_loss_count = 0
         self._closed = threading.Event()
         self._monitor = threading.Thread(
@@ -75,7 +75,13 @@ class StripeWriter:
             logger.error("%s may not hold step %d: %s", self._store.directory, step, error)
 
     def record_computation(self, seconds: float) -> None:
-        self._pause_seconds = min(MAX_PAUSE_SECONDS, MAX_PAUSE_SHARE * seconds)
+        self._spare_seconds = min(MAX_PAUSE_SECONDS, MAX_PAUSE_SHARE * seconds)
+        self._pause_seconds = self._spare_seconds
+
+    def save_step(self, manifest: Manifest, step: int) -> None:
+        """A save overlaps the next computation, so it has time to wait for a new checkpoint."""
+        self._shard.wait_for_pin_surplus(self._spare_seconds)
+        self._shard.save_step(manifest, step)
 
     def pause_background_writes(self) -> None:
         """Reserve the disk for the syncs of a commit, at most once per computation.

@@ -3,6 +3,7 @@
 import math
 import struct
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -55,6 +56,8 @@ class Pin(ChunkSet):
         self.stripe = stripe
         self.surplus_bytes = max(0, sum(map(len, self.chunks.values())) - reserve_limit_bytes)
         """The writer releases this much before the next save, or that save allocates it."""
+        self.surplus_released = threading.Event()
+        self._released_bytes = 0
         self.detached_indexes: set[int] = set()
         self._lock = threading.Lock()
 
@@ -67,11 +70,14 @@ class Pin(ChunkSet):
 
     def release_chunk(self, index: int) -> None:
         with self._lock:
-            self.chunks.pop(index, None)
+            self._released_bytes += len(self.chunks.pop(index, b""))
+        if self._released_bytes >= self.surplus_bytes:
+            self.surplus_released.set()
 
     def release(self) -> None:
         with self._lock:
             self.chunks.clear()
+        self.surplus_released.set()
 
 
 class Staging(ChunkSet):
@@ -189,6 +195,12 @@ class SavedCopy:
     def _get_pins(self) -> list[Pin]:
         with self._pins_lock:
             return [pin for pin in self._pins if pin.chunks]
+
+    def wait_for_pin_surplus(self, timeout: float) -> None:
+        deadline = time.monotonic() + timeout
+        for pin in self._get_pins():
+            if pin.surplus_bytes and not pin.detached_indexes:
+                pin.surplus_released.wait(max(0.0, deadline - time.monotonic()))
 
     def find_chunk_sets(self, checksum: str) -> list[ChunkSet]:
         candidates = (*self._get_pins(), self.content)

@@ -170,6 +170,10 @@ class Shard:
         """Fault in the memory of later pins, or free it if `group_count` is 0. Takes no lock."""
         self._saved.reserve_pin_memory(group_count, update_bytes)
 
+    def wait_for_pin_surplus(self, timeout: float) -> None:
+        """Return once a save would need no more than the pin reserve. Takes no lock."""
+        self._saved.wait_for_pin_surplus(timeout)
+
     def find_chunk_sets(self, checksum: str) -> list[ChunkSet]:
         """Return the pins and the saved or staged chunks of `checksum`. Never blocks."""
         return self._saved.find_chunk_sets(checksum)
