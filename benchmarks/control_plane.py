@@ -27,6 +27,8 @@ from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
+from real_jobs import MIB, get_cpu_seconds, read_process_fields
+
 from epochfence.protocol.records import parse_address
 from epochfence.protocol.service_messages import GetStatus
 from epochfence.protocol.status import Status
@@ -87,17 +89,13 @@ def split_groups(group_count: int, process_count: int) -> list[range]:
 def read_usage(node: Node) -> dict[str, float]:
     """The written bytes include the service's log."""
     assert node.process is not None
-    directory = Path("/proc", str(node.process.pid))
-    ticks = sum(map(int, (directory / "stat").read_text().rpartition(")")[2].split()[11:13]))
-    lines = (directory / "io").read_text().splitlines()
-    lines += (directory / "status").read_text().splitlines()
-    fields = {name: value for name, _, value in (line.partition(":") for line in lines)}
+    fields = read_process_fields(node.process.pid) | read_process_fields(node.process.pid, "io")
     return {
-        "cpu_seconds": ticks / os.sysconf("SC_CLK_TCK"),
-        "read_bytes": int(fields["rchar"]),
-        "written_bytes": int(fields["wchar"]),
-        "peak_mib": int(fields["VmHWM"].split()[0]) / 1024,
-        "resident_mib": int(fields["VmRSS"].split()[0]) / 1024,
+        "cpu_seconds": get_cpu_seconds([node]),
+        "read_bytes": fields["rchar"],
+        "written_bytes": fields["wchar"],
+        "peak_mib": fields["VmHWM"] / MIB,
+        "resident_mib": fields["VmRSS"] / MIB,
     }
 
 

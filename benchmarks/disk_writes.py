@@ -2,11 +2,10 @@
 
 import argparse
 import json
-import re
 import tempfile
 from pathlib import Path
 
-from real_jobs import MIB, check_cluster
+from real_jobs import MIB, check_cluster, read_process_fields
 
 from epochfence.testing.cluster import Cluster
 from epochfence.testing.workload import WorkloadSettings
@@ -14,8 +13,7 @@ from epochfence.testing.workload import WorkloadSettings
 
 def count_written_bytes(cluster: Cluster, group_count: int) -> int:
     nodes = cluster.get_members(*range(group_count))
-    text = "".join(Path(f"/proc/{node.process.pid}/io").read_text() for node in nodes)
-    return sum(map(int, re.findall(r"^write_bytes: (\d+)", text, re.MULTILINE)))
+    return sum(read_process_fields(node.process.pid, "io")["write_bytes"] for node in nodes)
 
 
 def main() -> None:

@@ -19,7 +19,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TextIO
 
-from real_jobs import MIB, SERVICE_WITHOUT_BACKOFF
+from real_jobs import MIB, SERVICE_WITHOUT_BACKOFF, parse_process_fields, read_process_fields
 
 from epochfence.testing.checker import check_history
 from epochfence.testing.cluster import Cluster, Node
@@ -31,16 +31,11 @@ WINDOW_COUNT = 6
 Sample = dict[str, float]
 
 
-def parse_status_file(text: str) -> dict[str, int]:
-    rows = (line.split() for line in text.splitlines())
-    return {row[0][:-1]: int(row[1]) for row in rows if len(row) > 1 and row[1].isdecimal()}
-
-
 def measure_interpreter_bytes() -> int:
     """Return the resident bytes of a worker that has imported its modules and holds no state."""
     code = "import epochfence.testing.chaos.worker; print(open('/proc/self/status').read())"
     output = subprocess.check_output([sys.executable, "-c", code], text=True)
-    return parse_status_file(output)["VmRSS"] << 10
+    return parse_process_fields(output)["VmRSS"]
 
 
 def count_disk_bytes(directory: Path) -> int:
@@ -54,11 +49,11 @@ def count_disk_bytes(directory: Path) -> int:
 def sample_node(node: Node) -> Sample:
     assert node.process is not None
     directory = Path("/proc", str(node.process.pid))
-    status = parse_status_file((directory / "status").read_text())
+    status = read_process_fields(node.process.pid)
     return {
         "group": -1 if node.group is None else node.group,
-        "resident_mib": status["VmRSS"] / 1024,
-        "peak_mib": status["VmHWM"] / 1024,
+        "resident_mib": status["VmRSS"] / MIB,
+        "peak_mib": status["VmHWM"] / MIB,
         "threads": status["Threads"],
         "descriptors": len(list((directory / "fd").iterdir())),
         "disk_mib": count_disk_bytes(node.data_directory) / MIB,

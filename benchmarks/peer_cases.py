@@ -13,6 +13,7 @@ from pathlib import Path
 
 from peer_job import WARM_UP_STEP_COUNT, Job, JobSettings, run_job, sleep_until
 from peer_member import HANG_SIGNAL, MIB, measure_bare_loop
+from real_jobs import read_process_fields
 
 from epochfence.protocol.records import HealProgress
 from epochfence.protocol.status import Status
@@ -272,9 +273,7 @@ def _read_memory_bytes(job: Job, group: int, file_name: str, field: str) -> int:
     with suppress(OSError):  # The process has exited.
         children = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split()
         for pid in (process.pid, *children):
-            for line in Path(f"/proc/{pid}/{file_name}").read_text().splitlines():
-                if line.startswith(f"{field}:"):
-                    byte_count += int(line.split()[1]) * 1024
+            byte_count += read_process_fields(pid, file_name).get(field, 0)
     return byte_count
 
 

@@ -1,6 +1,7 @@
 """What the benchmarks of real jobs under repeated faults share."""
 
 import os
+import re
 import sys
 from pathlib import Path
 
@@ -24,6 +25,20 @@ def check_cluster(cluster: Cluster) -> CheckReport:
     if report.verdict != "passed" or cluster.unexpected_exits:
         raise SystemExit(f"{report.list_failures()[:3]} {cluster.unexpected_exits}")
     return report
+
+
+def parse_process_fields(text: str) -> dict[str, int]:
+    """Return the integer fields of a file in /proc, with sizes in bytes."""
+    rows = re.findall(r"^(\w+):\s+(\d+)( kB)?$", text, re.MULTILINE)
+    return {name: int(value) * (1024 if unit else 1) for name, value, unit in rows}
+
+
+def read_process_fields(pid: int | str, file_name: str = "status") -> dict[str, int]:
+    """Return no fields if process `pid` has ended."""
+    try:
+        return parse_process_fields(Path(f"/proc/{pid}/{file_name}").read_text())
+    except (FileNotFoundError, ProcessLookupError):
+        return {}
 
 
 def get_cpu_seconds(nodes: list[Node]) -> float:

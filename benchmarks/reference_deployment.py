@@ -27,6 +27,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import msgspec
+from real_jobs import read_process_fields
 from reference_report import create_report
 from reference_schedule import (
     MEMORY_FILE_NAME,
@@ -64,11 +65,7 @@ exec "$@"
 
 def read_memory_bytes(pid: int) -> dict[str, int]:
     """Return the sizes in the status of process `pid`, or none if it has ended."""
-    try:
-        text = Path(f"/proc/{pid}/status").read_text()
-    except (FileNotFoundError, ProcessLookupError):
-        return {}
-    return {name: 1024 * int(size) for name, size in re.findall(r"(Vm\w+):\s+(\d+) kB", text)}
+    return {name: size for name, size in read_process_fields(pid).items() if name.startswith("Vm")}
 
 
 def describe_process(
