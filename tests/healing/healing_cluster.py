@@ -3,12 +3,12 @@
 import asyncio
 import socket
 import threading
+import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from pathlib import Path
 
 import numpy as np
-from jobs.support import wait_for_result
 
 from epochfence.healing import ChunkServer, Healer
 from epochfence.protocol.rank_messages import Heal, RankPosition
@@ -21,7 +21,13 @@ from epochfence.transport.sockets import create_listener
 JOB_ID = "job"
 TOKEN = "test-token"
 GRADIENT_SIZE = 16384
-wait_until = partial(wait_for_result, poll_seconds=0.002)
+
+
+def wait_until(predicate: Callable[[], object], timeout: float = 60.0) -> None:
+    deadline = time.monotonic() + timeout
+    while not predicate():
+        assert time.monotonic() < deadline, f"condition is still false after {timeout} s"
+        time.sleep(0.002)
 
 
 def create_state(seed: int, row_count: int) -> dict[str, np.ndarray]:

@@ -21,13 +21,12 @@ def wait_for_result(
     function: Callable[[], ResultT],
     description: str = "the condition",
     poll_seconds: float = POLL_SECONDS,
-    timeout: float = TIMEOUT_SECONDS,
 ) -> ResultT:
     """Return the first true result of `function`."""
-    deadline = time.monotonic() + timeout
+    deadline = time.monotonic() + TIMEOUT_SECONDS
     while not (result := function()):
         if time.monotonic() > deadline:
-            raise TimeoutError(f"waited {timeout:g} s for {description}")
+            raise TimeoutError(f"waited {TIMEOUT_SECONDS:g} s for {description}")
         time.sleep(poll_seconds)
     return result
 
