@@ -123,7 +123,8 @@ class ScenarioRunner:
     def _replace_disk(self, node, content):
         disk = self._get_disk(node)
         if node.isdecimal():
-            self.job.invariants.lost_disk_count += 1
+            for rank in range(len(disk)):
+                self.job.invariants.disk_losses.record_loss(int(node), rank)
         else:
             self._lost_records += disk
         disk[:] = content

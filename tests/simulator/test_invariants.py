@@ -6,12 +6,12 @@ import pytest
 from msgspec.structs import replace
 from scenarios.runner import ScenarioRunner
 
-from epochfence.protocol.records import Acknowledgement, Snapshot, TransferRecord
+from epochfence.protocol.records import Acknowledgement, Snapshot, Term, TransferRecord
 from epochfence.protocol.service_messages import Refusal
 from epochfence.quorum.removal import require_epoch_change
 from epochfence.testing.simulator import data_model
 from epochfence.testing.simulator.invariants import InvariantError
-from epochfence.testing.simulator.runner import UnrecoverableJobError, check_liveness
+from epochfence.testing.simulator.runner import check_liveness
 
 GROUPS = [0, 1, 2]
 BATCHES = {0: 6, 1: 7, 2: 8}
@@ -61,13 +61,23 @@ def skip_batches(job):
     job.invariants.check_no_batch_is_skipped(window=15)
 
 
+def finish_without_a_batch(job):
+    commit_step(job, batches=BATCHES | {2: 9})
+    job.invariants.check_pending_batches()
+
+
+def repeat_commit_without_acknowledgements(job):
+    start_epoch(job, number=2)
+    job.invariants.check_record(replace(job.disks[0][0].progress.commit, epoch=2), [])
+
+
 def start_epoch(job, log=(), **fields):
     job.invariants.check_record(replace(job.invariants.last_epoch, **fields), list(log))
 
 
 def abandon_saved_steps(job):
     job.invariants.permit_forced_recovery()
-    start_epoch(job, number=2)
+    start_epoch(job, number=2, adopted=None)
 
 
 def send_unsynced_acknowledgement(job):
@@ -91,6 +101,8 @@ VIOLATIONS = {
     "P7: step 3 has the copy counts [1, 3, 3, 3]": commit_without_the_checkpoint,
     "P7: saved step 0 is abandoned": abandon_saved_steps,
     "P8: batch 0 is repeated": lambda job: commit_step(job, batches=BATCHES | {0: 0}),
+    "P1: group 0 did not send": repeat_commit_without_acknowledgements,
+    "P8: the pending batches are [], not [8]": finish_without_a_batch,
     "P8: the batches [8, 9,": skip_batches,
 }
 MEMBER_VIOLATIONS = {
@@ -102,6 +114,7 @@ MEMBER_VIOLATIONS = {
     "P2: g0 reduces step 3": lambda i: i.check_contribution("g0", 0, 3, *i.saved[1].checksums),
     "P2: g0 replays intact steps": lambda i: i.check_replay_mismatch("g0", i.saved[2].checksums),
     "P3: g0 enters the old epoch 1": lambda i: i.check_epoch_entry("g0", 1, 1),
+    "P3: g0 returns to the old Term": lambda i: i.check_term("g0", Term(1), Term(2)),
     "P3: group 0 repeats": lambda i: i.check_participation(0, GROUPS),
     "P4: the transfers ['transfer'] end": lambda i: i.check_abort(("transfer",)),
     "P5: step 3 has only 1 gradients": lambda i: i.record_inputs(1, 3, {0: 6}, [0]),
@@ -144,18 +157,6 @@ def test_missing_progress_is_detected(script, expected_error):
     with pytest.raises(InvariantError, match=expected_error):
         check_liveness(job, GROUPS)
     assert job.operator.forced_recovery_count == 0
-
-
-@pytest.mark.parametrize(
-    ("lost_disk_count", "expected_error"), [(1, InvariantError), (2, UnrecoverableJobError)]
-)
-def test_missing_data_is_accepted_only_after_too_many_lost_disks(lost_disk_count, expected_error):
-    job = create_job("power-off 0,1,2")
-    job.invariants.lost_disk_count = lost_disk_count
-    for (disk,) in job.disks:
-        disk.chunks.clear()
-    with pytest.raises(expected_error):
-        check_liveness(job, GROUPS)
 
 
 def test_endless_epoch_changes_are_detected():

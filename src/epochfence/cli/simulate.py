@@ -38,7 +38,7 @@ def run_simulation(
         totals["epochs"] += result.epoch_count
         totals["forced_recoveries"] += result.forced_recovery_count
         totals["unrecoverable_jobs"] += result.is_unrecoverable
-        totals["rolled_back_jobs"] += result.is_rolled_back
+        totals["history_losses"] += result.has_history_loss
     print(json.dumps(totals))
     if totals["failures"]:
         raise typer.Exit(ExitCode.FAILURE)

@@ -141,11 +141,10 @@ class FaultInjector:
         """Remove `groups` and their disks permanently, usually together with the services."""
         job = self._job
         self._world.log_event("DESTROY", groups)
-        job.operator.has_lost_groups = True
+        job.operator.destroyed_groups.update(groups)
         for group in groups:
             job.power_off_group(group)
-            job.disks[group][:] = [Disk() for _ in range(job.group_size)]
-            job.invariants.lost_disk_count += 1
+            job.erase_disks(group)
         if self._loses_service_disks and self._random.random() < 0.8:
             for service in job.iter_services():
                 service.kill(is_silent=True)
@@ -327,21 +326,17 @@ class FaultInjector:
     def _lose_disks(self, group: int, *, is_silent: bool) -> bool:
         """Return False, and do nothing, if the job has lost as many disks as it tolerates."""
         job = self._job
-        if job.invariants.tolerated_disk_loss_count <= 0:
+        if job.invariants.disk_losses.tolerated_count <= 0:
             return False
         ranks: Sequence[int] = range(job.group_size)
         if self._random.random() < 0.3:
             ranks = [self._random.choice(ranks)]
         members = [member for member in self._get_group(group) if member.rank in ranks]
         self._kill_members(members, is_silent=is_silent)
-        job.invariants.lost_disk_count += 1
         old_disks = self._old_disks.get(group)
         self._world.log_event("LOSE DISK", (group, ranks, "old" if old_disks else "empty"))
         for rank in ranks:
-            if old_disks:
-                job.roll_back_disk(group, rank, old_disks[rank])
-            else:
-                job.disks[group][rank] = Disk()
+            job.replace_disk(group, rank, old_disks[rank] if old_disks else Disk())
         return True
 
     def _fill_disk(self) -> None:

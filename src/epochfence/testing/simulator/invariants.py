@@ -4,6 +4,7 @@ from collections.abc import Collection
 
 from msgspec.structs import replace
 
+from epochfence.protocol.adoption import has_same_update
 from epochfence.protocol.records import (
     NO_STEP,
     STRIPE_COPY_COUNT,
@@ -19,15 +20,23 @@ from epochfence.protocol.records import (
     TransferRecord,
     find_newest_revision,
 )
+from epochfence.protocol.schedule import find_pending_batches
 from epochfence.protocol.service_messages import Refusal
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.testing.simulator import data_model
 from epochfence.testing.simulator.data_model import Disk
+from epochfence.testing.simulator.disk_losses import DiskLosses
+
+NEWER_HISTORY_REASON = "the job was recovered without it"
 
 
 class InvariantError(AssertionError):
     def __init__(self, promise: str, text: str) -> None:
         super().__init__(f"{promise}: {text}")
+
+
+class HistoryConflictError(InvariantError):
+    """Two histories contradict each other: the only violation that a history loss explains."""
 
 
 def require(condition: object, promise: str, text: str) -> None:
@@ -41,8 +50,9 @@ class Invariants:
         self._min_gradient_count = min(minimum, settings.contributors or minimum)
         self._disks = disks
         """By group and rank."""
-        self.lost_disk_count = self.commit_count = self._commit_epoch = 0
+        self.commit_count = self._commit_epoch = 0
         self.saved: dict[int, StepValue] = {}
+        self.disk_losses = DiskLosses(minimum, disks, self.saved)
         self.epochs: dict[int, EpochRecord] = {}
         self.last_epoch: EpochRecord | None = None
         self.flipped_results: set[str] = set()
@@ -58,10 +68,8 @@ class Invariants:
         self._saved_batches: dict[int, dict[int, int]] = {}
         self._corrupt_steps: set[int] = set()
         """Saved steps in which an epoch of one group, with nothing to compare, flipped a bit."""
-        self._earlier_loss_counts: dict[int, int] = {}
-        """`lost_disk_count` at the start of each epoch."""
-        self._holder_counts: set[int] = set()
-        """Of each epoch, and of each checkpoint, which the groups that remain of one may write."""
+        self._saving_epochs: dict[int, EpochRecord] = {}
+        """The last epoch that saved each step."""
         self._is_forced = False
 
     @property
@@ -73,14 +81,6 @@ class Invariants:
         if (epoch := self.last_epoch) is None:
             return Schedule()
         return (find_newest_revision(epoch, self._revisions.values()) or epoch).schedule
-
-    @property
-    def tolerated_disk_loss_count(self) -> int:
-        """The number of further groups whose disks may be lost. Below 0, P7 does not apply."""
-        holder_count = min(self._holder_counts, default=self._min_replicas)
-        return (
-            min(STRIPE_COPY_COUNT, max(holder_count, self._min_replicas)) - 1 - self.lost_disk_count
-        )
 
     # The documented limits.
 
@@ -94,20 +94,19 @@ class Invariants:
             for claim in epoch.adopted.claims
         )
 
-    def is_unrecoverable(self, commit: CommitRecord | None) -> bool:
-        """Return whether a fault beyond the limits keeps the disks from rebuilding `commit`."""
-        if commit and any(commit.checkpoint.step < step for step in self._corrupt_steps):
-            return True
-        if self.tolerated_disk_loss_count >= 0:
+    def _has_only_corrupt_acknowledgements(self, step: int) -> bool:
+        adopted = self.last_epoch.adopted if self.last_epoch else None
+        if adopted is None or adopted.value.step != step or not self.has_binding_corrupt_claim():
             return False
-        if commit is None:
-            values = (epoch.adopted.value for epoch in self.epochs.values() if epoch.adopted)
-            return any(self._has_missing_chunk(v.snapshot, 0) for v in values if v.step == 0)
-        return self._has_missing_chunk(commit.checkpoint, commit.value.step)
+        synced = filter(None, (disks[0].progress.acknowledgement for disks in self._disks))
+        return all(acknowledgement.value != self.saved[step] for acknowledgement in synced)
 
-    def _has_missing_chunk(self, checkpoint: Snapshot, step: int) -> bool:
-        ranks = range(len(checkpoint.checksums))
-        return any(0 in self._count_copies(checkpoint, step, rank) for rank in ranks)
+    def _is_unprotected(self, step: int) -> bool:
+        return (
+            self.disk_losses.tolerated_count < 0
+            or step in self._corrupt_steps
+            or self._has_only_corrupt_acknowledgements(step)
+        )
 
     def permit_forced_recovery(self) -> None:
         self._is_forced = True
@@ -116,15 +115,15 @@ class Invariants:
         """Continue from the history of `epoch`, the first one after a forced recovery."""
         self._is_forced = False
         kept_step = epoch.base_commit.value.step if epoch.base_commit else NO_STEP
-        if epoch.adopted and epoch.adopted.claims and (value := self.saved.get(kept_step + 1)):
-            kept_step += value.update_checksums == epoch.adopted.value.update_checksums
+        if epoch.adopted and (value := self.saved.get(kept_step + 1)):
+            # An adopted step without claims may still be dropped, which P7 must permit.
+            is_binding = bool(epoch.adopted.claims) or not self._is_unprotected(value.step)
+            kept_step += is_binding and has_same_update(value, epoch.adopted.value)
         commits = (disks[0].progress.commit for disks in self._disks)
         known_step = max((commit.value.step for commit in commits if commit), default=NO_STEP)
         for step in range(kept_step + 1, self.saved_step + 1):
-            is_unprotected = self.tolerated_disk_loss_count < 0 or step in self._corrupt_steps
-            # A single group's corrupt acknowledgement may have replaced that of the saved state.
-            is_unprotected |= step == self.saved_step and self.has_binding_corrupt_claim()
-            require(is_unprotected and step > known_step, "P7", f"saved step {step} is abandoned")
+            is_permitted = self._is_unprotected(step) and step > known_step
+            require(is_permitted, "P7", f"saved step {step} is abandoned")
             del self.saved[step]
             self._corrupt_steps.discard(step)
             self.used_batches.difference_update(self._saved_batches.pop(step, {}).values())
@@ -136,7 +135,8 @@ class Invariants:
         synced = [record for memory in memories for record in (memory.epoch, *memory.proposals)]
         numbers = (record.number for record in synced if record and record.term != successor.term)
         newest = max([self._commit_epoch, *numbers])
-        return self.lost_disk_count >= self._min_replicas and newest < successor.number
+        lost_count = self.disk_losses.count_lost_epoch_copies(self.epochs[successor.number])
+        return lost_count >= self._min_replicas and newest < successor.number
 
     def _forget_epochs(self, epoch: EpochRecord) -> None:
         """Free the numbers from that of `epoch` on."""
@@ -150,6 +150,9 @@ class Invariants:
     def check_epoch_entry(self, name: str, epoch: int, previous_epoch: int) -> None:
         require(epoch > previous_epoch, "P3", f"{name} enters the old epoch {epoch}")
 
+    def check_term(self, name: str, term: Term, previous_term: Term) -> None:
+        require(term >= previous_term, "P3", f"{name} returns to the old {term}")
+
     def check_revision(self, revision: ScheduleRevision) -> None:
         key = (revision.term, revision.epoch, revision.attempt)
         text = f"attempt {revision.attempt} of epoch {revision.epoch} has two schedules"
@@ -159,6 +162,8 @@ class Invariants:
         require(group not in participants, "P3", f"group {group} repeats an attempt's all-reduce")
 
     def check_refusal(self, name: str, refusal: Refusal) -> None:
+        if NEWER_HISTORY_REASON in refusal.reason and not refusal.is_retryable:
+            raise HistoryConflictError("P6", f"{name} got {refusal}")
         require(refusal.is_retryable, "P6", f"{name} got {refusal}")
 
     def check_snapshot(self, name: str, rank: int, snapshot: Snapshot, state: str) -> None:
@@ -221,9 +226,6 @@ class Invariants:
         elif isinstance(record, TransferRecord) and record.state != "open":
             self._ended_transfer_ids.add(record.transfer_id)
 
-    def record_checkpoint(self, holders: Collection[int]) -> None:
-        self._holder_counts.add(len(holders))
-
     def check_abort(self, transfer_ids: tuple[str, ...]) -> None:
         unlogged = set(transfer_ids) - self._ended_transfer_ids
         require(not unlogged, "P4", f"the transfers {sorted(unlogged)} end without a record")
@@ -236,12 +238,12 @@ class Invariants:
         if self.epochs.get(epoch.number, epoch) != epoch and self._is_epoch_forgotten(epoch):
             self._forget_epochs(epoch)
         if epoch.number in self.epochs:
-            require(self.epochs[epoch.number] == epoch, "P3", f"epoch {epoch.number} is reused")
+            if self.epochs[epoch.number] != epoch:
+                raise HistoryConflictError("P3", f"epoch {epoch.number} is reused")
             return
         require(len(epoch.groups) >= self._min_replicas, "P5", f"{epoch.groups} is too small")
         self.epochs[epoch.number] = epoch
-        self._earlier_loss_counts[epoch.number] = self.lost_disk_count
-        self._holder_counts.add(len(epoch.holders))
+        self.disk_losses.record_epoch(epoch)
         if epoch.adopted and (value := epoch.adopted.value).step:
             previous = next(r.number for r in reversed(log) if isinstance(r, EpochRecord))
             update = value.update_checksums
@@ -254,27 +256,53 @@ class Invariants:
         origin = self._origins.get((commit.epoch, value.update_checksums), commit.epoch)
         assignments = self._inputs.get((origin, step), {0: {}})
         batches = assignments[max(assignments)]
+        if self.saved.get(step, value) != value:
+            raise HistoryConflictError("P1", f"step {step} is saved with two values")
+        epoch = self.epochs.get(commit.epoch)
         if step in self.saved:
-            require(self.saved[step] == value, "P1", f"step {step} is saved with two values")
-            # A forced recovery may reach equal bytes from the same batches on other groups.
-            is_forced = commit.epoch in self.epochs and self.epochs[commit.epoch].job.generation
-            used = self._saved_batches.get(step, {})
-            if is_forced and sorted(batches.values()) == sorted(used.values()):
-                self._saved_batches[step] = batches
+            if step and commit.checkpoint == value.snapshot:
+                self.disk_losses.record_last_checkpoint(commit.checkpoint)
+            if epoch and epoch.order > self._saving_epochs[step].order:
+                self._check_repeated_commit(commit, epoch, batches)
             return
         require(step == self.saved_step + 1, "P1", f"step {step} follows {self.saved_step}")
-        epoch = self.epochs[commit.epoch]
-        for group in epoch.groups:
-            expected = Acknowledgement(value, commit.epoch, commit.attempt, batches.get(group))
-            is_acknowledged = (group, expected) in self._acknowledgements
-            require(is_acknowledged, "P1", f"group {group} did not send {expected}")
+        assert epoch is not None
+        self._check_acknowledgements(commit, epoch, batches)
+        self._saving_epochs[step] = epoch
         if step:
             self._saved_batches[step] = batches
             self._check_value(value, batches, is_compared=len(epoch.groups) > 1)
         self.saved[step] = value
         self.commit_count += 1
         self._commit_epoch = commit.epoch
+        self.disk_losses.record_commit(value, epoch)
         self._check_durability(commit, epoch)
+
+    def _check_repeated_commit(
+        self, commit: CommitRecord, epoch: EpochRecord, batches: dict[int, int]
+    ) -> None:
+        """Check a step that a later `epoch` saves again, because its commit record was lost."""
+        step = commit.value.step
+        self._check_acknowledgements(commit, epoch, batches)
+        if step and batches != (used := self._saved_batches[step]):
+            # A forced recovery may reach equal bytes from the same batches on other groups.
+            is_forced = epoch.job.generation > self._saving_epochs[step].job.generation
+            if not (is_forced and sorted(batches.values()) == sorted(used.values())):
+                raise HistoryConflictError("P8", f"step {step} used {used}, and then {batches}")
+            self._saved_batches[step] = batches
+        self._saving_epochs[step] = epoch
+        self.disk_losses.record_commit(commit.value, epoch)
+        self._check_durability(commit, epoch)
+
+    def _check_acknowledgements(
+        self, commit: CommitRecord, epoch: EpochRecord, batches: dict[int, int]
+    ) -> None:
+        for group in epoch.groups:
+            expected = Acknowledgement(
+                commit.value, commit.epoch, commit.attempt, batches.get(group)
+            )
+            is_acknowledged = (group, expected) in self._acknowledgements
+            require(is_acknowledged, "P1", f"group {group} did not send {expected}")
 
     def _check_value(self, value: StepValue, batches: dict[int, int], is_compared: bool) -> None:
         base, step = self.saved[value.step - 1], value.step
@@ -300,13 +328,21 @@ class Invariants:
 
     def _check_durability(self, commit: CommitRecord, epoch: EpochRecord) -> None:
         step = commit.value.step
-        minimum = 1 + self.tolerated_disk_loss_count
-        recent_loss_count = self.lost_disk_count - self._earlier_loss_counts[epoch.number]
+        minimum = 1 + self.disk_losses.tolerated_count
+        recent_loss_count = self.disk_losses.count_losses_since_epoch(epoch.number)
         newest_minimum = min(STRIPE_COPY_COUNT, len(epoch.holders)) - recent_loss_count
         for rank in range(len(commit.value.checksums)):
             counts = self._count_copies(commit.checkpoint, step, rank)
             is_durable = min(counts) >= minimum and counts[-1] >= newest_minimum * (len(counts) > 1)
             require(is_durable, "P7", f"step {step} has the copy counts {counts} on rank {rank}")
+
+    def check_pending_batches(self) -> None:
+        """A job that continues from the saved step must get exactly the unused batches."""
+        used_range = range(max(self.used_batches, default=-1) + 1)
+        listed = find_pending_batches(self.get_schedule(), self.saved_step + 1)
+        pending = [index for index in listed if index in used_range]
+        expected = [index for index in used_range if index not in self.used_batches]
+        require(pending == expected, "P8", f"the pending batches are {pending}, not {expected}")
 
     def check_no_batch_is_skipped(self, window: int) -> None:
         """After a period without faults, only the last `window` batches may be outstanding."""

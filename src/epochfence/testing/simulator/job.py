@@ -7,10 +7,10 @@ from epochfence.protocol.records import Address, BatchFault, LogRecord, Term
 from epochfence.protocol.service_messages import Directive, Propose
 from epochfence.quorum.settings import QuorumSettings, get_majority
 from epochfence.testing.simulator.data_model import Disk, SimulatedUpdateLink, compute_digest
+from epochfence.testing.simulator.history_loss import HistoryVersion, get_disk_version
 from epochfence.testing.simulator.invariants import Invariants
 from epochfence.testing.simulator.member import MemberProcess
 from epochfence.testing.simulator.operator import Operator
-from epochfence.testing.simulator.rollback import HistoryVersion, get_disk_version
 from epochfence.testing.simulator.service import ServiceProcess, get_service_address
 from epochfence.testing.simulator.world import World
 
@@ -54,7 +54,7 @@ class Job:
         """Otherwise a process that starts knows only the first service's address."""
         self.invariants = Invariants(self.settings, self.disks)
         self.lost_versions: dict[int, HistoryVersion] = {}
-        """What each rolled-back leader's disk had synced."""
+        """What each leader had synced before its disk was replaced with an old one."""
         self.has_resumed_old_history = False
         self.bad_batches: dict[int, BatchFault] = {}
         """How every computation of each of these batches fails on the last rank."""
@@ -92,7 +92,12 @@ class Job:
                 member.is_machine_off = True
                 member.kill(is_silent=True)
 
-    def roll_back_disk(self, group: int, rank: int, old_disk: Disk) -> None:
+    def erase_disks(self, group: int) -> None:
+        for rank in range(self.group_size):
+            self.replace_disk(group, rank, Disk())
+
+    def replace_disk(self, group: int, rank: int, old_disk: Disk) -> None:
+        self.invariants.disk_losses.record_loss(group, rank)
         disk, self.disks[group][rank] = self.disks[group][rank], old_disk.copy_disk()
         # A disk from before the group's first epoch is no part of a proof, like an empty one.
         if rank == 0 and old_disk.membership.has_participated:

@@ -139,6 +139,8 @@ class LeaderShell:
         if self._member.disk.is_full and self._world.random.random() < 0.5:
             error = "no space left"
         elif isinstance(memory, HardState):
+            synced_term = self._member.disk.membership.term
+            self._job.invariants.check_term(self._member.name, memory.term, synced_term)
             self._member.disk.membership = memory
         else:
             self._member.disk.progress = memory

@@ -25,8 +25,7 @@ class Operator(Process):
         self.forced_recovery_count = 0
         self.has_forced_recovery = False
         """The command was sent, although its answer may be lost."""
-        self.has_lost_groups = False
-        """Groups that a proof may need are permanently lost."""
+        self.destroyed_groups: set[int] = set()
 
     def _send_command(
         self,
@@ -77,16 +76,25 @@ class Operator(Process):
     def handle_refusal(self, group: int, refusal: Refusal) -> None:
         """Delete the remains of a job that lost more disks than it tolerates and was replaced."""
         job = self._job
-        is_job_lost = self.has_lost_groups and job.invariants.tolerated_disk_loss_count < 0
+        is_job_lost = self.destroyed_groups and job.invariants.disk_losses.tolerated_count < 0
         if is_job_lost and FOREIGN_DATA_REASON in refusal.reason:
             job.power_off_group(group)
             job.disks[group][:] = [Disk() for _ in range(job.group_size)]
         else:
             job.invariants.check_refusal(f"group {group}", refusal)
 
+    def _is_proof_destroyed(self) -> bool:
+        """Return whether the remaining disks may lack a saved step or a started epoch."""
+        job = self._job
+        empty_count = sum(not disks[0].membership.has_participated for disks in job.disks)
+        return bool(self.destroyed_groups) and (
+            empty_count >= job.settings.min_replicas
+            or job.invariants.disk_losses.tolerated_count < 0
+        )
+
     def _promote_standby(self, service: ServiceProcess, reason: str) -> None:
         services = list(self._job.iter_services())
-        is_required = MANUAL_COMMAND in reason or self.has_lost_groups
+        is_required = MANUAL_COMMAND in reason or self._is_proof_destroyed()
         if is_required and service in services[:1] and not any(s.machine.state for s in services):
             self._send_command(service, Recover(take_over=True), lambda _: None)
 
@@ -99,7 +107,7 @@ class Operator(Process):
             if IRREPRODUCIBLE_REASON in result.text:
                 is_required = self._job.invariants.has_binding_corrupt_claim()
             else:
-                is_required = self.has_lost_groups
+                is_required = self._is_proof_destroyed()
             if result.risk and is_required:
                 self.force_recovery(service, result.risk)
 

@@ -5,10 +5,11 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 
-from epochfence.protocol.records import CommitRecord
+from epochfence.protocol.records import STRIPE_COPY_COUNT
 from epochfence.protocol.schedule import get_remaining_pool, list_quarantined_batches
+from epochfence.testing.simulator import recoverability
 from epochfence.testing.simulator.faults import FaultInjector
-from epochfence.testing.simulator.invariants import InvariantError, require
+from epochfence.testing.simulator.invariants import HistoryConflictError, InvariantError, require
 from epochfence.testing.simulator.job import ENDLESS_STEP, Job
 from epochfence.testing.simulator.takeover import check_takeover
 from epochfence.testing.simulator.world import World
@@ -33,8 +34,8 @@ class SeedResult:
     epoch_count: int
     forced_recovery_count: int
     is_unrecoverable: bool
-    is_rolled_back: bool
-    """An invariant failed after a rolled-back disk had hidden the current history."""
+    has_history_loss: bool
+    """The job contradicted a history that an old group disk had hidden."""
 
 
 class UnrecoverableJobError(Exception):
@@ -55,27 +56,12 @@ def _choose_healthy_groups(job: Job, injector: FaultInjector) -> list[int]:
     can_stay_down = (
         len(others) >= min_replicas > len(groups) / 2
         and remembering_count >= min_replicas
-        and job.invariants.tolerated_disk_loss_count > 0
+        and job.invariants.disk_losses.tolerated_count > 0
     )
     if not can_stay_down or job.world.random.random() < 0.5:
         return groups
     job.power_off_group(absent)
     return others
-
-
-def _is_unrecoverable(job: Job) -> bool:
-    """Return whether the job lacks groups, and no learner can obtain the service's saved step."""
-    for service in job.iter_services():
-        log = reversed(job.service_disks[job.services.index(service)])
-        commit = next((record for record in log if isinstance(record, CommitRecord)), None)
-        status = service.machine.get_status()
-        has_holder = any(g.state in ("training", "spare", "ready") for g in status.group_details)
-        # A stopped run reports no stall, but its learners still need the saved step to end it.
-        is_stopped = (state := service.machine.state) and state.run_end.stop.step is not None
-        is_waiting = is_stopped or status.stall_kind in ("missing_data", "below_minimum")
-        if is_waiting and not has_holder:
-            return job.invariants.is_unrecoverable(commit)
-    return False
 
 
 def _supervise_until(
@@ -85,7 +71,7 @@ def _supervise_until(
     deadline, diagnosis_at = world.now + timeout, world.now + DIAGNOSIS_SECONDS
     while not is_done():
         if world.now > deadline:
-            if _is_unrecoverable(job):
+            if recoverability.is_unrecoverable(job):
                 raise UnrecoverableJobError
             reasons = [service.machine.get_status().stall_reason for service in job.iter_services()]
             raise InvariantError("P5", f"no {goal} in {timeout:g} s; stall reasons: {reasons}")
@@ -144,6 +130,13 @@ def _check_bad_batches(job: Job, groups: list[int], injector: FaultInjector) -> 
         require(len(invariants.epochs) == epoch_count, "P6", "a rejected gradient costs an epoch")
 
 
+def _wait_for_repair(job: Job, groups: list[int]) -> None:
+    def is_repaired() -> bool:
+        return job.invariants.disk_losses.tolerated_count >= min(STRIPE_COPY_COUNT, len(groups)) - 1
+
+    _supervise_until(job, groups, is_repaired, PROGRESS_SECONDS, "repair of the lost copies")
+
+
 def _check_drain(job: Job, groups: list[int]) -> None:
     """A drain of a healthy job succeeds, and aborts no attempt."""
     drained = job.world.random.choice(groups)
@@ -182,6 +175,7 @@ def _check_convergence(job: Job, groups: list[int]) -> None:
         if len(invariants.epochs) == epoch_count:
             break
     require(len(invariants.epochs) == epoch_count, "P6", "epochs keep changing without a fault")
+    _wait_for_repair(job, groups)
     _wait_for_deferred_batches(job, groups)
     invariants.check_no_batch_is_skipped(len(job.members) * (job.settings.batch_lookahead + 1))
 
@@ -194,6 +188,7 @@ def check_liveness(job: Job, groups: list[int], injector: FaultInjector | None =
     if job.final_step != ENDLESS_STEP:
         while invariants.saved_step < job.final_step:
             _wait_for_steps(job, groups, 1)
+        invariants.check_pending_batches()
         return
 
     _check_convergence(job, groups)
@@ -212,7 +207,7 @@ def simulate_seed(seed: int, trace: Callable[[str], None] | None = None) -> Seed
     job = Job(world)
     injector = FaultInjector(job)
     world.log_event("JOB", (job.settings, job.group_size, job.final_step, len(job.services)))
-    failure, is_unrecoverable, is_rolled_back = None, False, False
+    failure, is_unrecoverable, has_history_loss = None, False, False
     try:
         job.operator.restart_processes(list(range(job.settings.group_count)))
         world.run_until(world.random.choice((4.0, 8.0, 16.0)))
@@ -221,8 +216,8 @@ def simulate_seed(seed: int, trace: Callable[[str], None] | None = None) -> Seed
     except UnrecoverableJobError:
         is_unrecoverable = True
     except InvariantError as error:
-        is_rolled_back = job.has_resumed_old_history
-        failure = None if is_rolled_back else str(error)
+        has_history_loss = job.has_resumed_old_history and isinstance(error, HistoryConflictError)
+        failure = None if has_history_loss else str(error)
     except Exception:
         failure = f"crash: {traceback.format_exc(limit=-3)}"
     counts = (world.event_count, injector.fault_count, job.invariants.saved_step)
@@ -233,7 +228,7 @@ def simulate_seed(seed: int, trace: Callable[[str], None] | None = None) -> Seed
         len(job.invariants.epochs),
         job.operator.forced_recovery_count,
         is_unrecoverable,
-        is_rolled_back,
+        has_history_loss,
     )
 
 

@@ -6,7 +6,7 @@ from functools import partial
 from typing import TYPE_CHECKING
 
 from epochfence.protocol.discovery import GetServiceInfo, ServiceInfo
-from epochfence.protocol.records import Address, LogRecord
+from epochfence.protocol.records import Address, EpochRecord, LogRecord
 from epochfence.protocol.service_messages import (
     AbortTransfers,
     Heartbeat,
@@ -18,7 +18,7 @@ from epochfence.protocol.service_messages import (
 )
 from epochfence.quorum.effects import Append, Close, Notice, Probe, QueryPeer, Send
 from epochfence.quorum.service import ServiceMachine, StandbySettings
-from epochfence.testing.simulator.rollback import ServiceHistory
+from epochfence.testing.simulator.history_loss import ServiceHistory
 from epochfence.testing.simulator.world import Endpoint, Process, connect_processes
 
 if TYPE_CHECKING:
@@ -79,25 +79,28 @@ class ServiceProcess(Process):
             self.machine.advance(self.world.now)
             self._execute_effects()
 
-    def _detect_old_history(self) -> None:
+    def _detect_history_loss(self, record: LogRecord) -> None:
+        """A recovery may adopt an older history. It is lost once `record` starts an epoch on it."""
         job, state = self._job, self.machine.state
-        if job.lost_versions and state and state.is_recovered:
-            job.has_resumed_old_history |= self._history.lacks_rolled_back_history(
-                job.lost_versions, job.invariants.last_epoch, job.invariants.saved_step
-            )
-            if state.commit:
-                self._has_failed_fetch = any(INCOMPLETE_CAUSE in c for c in state.change.causes)
-            # An old disk lacks the acknowledgement of a saved step whose data is out of reach.
-            job.has_resumed_old_history |= self._has_failed_fetch and any(
-                state.saved_step < job.invariants.saved_step <= lost.step
-                for lost in job.lost_versions.values()
-            )
+        if not (state and isinstance(record, EpochRecord) and record.term == state.term):
+            return
+        saved_step = job.invariants.saved_step
+        job.has_resumed_old_history |= self._history.lacks_lost_history(
+            job.lost_versions, job.invariants.last_epoch, saved_step
+        )
+        # An old disk lacks the acknowledgement of a saved step whose data is out of reach.
+        base = record.base_commit
+        is_dropped = INCOMPLETE_CAUSE in record.cause if base else self._has_failed_fetch
+        job.has_resumed_old_history |= is_dropped and any(
+            (base.value.step + 1 if base else 0) == saved_step <= lost.step
+            for lost in job.lost_versions.values()
+        )
 
     def _execute_effects(self) -> None:
         effects = self.machine.take_effects()
-        self._detect_old_history()
         for effect in effects:
             if isinstance(effect, Append):
+                self._detect_history_loss(effect.record)
                 self._job.invariants.check_record(effect.record, self._log)
                 self._log.append(effect.record)
                 self._history.add_record(effect.record)
@@ -112,7 +115,9 @@ class ServiceProcess(Process):
                     if isinstance(effect.message, AbortTransfers):
                         self._job.invariants.check_abort(effect.message.transfer_ids)
                     elif isinstance(effect.message, WriteCheckpoint):
-                        self._job.invariants.record_checkpoint(effect.message.holders)
+                        self._job.invariants.disk_losses.record_checkpoint_start(
+                            effect.message.snapshot, len(effect.message.holders)
+                        )
                     for connection in effect.connections:
                         if self._job.crash_in_broadcast(self, effect.message):
                             return

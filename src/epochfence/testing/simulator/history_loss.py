@@ -1,4 +1,4 @@
-"""Detects the documented limit in which a rolled-back group disk hides the current history."""
+"""Detects the documented limit in which an old group disk hides the current history."""
 
 from typing import NamedTuple
 
@@ -65,13 +65,13 @@ class ServiceHistory:
         version = get_disk_version(report.membership, report.progress)
         self._version = self._version.merge_version(version)
 
-    def lacks_rolled_back_history(
+    def lacks_lost_history(
         self, lost_versions: dict[int, HistoryVersion], epoch: EpochRecord | None, saved_step: int
     ) -> bool:
-        """Return whether only a rollback keeps a report from revealing a newer history.
+        """Return whether only an old disk keeps a report from revealing a newer history.
 
-        `lost_versions` has each group's version before its rollbacks. `epoch` and `saved_step`
-        are the newest of any service.
+        `lost_versions` has each group's version before its disk was replaced. `epoch` and
+        `saved_step` are the newest of any service.
         """
         known, order = self._version, epoch.order if epoch else NO_EPOCH
         return any(

@@ -1,0 +1,127 @@
+"""Compares the injected disk losses with the number that P7 tolerates."""
+
+from typing import NamedTuple
+
+from epochfence.protocol.records import (
+    STRIPE_COPY_COUNT,
+    CommitRecord,
+    EpochRecord,
+    Snapshot,
+    StepValue,
+)
+from epochfence.testing.simulator.data_model import Disk, count_copies
+
+
+class LostDisk(NamedTuple):
+    group: int
+    rank: int
+    disk: Disk
+    """The content at the time of the loss."""
+
+
+class RepairOffsets(NamedTuple):
+    """The numbers of disk losses and of holder counts that precede an event."""
+
+    losses: int = 0
+    holder_counts: int = 0
+
+
+class DiskLosses:
+    """A loss, or an epoch with few holders, counts until a later checkpoint has repaired it."""
+
+    def __init__(
+        self, min_replicas: int, disks: list[list[Disk]], saved: dict[int, StepValue]
+    ) -> None:
+        self._min_copy_count = min(STRIPE_COPY_COUNT, min_replicas)
+        self._disks, self._saved = disks, saved
+        self._losses: list[LostDisk] = []
+        self._holder_counts: list[int] = []
+        """Of each epoch and step, and of each run's last checkpoint."""
+        self._writer_counts: dict[Snapshot, int] = {}
+        self._epoch_offsets: dict[int, RepairOffsets] = {}
+        self._checkpoint_offsets: dict[Snapshot, RepairOffsets] = {}
+        self._commit_offsets: dict[Snapshot, RepairOffsets] = {}
+        self._repaired = RepairOffsets()
+
+    @property
+    def promised_copy_count(self) -> int:
+        holder_counts = self._holder_counts[self._repaired.holder_counts :]
+        return min(STRIPE_COPY_COUNT, max(min(holder_counts, default=0), self._min_copy_count))
+
+    @property
+    def tolerated_count(self) -> int:
+        """The number of further groups whose disks may be lost. Below 0, P7 does not apply."""
+        return self.promised_copy_count - 1 - self._count_groups(self._repaired.losses)
+
+    def _count_groups(self, offset: int) -> int:
+        return len({loss.group for loss in self._losses[offset:]})
+
+    def count_losses_since_epoch(self, number: int) -> int:
+        return self._count_groups(self._epoch_offsets[number].losses)
+
+    def count_lost_epoch_copies(self, epoch: EpochRecord) -> int:
+        """Return the number of groups that lost a disk on which they had synced `epoch`."""
+        groups = {
+            loss.group
+            for loss in self._losses
+            for record in (loss.disk.membership.epoch, *loss.disk.membership.proposals)
+            if record and record.order >= epoch.order
+        }
+        return len(groups)
+
+    def merge_lost_disks(self, rank: int) -> list[Disk]:
+        """Return each group's disk with the chunks that it has lost since the last repair."""
+        disks = [group[rank].copy_disk() for group in self._disks]
+        for loss in self._losses[self._repaired.losses :]:
+            if loss.rank == rank:
+                chunks = disks[loss.group].chunks
+                for checksum, mask in loss.disk.chunks.items():
+                    chunks[checksum] = chunks.get(checksum, 0) | mask
+        return disks
+
+    def record_loss(self, group: int, rank: int) -> None:
+        """Call this before the disk is replaced."""
+        self._losses.append(LostDisk(group, rank, self._disks[group][rank].copy_disk()))
+
+    def record_epoch(self, epoch: EpochRecord) -> None:
+        self._epoch_offsets[epoch.number] = self._get_offsets()
+        self._holder_counts.append(len(epoch.holders))
+
+    def record_checkpoint_start(self, snapshot: Snapshot, holder_count: int) -> None:
+        if holder_count >= self._min_copy_count:
+            self._checkpoint_offsets[snapshot] = self._get_offsets()
+            self._writer_counts[snapshot] = holder_count
+
+    def record_last_checkpoint(self, snapshot: Snapshot) -> None:
+        """The groups that remain of an epoch may have written `snapshot`."""
+        if writer_count := self._writer_counts.pop(snapshot, None):
+            self._holder_counts.append(writer_count)
+
+    def record_commit(self, value: StepValue, epoch: EpochRecord) -> None:
+        """A repair ends once every group of `epoch` has synced a record of its checkpoint."""
+        # Only the checkpoint of step 0 is written before its commit.
+        offsets = self._get_offsets() if value.step else self._epoch_offsets[epoch.number]
+        self._commit_offsets[value.snapshot] = offsets
+        self._holder_counts.append(len(epoch.holders))
+        commits = (self._disks[group][0].progress.commit for group in epoch.groups)
+        self._repaired = max(self._repaired, min(map(self._get_repair_offsets, commits)))
+
+    def _get_offsets(self) -> RepairOffsets:
+        return RepairOffsets(len(self._losses), len(self._holder_counts))
+
+    def _get_repair_offsets(self, commit: CommitRecord | None) -> RepairOffsets:
+        if commit is None:
+            return RepairOffsets()
+        checkpoint = commit.checkpoint
+        offsets = self._checkpoint_offsets.get(checkpoint)
+        successor = self._saved.get(checkpoint.step + 1)
+        # A loss after the checkpoint's step may affect an earlier write of it, or the next update.
+        if offsets and successor and offsets > self._repaired:
+            expected_count = min(STRIPE_COPY_COUNT, *self._holder_counts[offsets.holder_counts :])
+            if all(
+                count_copies((disks[rank] for disks in self._disks), checksum) >= expected_count
+                for checksums in (checkpoint.checksums, successor.update_checksums)
+                for rank, checksum in enumerate(checksums)
+            ):
+                return offsets
+        return self._commit_offsets.get(checkpoint, RepairOffsets())
