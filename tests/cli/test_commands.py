@@ -4,6 +4,7 @@ import json
 import shlex
 import shutil
 import signal
+import sys
 
 import pytest
 from jobs.support import wait_for_result
@@ -152,3 +153,17 @@ def test_export_from_a_running_and_from_a_killed_job(workspace):
     assert (
         -get_exported_weight(workspace, "stopped") == int(stopped.stdout.split()[2]) >= saved_step
     )
+
+
+def test_service_imports_no_other_command_or_heavy_library(workspace):
+    arguments = ("serve", "--groups=1", "--listen=127.0.0.1:0", "--data-dir=service")
+    service = workspace.start_program(
+        sys.executable, "-X", "importtime", "-m", "epochfence", *arguments
+    )
+    service.wait_for_address()
+    service.process.terminate()
+    assert service.wait_for_exit() == 0
+    modules = {line.rpartition("|")[2].strip() for line in service.stderr.splitlines()}
+    assert "epochfence.quorum.server" in modules
+    excluded = {"aiohttp", "numpy", "prometheus_client", "rich", "epochfence.launcher.placement"}
+    assert not modules & excluded

@@ -7,7 +7,7 @@ import math
 import secrets
 import socket
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -32,10 +32,6 @@ from epochfence.transport.sockets import raise_file_limit
 logger = logging.getLogger(__name__)
 FIRST_MESSAGE_TIMEOUT_SECONDS = 10.0
 TIMER_RESOLUTION_SECONDS = 0.001
-
-
-def _has_same_receivers(send: Send, effect: Effect) -> bool:
-    return isinstance(effect, Send) and effect.connections == send.connections
 
 
 class QuorumServer:
@@ -169,7 +165,7 @@ class QuorumServer:
             for receiver, status in subscriptions.iter_due_messages(
                 self.get_status(), time.monotonic()
             ):
-                self._send_messages((receiver,), [status])
+                self._send_message((receiver,), status)
 
     def _advance(self) -> None:
         self._timer_at = math.inf
@@ -202,15 +198,16 @@ class QuorumServer:
             if self._history:
                 for record in records:
                     self._history.write_event("log", record)
-        messages: list[FromService] = []
-        for index, effect in enumerate(effects):
+        # All messages of a batch reach a receiver in one write.
+        sends = [effect for effect in effects if isinstance(effect, Send)]
+        receivers = {c for send in sends for c in send.connections} if len(sends) > 1 else ()
+        coalescing = list(self._iter_connections(receivers))
+        for connection in coalescing:
+            connection.coalesce_frames()
+        for effect in effects:
             match effect:
                 case Send():
-                    messages.append(effect.message)
-                    following = effects[index + 1 : index + 2]
-                    if not (following and _has_same_receivers(effect, following[0])):
-                        self._send_messages(effect.connections, messages)
-                        messages = []
+                    self._send_message(effect.connections, effect.message)
                 case Close() if effect.connection in self._connections:
                     self._connections[effect.connection].close()
                 case Probe():
@@ -221,13 +218,17 @@ class QuorumServer:
                     self._log_notice(effect)
                 case QueryPeer() if effect.address not in self._queries:
                     self._queries[effect.address] = asyncio.create_task(self._query_peer(effect))
+        for connection in coalescing:
+            connection.flush_frames()
 
-    def _send_messages(self, connection_ids: tuple[int, ...], messages: list[FromService]) -> None:
+    def _iter_connections(self, connection_ids: Iterable[int]) -> Iterator[Connection[ToService]]:
         # Consecutive groups often share a host. In order of connection time the hosts alternate,
         # so none has to wait for the end of a long broadcast before it can start.
-        connections = filter(None, map(self._connections.get, sorted(connection_ids)))
-        packed = [pack_proposal(m) if type(m) is Propose else m for m in messages]
-        Connection.broadcast_messages(connections, packed)
+        return filter(None, map(self._connections.get, sorted(connection_ids)))
+
+    def _send_message(self, connection_ids: tuple[int, ...], message: FromService) -> None:
+        packed = pack_proposal(message) if type(message) is Propose else message
+        Connection.broadcast_messages(self._iter_connections(connection_ids), [packed])
 
     def _log_notice(self, notice: Notice) -> None:
         state = self._machine.state

@@ -52,7 +52,7 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
         self._on_close, self._on_read_end = on_close, on_read_end
         self._sequence = 1
         self._coalesced: bytes | None = None
-        """The unsent frames while a read is handled, and None at other times."""
+        """The unsent frames while they are coalesced, and None at other times."""
         self._transport: asyncio.Transport | None = None
         self._socket: socket.socket | None = None
 
@@ -80,9 +80,7 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
             logger.warning("closing a control connection: %s", error)
             self.close()
         finally:
-            frames, self._coalesced = self._coalesced, None
-            if frames:
-                self._write_frames(frames)
+            self.flush_frames()
             if self._on_read_end is not None:
                 self._on_read_end()
 
@@ -124,11 +122,18 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
             connection._sequence = sequence + len(payloads)
             connection._write_frames(frames)
 
-    def close(self) -> None:
-        """Close after the buffered frames are written."""
+    def coalesce_frames(self) -> None:
+        """Buffer small frames until `flush_frames`."""
+        self._coalesced = self._coalesced or b""
+
+    def flush_frames(self) -> None:
         frames, self._coalesced = self._coalesced, None
         if frames:
             self._write_frames(frames)
+
+    def close(self) -> None:
+        """Close after the buffered frames are written."""
+        self.flush_frames()
         transport, self._transport = self._transport, None
         if transport is not None:
             transport.close()

@@ -23,7 +23,8 @@ TCP_USER_TIMEOUT_MS = 30_000
 """After a long partition, a new connection is faster than the retransmission backoff."""
 EXTENDED_USER_TIMEOUT_MS = 3_600_000
 MAX_RETRANSMISSION_TIMEOUT_MS = 1000
-KEEPALIVE_SECONDS = 5
+KEEPALIVE_SECONDS = 10
+"""With 2,048 launchers, the probes of both sides take 0.4 Mbit/s of the service's link."""
 FALLBACK_TIMEOUT_SECONDS = 1.5
 """The connect timeout while a host has further addresses. It covers one retransmitted SYN."""
 # A Python that was built against old headers, as by conda-forge, lacks names that Linux supports.
