@@ -14,8 +14,7 @@ from torch_adapter.local_member import LocalMember, assert_plain_equivalence, ru
 from epochfence import ConfigurationError
 from epochfence.state.memory import MIN_MAPPED_BYTES
 from epochfence.torch import tensors
-from epochfence.torch.blocked_step import BLOCK_BYTES, find_splittable_parameters
-from epochfence.torch.determinism import is_thread_invariant, limit_to_one_thread
+from epochfence.torch.determinism import is_thread_invariant
 from epochfence.torch.optimizer_probe import probe_state
 from epochfence.torch.training_state import TrainingState
 
@@ -371,29 +370,3 @@ def test_probed_layout_equals_that_of_a_real_step(name, options, dtype, is_trans
         return {key: (value.shape, value.stride(), value.dtype) for key, value in state.items()}
 
     assert describe_layout(probed) == describe_layout(optimizer.state[parameter])
-
-
-@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16], ids=str)
-@pytest.mark.parametrize(
-    ("name", "options"), [c for c in OPTIMIZER_CASES if c[0] not in ("Muon", "Adafactor")], ids=str
-)
-def test_step_in_blocks_equals_a_plain_step_on_one_thread(name, options, dtype):
-    def create_objects():
-        torch.manual_seed(0)
-        row_count = 2 * BLOCK_BYTES // dtype.itemsize // 1001 + 3
-        values = [torch.randn(row_count, 1001), torch.randn(513, 515).t()]
-        model = nn.ParameterList(value.to(dtype) for value in values)
-        optimizer = getattr(optim, name)(model.parameters(), lr=0.01, **options)
-        return model, optimizer, schedulers.ExponentialLR(optimizer, 0.9)
-
-    plain, member = create_objects(), LocalMember(create_objects())
-    for used_count in (2, 1, 2):
-
-        def run_backward(model, used_count=used_count):
-            sum(parameter.square().sum() for parameter in model[:used_count]).backward()
-
-        with limit_to_one_thread():
-            run_plain_step(plain, run_backward)
-        member.run_step(run_backward)
-        assert len(find_splittable_parameters(member.optimizer)) == 2
-    member.assert_equal(plain)

@@ -2,7 +2,7 @@
 
 import random
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext
+from contextlib import AbstractContextManager, contextmanager
 
 import numpy as np
 import torch
@@ -72,32 +72,20 @@ def is_thread_invariant(optimizer: optim.Optimizer) -> bool:
 
 
 @contextmanager
-def limit_to_one_thread() -> Iterator[None]:
-    """A thread that first uses torch inside this block keeps the limit."""
-    if (thread_count := torch.get_num_threads()) == 1:
-        yield
-        return
-    torch.set_num_threads(1)
-    try:
-        yield
-    finally:
-        torch.set_num_threads(thread_count)
-
-
-@contextmanager
 def isolate_update(step_index: int, *, is_single_threaded: bool) -> Iterator[None]:
     """Make an update independent of the caller's generator, autocast and thread count."""
-    generator_state = torch.get_rng_state()
+    thread_count, generator_state = torch.get_num_threads(), torch.get_rng_state()
+    is_limited = is_single_threaded and thread_count > 1
     try:
+        if is_limited:
+            torch.set_num_threads(1)
         torch.default_generator.manual_seed(derive_seed("update", step_index))
-        with (
-            limit_to_one_thread() if is_single_threaded else nullcontext(),
-            torch.no_grad(),
-            torch.autocast("cpu", enabled=False),
-        ):
+        with torch.no_grad(), torch.autocast("cpu", enabled=False):
             yield
     finally:
         torch.set_rng_state(generator_state)
+        if is_limited:
+            torch.set_num_threads(thread_count)
 
 
 def describe_torch_environment(optimizer: optim.Optimizer) -> dict[str, str]:

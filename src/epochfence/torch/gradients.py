@@ -2,7 +2,7 @@
 
 import math
 import weakref
-from collections.abc import Container, Mapping
+from collections.abc import Mapping
 from itertools import accumulate
 from typing import NamedTuple
 
@@ -107,7 +107,9 @@ class Bucket:
             flat, self._flat = self._create_views(submitted[1]), None
         else:
             flat = self._ensure_flat()
-        values = _view_mean(mean)
+        source = mean.view()
+        source.flags.writeable = True  # torch has no read-only tensors.
+        values = view_as_tensor(source)
         if scale == 1:
             flat.tensor.copy_(values)
         else:
@@ -116,12 +118,6 @@ class Bucket:
 
     def release_submitted(self) -> None:
         self._submitted = None
-
-
-def _view_mean(mean: Array) -> Tensor:
-    source = mean.view()
-    source.flags.writeable = True  # torch has no read-only tensors.
-    return view_as_tensor(source)
 
 
 def _get_local_gradient(parameter: Tensor) -> Tensor | None:
@@ -162,6 +158,7 @@ class GradientBuckets:
             Bucket(named, count_shards(next(iter(named.values()))) / group_size)
             for named in members.values()
         ]
+        self._parameters = [p for bucket in self.buckets for p in bucket.parameters]
 
     def list_bfloat16_keys(self) -> list[str]:
         return [b.key for b in self.buckets if b.parameters[0].dtype == torch.bfloat16]
@@ -178,25 +175,16 @@ class GradientBuckets:
         arrays[PRESENCE_KEY] = np.array(presence, np.float32)
         return arrays
 
-    def assign_gradients(
-        self, update: Mapping[str, Array], scale: float, excluded_ids: Container[int]
-    ) -> list[tuple[Tensor, Tensor]]:
-        """Set `grad` of every parameter for which at least one contributor had a gradient.
-
-        A parameter of `excluded_ids` with a bucket of its own is returned with its mean instead.
-        """
-        means, presence = [], iter(update[PRESENCE_KEY].tolist())
+    def assign_gradients(self, update: Mapping[str, Array], scale: float) -> None:
+        """Set `grad` of every parameter for which at least one contributor had a gradient."""
+        gradients = []
         for bucket in self.buckets:
-            if len(bucket.parameters) == 1 and id(bucket.parameters[0]) in excluded_ids:
-                bucket.release_submitted()
-                bucket.parameters[0].grad = None
-                if next(presence):
-                    means.append((bucket.parameters[0], _view_mean(update[bucket.key])))
-                continue
-            gradients = bucket.unpack_gradients(update[bucket.key], scale)
-            for parameter, gradient in zip(bucket.parameters, gradients, strict=True):
-                parameter.grad = gradient if next(presence) else None
-        return means
+            gradients += bucket.unpack_gradients(update[bucket.key], scale)
+        presence = update[PRESENCE_KEY].tolist()
+        for parameter, gradient, fraction in zip(
+            self._parameters, gradients, presence, strict=True
+        ):
+            parameter.grad = gradient if fraction else None
 
     def release_submitted(self) -> None:
         """Free the gradients of a step that was not applied, before the next backward pass."""

@@ -7,7 +7,6 @@ CPU's instruction, which IEEE 754 requires to round correctly.
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from contextvars import ContextVar
 from typing import Any
 
 import numpy as np
@@ -18,7 +17,6 @@ from torch.overrides import TorchFunctionMode
 from epochfence.torch.tensors import view_as_array
 
 _method_lock = threading.Lock()
-_is_selected = ContextVar("is_selected", default=False)
 
 
 def _compute_root(tensor: Tensor, out: Tensor | None = None) -> Tensor:
@@ -63,20 +61,11 @@ class ExactSquareRoots(TorchFunctionMode):
         return func(*args, **kwargs)
 
 
-@contextmanager
-def select_exact_roots() -> Iterator[None]:
-    """Extend a `replace_square_roots` block to the calling thread."""
-    token = _is_selected.set(True)
-    try:
-        with np.errstate(invalid="ignore"):
-            yield
-    finally:
-        _is_selected.reset(token)
-
-
 def _restrict_to_thread(replacement: _Function, original: _Function) -> _Function:
+    thread_id = threading.get_ident()
+
     def call_function(*args: Any, **kwargs: Any) -> Any:
-        return (replacement if _is_selected.get() else original)(*args, **kwargs)
+        return (replacement if threading.get_ident() == thread_id else original)(*args, **kwargs)
 
     return call_function
 
@@ -84,7 +73,7 @@ def _restrict_to_thread(replacement: _Function, original: _Function) -> _Functio
 @contextmanager
 def replace_square_roots() -> Iterator[None]:
     """For code that calls only the functions in `_REPLACEMENTS`. Other threads are unaffected."""
-    with _method_lock, select_exact_roots():
+    with _method_lock, np.errstate(invalid="ignore"):
         originals = {attribute: getattr(*attribute) for attribute in _REPLACEMENTS}
         try:
             for attribute, original in originals.items():

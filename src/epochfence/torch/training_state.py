@@ -13,7 +13,6 @@ from epochfence.errors import ConfigurationError
 from epochfence.state.memory import Array
 from epochfence.state.update import GROUP_SUM_KEY
 from epochfence.torch.assignments import ASSIGNMENTS_KEY, read_scalars
-from epochfence.torch.blocked_step import find_splittable_parameters, step_in_blocks
 from epochfence.torch.buffers import ModelBuffers
 from epochfence.torch.determinism import (
     has_step_hooks,
@@ -165,8 +164,7 @@ class TrainingState:
         if self._max_grad_norm is not None:
             self.gradient_norm = math.sqrt(update[GROUP_SUM_KEY])
             scale = min(1.0, self._max_grad_norm / (self.gradient_norm + CLIPPING_EPSILON))
-        splittable = find_splittable_parameters(self._optimizer) if is_current_format else {}
-        means = self.gradients.assign_gradients(update, scale, splittable)
+        self.gradients.assign_gradients(update, scale)
         self.is_updating = True
         try:
             with isolate_update(step_index, is_single_threaded=self._is_single_threaded):
@@ -174,7 +172,6 @@ class TrainingState:
                     use_exact_square_roots(self._optimizer) if is_current_format else nullcontext(),
                     self._unsaved_state.check_step() if is_current_format else nullcontext(),
                 ):
-                    step_in_blocks(self._optimizer, splittable, means, scale)
                     self._optimizer.step()
                 if self._scheduler is not None:
                     self._scheduler.step()
