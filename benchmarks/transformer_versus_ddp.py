@@ -31,6 +31,10 @@ EXAMPLES_DIRECTORY = Path(__file__).resolve().parents[1] / "examples"
 
 
 def run_worker(arguments: argparse.Namespace) -> None:
+    # Two computations on one core's hardware threads would make a straggler in any mode.
+    cores, group = sorted(os.sched_getaffinity(0)), int(os.environ["RANK"])
+    if core_count := len(cores) // arguments.groups:
+        os.sched_setaffinity(0, cores[group * core_count : (group + 1) * core_count])
     sys.path.append(str(EXAMPLES_DIRECTORY))
     import torch
     from language_model import LanguageModel, load_datasets

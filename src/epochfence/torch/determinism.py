@@ -3,6 +3,7 @@
 import random
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
+from typing import Any
 
 import numpy as np
 import torch
@@ -43,6 +44,18 @@ def has_step_hooks(optimizer: optim.Optimizer) -> bool:
         _global_optimizer_post_hooks,
     )
     return any(is_user_hook(hook) for registry in registries for hook in registry.values())
+
+
+def keeps_gradients_unmodified(optimizer: optim.Optimizer) -> bool:
+    """Return whether a step is known neither to write nor to retain a gradient."""
+    step: Any = optimizer.step
+    if getattr(step, "_wrapped_by_lr_sched", False):
+        step = step.__wrapped__
+    return (
+        type(optimizer) in (optim.Adam, optim.AdamW)
+        and getattr(step, "__func__", step) is type(optimizer).step
+        and not has_step_hooks(optimizer)
+    )
 
 
 def use_exact_square_roots(optimizer: optim.Optimizer) -> AbstractContextManager[object]:

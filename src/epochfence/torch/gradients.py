@@ -97,19 +97,22 @@ class Bucket:
         self.release_submitted()
         return array
 
-    def unpack_gradients(self, mean: Array, scale: float) -> list[Tensor]:
-        """Copy `mean`, since optimizers may write gradients while the core hashes the update.
+    def unpack_gradients(self, mean: Array, scale: float, *, is_read_only: bool) -> list[Tensor]:
+        """Copy `mean`, unless the optimizer only reads it, since the core stores it afterwards.
 
         The copy overwrites the submitted gradient, unless the program still references that.
         """
         submitted, self._submitted = self._submitted, None
+        source = mean.view()
+        source.flags.writeable = True  # torch has no read-only tensors.
+        values = view_as_tensor(source)
+        is_verbatim = scale == 1 and values.dtype == self._dtype
+        if is_read_only and is_verbatim and len(self.parameters) == 1:
+            return self._create_views(values).gradients
         if submitted is not None and submitted[0]() is None:
             flat, self._flat = self._create_views(submitted[1]), None
         else:
             flat = self._ensure_flat()
-        source = mean.view()
-        source.flags.writeable = True  # torch has no read-only tensors.
-        values = view_as_tensor(source)
         if scale == 1:
             flat.tensor.copy_(values)
         else:
@@ -175,11 +178,15 @@ class GradientBuckets:
         arrays[PRESENCE_KEY] = np.array(presence, np.float32)
         return arrays
 
-    def assign_gradients(self, update: Mapping[str, Array], scale: float) -> None:
+    def assign_gradients(
+        self, update: Mapping[str, Array], scale: float, *, is_read_only: bool
+    ) -> None:
         """Set `grad` of every parameter for which at least one contributor had a gradient."""
         gradients = []
         for bucket in self.buckets:
-            gradients += bucket.unpack_gradients(update[bucket.key], scale)
+            gradients += bucket.unpack_gradients(
+                update[bucket.key], scale, is_read_only=is_read_only
+            )
         presence = update[PRESENCE_KEY].tolist()
         for parameter, gradient, fraction in zip(
             self._parameters, gradients, presence, strict=True

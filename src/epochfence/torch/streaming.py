@@ -1,5 +1,7 @@
 """Hands gradients to the core while the backward pass finishes them."""
 
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import ExitStack
 from functools import partial
 
 import numpy as np
@@ -45,10 +47,11 @@ class GradientStream:
     def begin_step(self) -> None:
         self._checksums, self._final_gradients = {}, {}
 
-    def _submit_bucket(self, bucket: Bucket, _: Tensor) -> None:
-        if bucket.key not in self._checksums and (array := bucket.pack_if_local()) is not None:
-            self._core.submit_partial_gradients({bucket.key: array})
-            self._checksums[bucket.key] = _compute_checksum(array)
+    def _submit_array(self, key: str, array: Array) -> None:
+        # The checksum comes first, so that it also reveals a change during the copy.
+        checksum = _compute_checksum(array)
+        self._core.submit_partial_gradients({key: array})
+        self._checksums[key] = checksum
 
     def run_backward(self, loss: Tensor) -> None:
         if self._final_gradients:
@@ -59,16 +62,20 @@ class GradientStream:
         # This raises outside a step. Parts exist if an earlier call ended with an exception.
         self._core.withdraw_partial_gradients()
         self.begin_step()
-        handles = [
-            parameter.register_post_accumulate_grad_hook(partial(self._submit_bucket, bucket))  # type: ignore[no-untyped-call]
-            for bucket in self._buckets.values()
-            if (parameter := bucket.parameters[0]).requires_grad
-        ]
-        try:
+        copies: dict[str, Future[None]] = {}
+
+        def submit_bucket(bucket: Bucket, _: Tensor) -> None:
+            if bucket.key not in copies and (array := bucket.pack_if_local()) is not None:
+                copies[bucket.key] = copier.submit(self._submit_array, bucket.key, array)
+
+        with ThreadPoolExecutor(1, "epochfence-gradients") as copier, ExitStack() as hooks:
+            for bucket in self._buckets.values():
+                if (parameter := bucket.parameters[0]).requires_grad:
+                    hook = partial(submit_bucket, bucket)
+                    hooks.enter_context(parameter.register_post_accumulate_grad_hook(hook))  # type: ignore[no-untyped-call]
             torch.autograd.backward(loss)
-        finally:
-            for handle in handles:
-                handle.remove()
+        for copy in copies.values():
+            copy.result()
         self._final_gradients = {
             name: (parameter.grad, _get_versions(parameter.grad))
             for name, parameter in self._parameters.items()

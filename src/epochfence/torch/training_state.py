@@ -18,6 +18,7 @@ from epochfence.torch.determinism import (
     has_step_hooks,
     is_thread_invariant,
     isolate_update,
+    keeps_gradients_unmodified,
     use_exact_square_roots,
 )
 from epochfence.torch.extra_state import ExtraState, compute_value_digest
@@ -164,7 +165,8 @@ class TrainingState:
         if self._max_grad_norm is not None:
             self.gradient_norm = math.sqrt(update[GROUP_SUM_KEY])
             scale = min(1.0, self._max_grad_norm / (self.gradient_norm + CLIPPING_EPSILON))
-        self.gradients.assign_gradients(update, scale)
+        is_read_only = keeps_gradients_unmodified(self._optimizer)
+        self.gradients.assign_gradients(update, scale, is_read_only=is_read_only)
         self.is_updating = True
         try:
             with isolate_update(step_index, is_single_threaded=self._is_single_threaded):
