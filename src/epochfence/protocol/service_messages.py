@@ -55,7 +55,7 @@ class Hello(Message, frozen=True):
 
 
 class Report(Message, frozen=True):
-    """A formed group's promise to reject lower terms, with what it remembers."""
+    """A complete group's promise to reject lower terms, with what it remembers."""
 
     membership: HardState
     """`membership.epoch` is omitted if the Welcome named that epoch."""

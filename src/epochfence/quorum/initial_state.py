@@ -179,14 +179,14 @@ def choose_initial_state(state: JobState) -> None:
         return
     if find_awaited_groups(state):
         return
-    formed = [group for group in state.groups if group.is_learner and state.is_responsive(group)]
+    learners = [group for group in state.groups if group.is_learner and state.is_responsive(group)]
     if reason := _find_ambiguity(state):
         state.run_start.record_ambiguity()
-        for group in formed:
+        for group in learners:
             refuse_group(state, group, reason)
         return
-    eligible = set(_find_designated_groups(state) or formed)
-    positions = {g: g.position for g in formed if g in eligible and g.position}
+    eligible = set(_find_designated_groups(state) or learners)
+    positions = {g: g.position for g in learners if g in eligible and g.position}
     whole = [g for g, position in positions.items() if position.checksums and not position.is_mixed]
     mixed = [group for group, position in positions.items() if position.is_mixed]
     if whole:

@@ -114,12 +114,13 @@ class OrphanDetector:
         if commit is None or not commit.is_final:
             return None
         groups, step = list(filter(_is_waiting, state.groups)), commit.value.step
-        formed = [group for group in groups if group.has_reported and state.is_recovered]
+        reported_groups = [group for group in groups if group.has_reported and state.is_recovered]
         final_steps = [hello.final_step for ranks in parked.values() for hello in ranks.values()]
         final_steps += map(_get_final_step, groups)
         # Such groups heal to the last step and leave by themselves, or start a new run.
-        if len(formed) >= state.settings.min_replicas or any(
-            0 <= group.session.final_step <= step and not _lacks_data(group) for group in formed
+        if len(reported_groups) >= state.settings.min_replicas or any(
+            0 <= group.session.final_step <= step and not _lacks_data(group)
+            for group in reported_groups
         ):
             return None
         if all(0 <= final_step <= step for final_step in final_steps):

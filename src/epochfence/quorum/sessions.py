@@ -26,7 +26,7 @@ def refuse_connection(state: JobState, connection: int, refusal: Refusal) -> Non
 
 
 def refuse_group(state: JobState, group: Group, reason: str) -> None:
-    """End the processes of a formed group whose program does not fit the job."""
+    """End the processes of a reported group whose program does not fit the job."""
     assert group.session.connection is not None
     refuse_connection(state, group.session.connection, Refusal(reason, is_fatal=True))
     close_session(state, group)

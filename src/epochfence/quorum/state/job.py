@@ -218,7 +218,7 @@ class JobState:
         self.effects.append(Append(record))
 
     def send_message(self, groups: Iterable[Group], message: FromService) -> None:
-        """Send to the formed ones among `groups`. The others are updated when they report."""
+        """Send to those of `groups` that have reported. The others are updated when they do."""
         connections = tuple(
             g.session.connection
             for g in groups
