@@ -7,6 +7,8 @@ from epochfence.protocol.records import FailedBatch, Schedule
 from epochfence.protocol.schedule import get_batch_indexes, get_remaining_pool
 
 MAX_SUSPECT_ROW_COUNT = 64
+BATCH_DISTANCE_PER_HANG = 8
+MAX_BATCH_DISTANCE = 64
 DEFERRED_ROW_INDEX = 2
 """A crash in the speculative computation of row 1 would keep row 0 from being saved."""
 
@@ -53,7 +55,10 @@ class _Assignment:
                 self._assign_batch(index, group, suspect.batch_index)
                 return
 
-    def fill_first_row_with_new_batches(self) -> None:
+    def fill_first_row_with_new_batches(self, distance: int) -> None:
+        """The first `distance` new batches are left for later rows."""
+        self.unassigned.update(range(self._next_index, self._next_index + distance))
+        self._next_index += distance
         for group in sorted(set(self._contributors).difference(self.rows[0])):
             self.rows[0][group] = self._next_index
             self._next_index += 1
@@ -148,11 +153,12 @@ def plan_schedule(
         is_first_row_fixed=is_first_row_fixed,
         is_first_row_open=is_first_row_open,
     )
-    if is_first_row_open and any(
-        (b.fault, b.step) == ("hung", first_step) for b in suspects.values()
-    ):
+    hang_count = sum((b.fault, b.step) == ("hung", first_step) for b in suspects.values())
+    if is_first_row_open and hang_count:
         # Bad batches are often adjacent, and the returned ones follow the one that has hung.
-        assignment.fill_first_row_with_new_batches()
+        assignment.fill_first_row_with_new_batches(
+            min(BATCH_DISTANCE_PER_HANG * hang_count, MAX_BATCH_DISTANCE)
+        )
     pool = assignment.fill_rows(0 if is_first_row_open else 1, rejected_batches.union(suspects))
     rows = tuple(assignment.rows)
     return Schedule(

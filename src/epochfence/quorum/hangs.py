@@ -110,10 +110,10 @@ def _remove_busy_group(state: JobState, group: Group, seconds: float, role: Role
 
 
 def _get_first_computation_limit(state: JobState) -> float:
-    """After a hang in this step, another hang is likelier than a much slower compilation."""
+    """After a batch has hung or crashed, a hang is likelier than a much slower compilation."""
     suspicion, suspects = state.suspicion, state.schedule.suspects if state.epoch else ()
-    has_hung = any(batch.fault == "hung" and batch.step > state.saved_step for batch in suspects)
-    if not (has_hung and suspicion.first_computation_seconds):
+    has_bad_batch = any(batch.fault in ("hung", "exited") for batch in suspects)
+    if not (has_bad_batch and suspicion.first_computation_seconds):
         return FIRST_COMPUTATION_SECONDS
     factor = suspicion.job_hang_factor * JOB_HANG_COMPUTATION_COUNT
     return min(factor * suspicion.first_computation_seconds, FIRST_COMPUTATION_SECONDS)
