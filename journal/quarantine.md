@@ -28,5 +28,22 @@ one tiny gradient made every replacement an outlier, and two groups never saved 
 
 **Warm-ups** use a consumed batch. With batch 0, a bad first batch crashed every restarted group.
 
-**Not done.** A rejected gradient still costs an epoch. The schedule is a function of the epoch record,
-and a recovery would need a second durable record to learn of a changed row.
+**Hanging batches.** Once too few groups remained or waited, every attempt took 30 or 40 s, and a restarted
+process got the batch as its first computation, which is never late. A group that is late on a batch with
+a confirmed hang is now hung at once, and the batch is retried two rows later. Run time of 60 steps of 50 ms,
+one run each on a loaded host, for both changes together:
+
+| Groups | Hanging batches | Before | After |
+|---|---|---|---|
+| 3 | 31 | 73 s | 45 s |
+| 3 | 31, 32 (one step) | 176 s | 66 s |
+| 3 | 32, 33 (two steps) | 164 s | 55 s |
+| 5 | 31, 32 | 92 s | 46 s |
+| 1 | 31, 32 | stopped after 280 s | 121 s |
+
+The simulator then found three more stalls. The next new batch was too close to three adjacent bad ones, so
+a restarted process now skips 8 per hang. A crash followed by a hanging first computation took 30 minutes,
+so earlier first computations now bound it. And a hung group that lost a connection was never restarted.
+
+**Not done.** A new term knows no first computation. If it restarts most groups onto hanging batches, the
+limit is still 30 minutes.
