@@ -1,0 +1,43 @@
+# What the simulator may exempt
+
+At 1c7522d, 464 of 100,000 seeds ended as unrecoverable and 12 with a history loss, and none counted as a
+failure. A review compared each exemption with the limits in docs/guarantees.md.
+
+| Exemption | Why it was too wide | Now |
+|---|---|---|
+| Lost disks | Losses and small epochs counted for the whole seed, and one group counted twice. After one epoch of one group, no disk was lost again and one copy of old data sufficed. | They count until a checkpoint has repaired them, which must happen. |
+| Few writers of a checkpoint | Any started checkpoint lowered the promise. | Only a run's last one does. |
+| Unrecoverable | The service's status said whether a group held the step, and a missing chunk needed no cause. | No memory reaches the step, and the lost disks held all promised copies. |
+| History loss | It began at a recovery, and excused every later violation, even a stall. | It begins with an epoch, and excuses a second value of a step, a reused number or a refusal. |
+| Forced recovery | Any destroyed group permitted it. | `min_replicas` disks are empty, or P7 is exceeded. |
+| Reused epoch number | Any `min_replicas` losses permitted it. | The lost disks had synced that epoch. |
+| Corrupt acknowledgement | An intact one could survive beside it. | None does. |
+| A step that is saved again | Only its value was checked. | Its acknowledgements, batches and copies are too. |
+| A finite job | Skipped batches were not checked. | Its pending batches are exactly the unused ones. |
+
+## Wrong guesses
+
+Ending a repair at the first record of its checkpoint gave 6 false failures in 920 seeds. A snapshot can be
+written twice, the record does not say which write is complete, and the next update may predate the loss.
+The simulator now counts the copies in that case.
+
+## Mutations
+
+Each of 15 mutations of the product ran on up to 400 seeds.
+
+| Promise | Mutations, with the first failing seed |
+|---|---|
+| P1 | Commit without one acknowledgement (0); recovery ignores acknowledgements (8); `try_commit` ignores a second result (none). |
+| P2 | Verification ignored (69); a learner admitted one step behind (1). |
+| P3 | The fence ignores epoch and attempt (193); a leader accepts an old term (10). |
+| P4 | An epoch starts with open transfers (1). |
+| P7 | Acknowledgement not synced (0); one update deleted early (0); a partial checkpoint counts (67); no repair after an epoch change (1), or when an epoch grows (1). |
+| P8 | Returned batches dropped (1) or issued twice (14). |
+
+Both repair mutations passed 400 seeds of 1c7522d. The old term passed until a check of the synced term was
+added. The survivor may be masked by `review_results` and by the majority rule; that is not proven.
+
+## Still taken from the product
+
+A history loss by a dropped step is recognized by the epoch's cause, a corrupt acknowledgement by the
+epoch's claims, and the need for `recover --take-over` by the standby's reason.
