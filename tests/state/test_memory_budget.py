@@ -1,6 +1,7 @@
-"""A checkpoint keeps no more memory pinned than the pin reserve has."""
+"""Checkpoints and aborted attempts keep no memory beyond their budgets."""
 
 import errno
+import weakref
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
 from itertools import pairwise
@@ -11,6 +12,7 @@ from state.test_store import create_saved_shard, read_valid_chunks
 
 from epochfence.protocol.records import Stripe
 from epochfence.rank.stripe_writer import StripeWriter
+from epochfence.state import GradientBuffer
 from epochfence.storage import DiskStore, files
 
 MIB = 1 << 20
@@ -80,3 +82,11 @@ def test_save_waits_for_a_writer_but_not_for_a_stalled_disk(tmp_path, monkeypatc
         assert len(read_valid_chunks(store, pin.manifest.checksum)) == pin.manifest.chunk_count
     detached_bytes = len(pin.detached_indexes) * pin.manifest.chunk_bytes
     assert detached_bytes == 64 * MIB if is_disk_stalled else detached_bytes <= 8 * MIB
+
+
+def test_buffer_of_an_aborted_attempt_is_unmapped_at_its_release():
+    gradients = GradientBuffer({"a": np.zeros(MIB, np.float32)})
+    updates = [gradients.create_update(), gradients.create_update(is_retry=True)]
+    mapping = weakref.ref(updates[0].segments[0].base.base.obj)
+    del updates[0]
+    assert mapping() is None

@@ -77,10 +77,11 @@ def test_gate_opens_at_its_deadline(store, executor):
     ("compute_seconds", "expected_seconds"), [(0.0, 0.0), (0.2, 0.1), (60.0, MAX_PAUSE_SECONDS)]
 )
 def test_one_computation_permits_one_bounded_pause(compute_seconds, expected_seconds):
-    store = Mock()
-    writer = StripeWriter(0, Mock(), store, Mock(), Mock())
+    store = Mock(lost_step=None)
+    writer = StripeWriter(0, Mock(position=(0, "")), store, Mock(), Mock())
     writer.record_computation(compute_seconds)
     for _ in range(2):
         writer.pause_background_writes()
+    writer.close()
     calls = store.background_gate.close_gate.call_args_list
     assert [call.args for call in calls] == [(expected_seconds,), (0.0,)]

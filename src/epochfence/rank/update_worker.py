@@ -59,6 +59,7 @@ class UpdateWorker:
         """That of the latest computation, with its request."""
         self._output: Update | None = None
         """Of the last all-reduce, finished or not."""
+        self._reduced_step: int | None = None
         self._download_cancelled = threading.Event()
         self._epoch_ended = threading.Event()
 
@@ -135,7 +136,8 @@ class UpdateWorker:
         # Without a reference to the last update, the next one reuses its buffer.
         self._output = None
         self._catalog.release_updates()
-        update = self._output = gradients.create_update()
+        update = self._output = gradients.create_update(is_retry=effect.step == self._reduced_step)
+        self._reduced_step = effect.step
         inputs, contributors = effect.gradient, effect.find_contributors()
         segments = [
             Segment(encoding, gradients.segments[index] if inputs else None, output, tensor_ends)

@@ -295,10 +295,11 @@ class GradientBuffer:
             return None
         return StoredGradients([block.elements for block in blocks], magnitude)
 
-    def create_update(self) -> Update:
+    def create_update(self, *, is_retry: bool = False) -> Update:
         """Return an update with uninitialized segments of the same lengths."""
         segments = [
             (encoding.output_dtype, ends[-1])
             for encoding, ends in zip(self.encodings, self.tensor_ends, strict=True)
         ]
-        return Update(self._packing, self._pool.acquire_buffer(self.byte_count), segments)
+        buffer = self._pool.acquire_buffer(self.byte_count, is_replacement=is_retry)
+        return Update(self._packing, buffer, segments)

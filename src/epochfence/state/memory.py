@@ -52,6 +52,7 @@ class BufferPool:
 
     def __init__(self, max_free_count: int) -> None:
         self._max_free_count = max_free_count
+        self._replaced_count = 0
         self._free: deque[mmap.mmap] = deque()
         self._mappings: weakref.WeakSet[mmap.mmap] = weakref.WeakSet()
         """The free mappings and those in use."""
@@ -62,6 +63,9 @@ class BufferPool:
         return mapping
 
     def _release_mapping(self, mapping: mmap.mmap) -> None:
+        if self._replaced_count > 0:
+            self._replaced_count -= 1
+            return
         self._free.append(mapping)
         self._unmap_surplus()
 
@@ -70,13 +74,17 @@ class BufferPool:
             while len(self._free) > self._max_free_count:
                 self._free.popleft()
 
-    def acquire_buffer(self, byte_count: int) -> Array:
-        """Return `byte_count` uninitialized bytes."""
+    def acquire_buffer(self, byte_count: int, *, is_replacement: bool = False) -> Array:
+        """Return `byte_count` uninitialized bytes.
+
+        With `is_replacement`, a new mapping displaces the next one that is released.
+        """
         if byte_count < MIN_MAPPED_BYTES:
             return np.empty(byte_count, np.uint8)
         try:
             mapping = self._free.pop()
         except IndexError:
+            self._replaced_count += is_replacement and bool(self._mappings)
             mapping = self._create_mapping(byte_count)
         if len(mapping) != byte_count:
             mapping = self._create_mapping(byte_count)
