@@ -77,3 +77,13 @@ def test_missing_chunks_are_a_violation_after_two_lost_disks():
         disk.chunks.clear()
     with pytest.raises(InvariantError, match="P5: no 2 saved steps"):
         check_liveness(runner.job, [0, 1, 2])
+
+
+def test_job_is_unrecoverable_if_only_an_old_disk_remains():
+    runner = ScenarioRunner(seed=0)
+    setup = "job group_count=4 min_replicas=1 checkpoint_interval=3\nstart A,0,1,2,3\n"
+    runner.run_script(setup + "save-steps A 0,1,2,3")
+    job, old_disk = runner.job, runner.job.disks[3][0].copy_disk()
+    runner.run_script("sleep 8\npower-off 3\nlose-disk A,0,1,2")
+    job.replace_disk(3, 0, old_disk)
+    assert is_unrecoverable(job)

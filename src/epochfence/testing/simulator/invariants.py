@@ -326,6 +326,13 @@ class Invariants:
         parts = (checkpoint.checksums[rank], *(self.saved[s].update_checksums[rank] for s in steps))
         return [data_model.count_copies(disks, part) for part in parts]
 
+    def count_saved_copies(self, group: int) -> int:
+        """Return the fewest copies of any chunk that the commit record of `group` needs."""
+        if (commit := self._disks[group][0].progress.commit) is None:
+            return 0
+        ranks = range(len(commit.value.checksums))
+        return min(min(self._count_copies(commit.checkpoint, commit.value.step, r)) for r in ranks)
+
     def _check_durability(self, commit: CommitRecord, epoch: EpochRecord) -> None:
         step = commit.value.step
         minimum = 1 + self.disk_losses.tolerated_count

@@ -5,13 +5,15 @@ from epochfence.testing.simulator.data_model import count_copies
 from epochfence.testing.simulator.job import Job
 
 
-def _is_destroyed(job: Job, rank: int, checksum: str) -> bool:
-    """Return whether a chunk had all its promised copies, and injected faults destroyed them."""
+def _is_destroyed(job: Job, rank: int, checksum: str, step: int) -> bool:
+    """Return whether faults destroyed all promised copies of a chunk that `step` needs."""
     losses = job.invariants.disk_losses
-    return (
-        count_copies((disks[rank] for disks in job.disks), checksum) == 0
-        and count_copies(losses.merge_lost_disks(rank), checksum) >= losses.promised_copy_count
-    )
+    if count_copies((disks[rank] for disks in job.disks), checksum):
+        return False
+    # If every record of two later steps is lost too, a checkpoint may have superseded the chunk.
+    if step + 1 < job.invariants.saved_step and losses.tolerated_count < 0:
+        return True
+    return count_copies(losses.merge_lost_disks(rank), checksum) >= losses.promised_copy_count
 
 
 def _list_groups_with_state(job: Job, rank: int, states: set[str]) -> set[int]:
@@ -24,9 +26,9 @@ def _list_recoverable_groups(job: Job, rank: int, checkpoint: Snapshot, step: in
     for value in (invariants.saved[s] for s in range(step, checkpoint.step, -1)):
         states.add(value.checksums[rank])
         is_corrupt = value.checksums[rank] in invariants.flipped_results
-        if is_corrupt or _is_destroyed(job, rank, value.update_checksums[rank]):
+        if is_corrupt or _is_destroyed(job, rank, value.update_checksums[rank], step):
             return _list_groups_with_state(job, rank, states)
-    if _is_destroyed(job, rank, checkpoint.checksums[rank]):
+    if _is_destroyed(job, rank, checkpoint.checksums[rank], step):
         return _list_groups_with_state(job, rank, {*states, checkpoint.checksums[rank]})
     return set(range(len(job.disks)))
 

@@ -132,7 +132,7 @@ def _check_bad_batches(job: Job, groups: list[int], injector: FaultInjector) -> 
 
 def _wait_for_repair(job: Job, groups: list[int]) -> None:
     def is_repaired() -> bool:
-        return job.invariants.disk_losses.tolerated_count >= min(STRIPE_COPY_COUNT, len(groups)) - 1
+        return job.invariants.count_saved_copies(groups[0]) >= min(STRIPE_COPY_COUNT, len(groups))
 
     _supervise_until(job, groups, is_repaired, PROGRESS_SECONDS, "repair of the lost copies")
 
