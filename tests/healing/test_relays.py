@@ -1,9 +1,14 @@
 """Learners that share few sources relay chunks early, and keep their transfers meanwhile."""
 
-from healing.healing_cluster import wait_until
+import threading
+
+import numpy as np
+from healing.healing_cluster import JOB_ID, wait_until
+from msgspec.structs import replace
 
 from epochfence.healing import download, session
 from epochfence.protocol.service_messages import TransferFailed
+from epochfence.state import GradientBuffer
 
 
 def test_first_request_for_a_snapshot_has_one_chunk(create_job):
@@ -63,3 +68,18 @@ def test_transfer_survives_while_its_only_source_is_a_relay_that_gains_chunks(
     learner.healer.start_heal(job.create_command("t2", sources=[relay]))
     learner.wait_for_step(job.value)
     assert not any(isinstance(reply, TransferFailed) for reply in learner.replies)
+
+
+def test_gradient_layout_is_fetched_during_the_heal_and_relayed(create_job):
+    job = create_job(1)
+    job.write_checkpoint()
+    layout = GradientBuffer({"bias": np.zeros(4, np.float32)}).layout
+    checksum = layout.manifest.checksum
+    job.holders[0].server.catalog.publish_chunks(layout)
+    learner = job.add_member(9)
+    learner.healer.start_heal(replace(job.create_command(), gradient_layout=checksum))
+    wait_until(lambda: learner.server.catalog.find_manifest(checksum))
+    learner.healer.stop_heal()
+    cancelled = threading.Event()
+    cancelled.set()
+    assert learner.healer.fetch_manifest(checksum, JOB_ID, 2, {}, cancelled) == layout.manifest

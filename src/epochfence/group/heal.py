@@ -102,6 +102,7 @@ class HealDriver:
                 target,
                 opening.checkpoint,
                 opening.environment,
+                opening.gradient_layouts[rank] if opening.gradient_layouts else "",
             )
             context.send_command(rank, command)
 

@@ -133,6 +133,8 @@ class Healer:
         cancelled: threading.Event,
     ) -> Manifest | None:
         """Block until a source has sent the manifest, or return None once `cancelled` is set."""
+        if layout := self._learner.gradient_layouts.get(checksum):
+            return layout.manifest
         with self._open_fetcher(job_id, epoch, sources) as fetcher:
             try:
                 return fetcher.fetch_manifests(checksum, 0, FetchScope(cancelled), is_update=True)[

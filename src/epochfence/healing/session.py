@@ -6,6 +6,7 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
@@ -23,7 +24,7 @@ from epochfence.healing.spool import Spool
 from epochfence.protocol.rank_messages import Heal, RankPosition, RankReply
 from epochfence.protocol.records import NO_STEP, Address, HealProgress, Snapshot, StepValue
 from epochfence.protocol.service_messages import TransferFailed
-from epochfence.state import Manifest, Shard, Update
+from epochfence.state import ChunkSet, Manifest, Shard, Update
 from epochfence.state.saved_copy import Staging
 from epochfence.storage import DiskStore
 from epochfence.transport.credentials import Token
@@ -52,6 +53,8 @@ class Learner:
     fail: Callable[[BaseException], None]
     state_lock: threading.Lock = field(default_factory=threading.Lock)
     """Held while a closure changes the live state, also one of a heal that was stopped."""
+    gradient_layouts: dict[str, ChunkSet] = field(default_factory=dict)
+    """Those that heals have fetched, by checksum."""
 
 
 class HealSession:
@@ -83,6 +86,18 @@ class HealSession:
         )
         self._thread.start()
         threading.Thread(target=self._monitor_missing, name="epochfence-heal", daemon=True).start()
+        threading.Thread(target=self._prefetch_layout, name="epochfence-heal", daemon=True).start()
+
+    def _prefetch_layout(self) -> None:
+        """Otherwise the first all-reduce after the admission waits for the gradient layout."""
+        learner, checksum = self._learner, self._command.gradient_layout
+        if not checksum or learner.catalog.find_manifest(checksum):
+            return
+        scope = FetchScope(self._stopped, is_missing_fatal=True)
+        with suppress(DownloadCancelledError, MissingDataError):
+            (manifest,) = self._fetcher.fetch_manifests(checksum, 0, scope, is_update=True)
+            layout = learner.gradient_layouts[checksum] = ChunkSet(manifest, {})
+            learner.catalog.publish_chunks(layout)
 
     def _adopt_command(self, command: Heal) -> None:
         if command.snapshot != self._command.snapshot:

@@ -142,6 +142,7 @@ class Heal(Message, frozen=True):
     target: StepValue
     checkpoint: Snapshot | None
     environment: dict[str, str]
+    gradient_layout: str = ""
 
 
 class WriteStripe(Message, frozen=True):

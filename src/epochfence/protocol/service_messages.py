@@ -369,6 +369,8 @@ class OpenTransfer(Message, frozen=True):
     environment: dict[str, str]
     """Library versions and settings of a source, for the diagnosis of a replay mismatch."""
     warmup: Warmup | None = None
+    gradient_layouts: tuple[str, ...] = ()
+    """By rank. Empty before the job's first gradient."""
 
 
 class Follow(Message, frozen=True):

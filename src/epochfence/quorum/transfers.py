@@ -174,6 +174,7 @@ def _announce_transfer(state: JobState, group: Group) -> None:
         state.checkpoints.complete,
         environment,
         plan_warmup(state),
+        state.declarations.gradient_layouts,
     )
     state.send_message([group], message)
 
