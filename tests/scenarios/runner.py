@@ -218,9 +218,18 @@ class ScenarioRunner:
         for member in self._get_processes(groups):
             member.has_non_finite_gradient = True
 
+    def _run_poison_all_gradients(self, group):
+        def poison_gradient(_):
+            member.has_non_finite_gradient, member.on_compute = True, poison_gradient
+
+        member = self._get_processes(group)[0]
+        member.on_compute = poison_gradient
+
     def _run_bad_batches(self, batch_indexes, fault):
-        """`bad-batches 7,8 hung`: every computation of these batches fails in that way."""
-        self.job.bad_batches |= dict.fromkeys(map(int, batch_indexes.split(",")), fault)
+        """`bad-batches 7,10:20:2 hung`: every computation of these batches and ranges fails."""
+        for text in batch_indexes.split(","):
+            indexes = range(*map(int, text.split(":"))) if ":" in text else [int(text)]
+            self.job.bad_batches |= dict.fromkeys(indexes, fault)
 
     def _run_restart_hung_groups(self, seconds):
         """Act as the launcher for `seconds`."""

@@ -1,5 +1,6 @@
 """Derives the next schedule from the previous one."""
 
+from collections import deque
 from collections.abc import Collection, Sequence
 from itertools import chain, count, product
 
@@ -63,13 +64,20 @@ class _Assignment:
             self.rows[0][group] = self._next_index
             self._next_index += 1
 
-    def fill_rows(self, first_row_index: int, failed: set[int]) -> tuple[tuple[int, ...], int]:
-        """Give every contributor a batch that has not `failed`. Return the remaining pool."""
+    def fill_rows(
+        self, first_row_index: int, failed: set[int], rotation: int
+    ) -> tuple[tuple[int, ...], int]:
+        """Give every contributor a batch that has not `failed`. Return the remaining pool.
+
+        The lowest batch goes to the empty entry with index `rotation`.
+        """
         remaining, fresh_indexes = iter(sorted(self.unassigned - failed)), count(self._next_index)
         pool = chain(remaining, fresh_indexes)
-        for row, group in product(self.rows[first_row_index:], self._contributors):
-            if group not in row:
-                row[group] = next(pool)
+        entries = product(self.rows[first_row_index:], self._contributors)
+        empty_entries = deque((row, group) for row, group in entries if group not in row)
+        empty_entries.rotate(-rotation)
+        for row, group in empty_entries:
+            row[group] = next(pool)
         return (*remaining, *sorted(self.unassigned & failed)), next(fresh_indexes)
 
 
@@ -153,13 +161,16 @@ def plan_schedule(
         is_first_row_fixed=is_first_row_fixed,
         is_first_row_open=is_first_row_open,
     )
-    hang_count = sum((b.fault, b.step) == ("hung", first_step) for b in suspects.values())
-    if is_first_row_open and hang_count:
+    faults = [batch.fault for batch in suspects.values() if batch.step == first_step]
+    if is_first_row_open and (hang_count := faults.count("hung")):
         # Bad batches are often adjacent, and the returned ones follow the one that has hung.
         assignment.fill_first_row_with_new_batches(
             min(BATCH_DISTANCE_PER_HANG * hang_count, MAX_BATCH_DISTANCE)
         )
-    pool = assignment.fill_rows(0 if is_first_row_open else 1, rejected_batches.union(suspects))
+    # A step's replacements would otherwise have a constant stride, which bad batches may share.
+    rotation = max(0, len(faults) - len(contributors))
+    failed = rejected_batches.union(suspects)
+    pool = assignment.fill_rows(0 if is_first_row_open else 1, failed, rotation)
     rows = tuple(assignment.rows)
     return Schedule(
         first_step, rows, tuple(contributors), *pool, tuple(suspects.values()), quarantined

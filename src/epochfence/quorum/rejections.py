@@ -8,7 +8,12 @@ from epochfence.protocol.records import ScheduleRevision
 from epochfence.protocol.schedule import get_batch_index, get_batch_indexes
 from epochfence.protocol.service_messages import GradientRejected
 from epochfence.quorum.commit import can_number_attempt, get_retry_delay, start_attempt
-from epochfence.quorum.membership import LOSS_LIMIT_SECONDS, LOSS_QUIET_SECONDS, plan_next_schedule
+from epochfence.quorum.membership import (
+    LOSS_LIMIT_SECONDS,
+    LOSS_QUIET_SECONDS,
+    get_ready_learners,
+    plan_next_schedule,
+)
 from epochfence.quorum.quarantine import announce_quarantine, record_fault
 from epochfence.quorum.removal import remove_member, require_epoch_change
 from epochfence.quorum.state import Counter, Group, JobState
@@ -63,6 +68,9 @@ def revise_schedule(state: JobState) -> None:
     if not attempt.rejected_groups or change.causes or change.proposal:
         return
     if not (can_number_attempt(state) and _is_revision_due(state)):
+        return
+    if attempt.stall and get_ready_learners(state):  # No step boundary may come to admit them.
+        require_epoch_change(state, f"step {state.saved_step + 1} needs other groups' gradients")
         return
     assert epoch is not None and state.commit is not None
     revision = ScheduleRevision(
