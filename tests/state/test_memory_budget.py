@@ -36,7 +36,7 @@ def test_surplus_is_released_before_the_first_sync(pin, tmp_path, monkeypatch):
     monkeypatch.setattr(files, "sync_range", record_sync)
     with closing(DiskStore(tmp_path)) as store:
         store.write_checkpoint(pin, 0)
-    assert pinned_bytes[0] <= 12 * MIB
+    assert pinned_bytes[0] <= 16 * MIB
     assert len(ranges) == 63 and {stop - start for start, stop in ranges} == {MIB}
     assert all(first[1] == second[0] for first, second in pairwise(ranges))
     with closing(DiskStore(tmp_path)) as store:

@@ -25,7 +25,7 @@ from epochfence.state.shared_memory import open_saved_buffer
 PIN_BUDGET_SLACK_BYTES = 64 << 20
 REFRESH_PERIOD_SAVES = 16
 """An unchanged chunk is copied this often, so that flipped bits do not accumulate."""
-MAX_RESERVED_FRACTION = 0.5
+MAX_RESERVED_FRACTION = 9 / 16
 """Of the shard, for the pin reserve, the retained gradient and the update together."""
 MIN_RESERVE_LIMIT_BYTES = 8 << 20
 _TRAILER = struct.Struct("<q16s")
