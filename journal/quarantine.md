@@ -45,5 +45,8 @@ The simulator then found three more stalls. The next new batch was too close to 
 a restarted process now skips 8 per hang. A crash followed by a hanging first computation took 30 minutes,
 so earlier first computations now bound it. And a hung group that lost a connection was never restarted.
 
-**Not done.** A new term knows no first computation. If it restarts most groups onto hanging batches, the
-limit is still 30 minutes.
+**Periodic bad batches.** Each retry of a step issued four new indexes, so with every odd batch bad, every
+replacement was odd. The planner now rotates its assignment with each further failure.
+
+**Not done.** If the service and all members restart together, nobody knows a first computation's duration.
+Should most groups then start on hanging batches, the limit is still 30 minutes.

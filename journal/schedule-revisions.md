@@ -20,5 +20,8 @@ batch cost three epochs, and each aborted every heal.
 - If the write of a revision fails and that of the acknowledgement succeeds, a recovery would adopt the
   update with the old row. Acknowledgements therefore name their revision.
 
+**A regression.** The epoch changes had also admitted ready learners. Without them, a step that lacked
+finite gradients never got a healthy group, so a stalled step still changes the epoch for that.
+
 **Evidence.** With a recovery that ignores revisions, `revision-survives-a-power-loss.txt` saves a step with
 two values. The first and third flaws have no test of their own.

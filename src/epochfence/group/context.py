@@ -77,6 +77,10 @@ class ComputeTimes:
             self._recent.append(seconds)
 
     @property
+    def first_seconds(self) -> float:
+        return self._first or 0.0
+
+    @property
     def last_seconds(self) -> float:
         """Zero until the second computation."""
         return self._recent[-1] if self._recent else 0.0

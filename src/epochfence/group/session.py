@@ -211,7 +211,8 @@ class ServiceSession:
         is_layout_due = context.is_synchronized and not self._is_layout_reported
         if is_layout_due and (layouts := self._ranks.get_gradient_layouts()):
             self._is_layout_reported = True
-            context.send_message(messages.GradientLayouts(layouts))
+            seconds = context.compute_times.first_seconds
+            context.send_message(messages.GradientLayouts(layouts, seconds))
 
     def get_stall_reason(self) -> str | None:
         if self._context.session is None:

@@ -195,6 +195,7 @@ class GradientLayouts(Message, frozen=True):
     """The digest of each rank's gradient names, shapes and dtypes, once it has computed."""
 
     layouts: tuple[str, ...]
+    first_compute_seconds: float = 0.0
 
 
 class GradientMismatch(Message, frozen=True):

@@ -51,8 +51,6 @@ def handle_acknowledge(state: JobState, group: Group, message: Acknowledge) -> N
     state.checkpoints.record_sizes(update_bytes=message.update_bytes)
     state.checkpoints.record_apply_time(step, message.apply_seconds)
     group.steps.record_step(message)
-    if message.is_first_computation:
-        state.suspicion.record_first_computation(message.compute_seconds)
     if state.change.causes:
         state.request_advance()
     review_results(state)

@@ -113,6 +113,7 @@ def _get_first_computation_limit(state: JobState) -> float:
     """After a batch has hung or crashed, a hang is likelier than a much slower compilation."""
     suspicion, suspects = state.suspicion, state.schedule.suspects if state.epoch else ()
     has_bad_batch = any(batch.fault in ("hung", "exited") for batch in suspects)
+    has_bad_batch |= bool(suspicion.list_hung_batches())
     if not (has_bad_batch and suspicion.first_computation_seconds):
         return FIRST_COMPUTATION_SECONDS
     factor = suspicion.job_hang_factor * JOB_HANG_COMPUTATION_COUNT

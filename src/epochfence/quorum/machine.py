@@ -271,6 +271,7 @@ class QuorumMachine:
                 state.request_advance()
             case messages.GradientLayouts():
                 group.session.record_gradient_layouts(message.layouts)
+                state.suspicion.record_first_computation(message.first_compute_seconds)
             case messages.GradientMismatch():
                 layouts.refuse_gradient(state, group, message.reason)
             case messages.UpdateAbsent():

@@ -22,7 +22,7 @@ class Suspicion:
         self.job_hang_factor = 1.0
         """Doubles with each restart of a hung majority, in case the job was only slow."""
         self.first_computation_seconds = 0.0
-        """The longest first computation that a group has acknowledged in this term."""
+        """The longest first computation that a group has reported to this term."""
         self._late_batches: dict[int, int | None] = {}
         """By group, the batch of its last exclusion as late."""
         self._hung_batches: dict[int, int] = {}
