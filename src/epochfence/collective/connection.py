@@ -20,6 +20,7 @@ from epochfence.transport.sockets import (
     TCP_THIN_LINEAR_TIMEOUTS,
     TCP_USER_TIMEOUT,
 )
+from epochfence.transport.stream import receive_buffers, send_buffers
 from epochfence.transport.tcp_progress import read_tcp_progress
 
 DISCARD_BYTES = 256 << 10
@@ -99,7 +100,9 @@ class PeerConnection:
             if limits != self._limits:
                 self._limits = limits
                 self._clamp_window()
-                self.socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, limits.fragment_bytes)
+                # Linux reports a socket as writable below half of this value.
+                unsent_bytes = 2 * limits.fragment_bytes
+                self.socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, unsent_bytes)
 
     def read_header(self, may_read_socket: bool = True) -> Header | None:
         if self._header_fill < HEADER_BYTES and may_read_socket:
@@ -157,7 +160,9 @@ class PeerConnection:
         """Write at most one fragment, and return whether the frame is complete."""
         unsent = self.unsent
         try:
-            byte_count = self.socket.sendmsg(unsent)
+            # A short segment at each fragment's end would take a full one's slot in a queue.
+            flags = socket.MSG_MORE if self._later_fragments else 0
+            byte_count = send_buffers(self.socket, unsent, flags)
         except BlockingIOError:
             byte_count = 0
         while unsent and byte_count >= len(unsent[0]):
@@ -198,10 +203,8 @@ class PeerConnection:
         if self._limits is not UNLIMITED:
             self._clamp_window()  # The kernel's buffer autotuning overwrites the clamp.
         try:
-            byte_count = self.socket.recvmsg_into(buffers)[0]
+            byte_count = receive_buffers(self.socket, buffers)
         except BlockingIOError:
             return 0
-        if not byte_count:
-            raise ConnectionResetError("the remote side closed the connection")
         self.silent_ticks = 0
         return byte_count

@@ -15,7 +15,7 @@ MIN_WINDOW_SEGMENT_COUNT = 2
 MIN_FRAGMENT_BYTES = 8 << 10
 MAX_FRAGMENT_BYTES = 1 << 20
 """Flows with a larger share of QUEUE_SECONDS are not limited."""
-RATE_SAMPLE_COUNT = 512
+OPERATION_RATE_COUNT = 8
 
 
 class FlowLimits(NamedTuple):
@@ -40,30 +40,35 @@ def compute_flow_limits(
 
 
 class ReceiveMeter:
-    """Measures a lane's peak receive rate over intervals in which it waits for the link.
+    """Measures a lane's receive rate over the intervals in which it waits for the link.
 
-    Does no I/O. The estimate need not be exact: the windows limit the rate only if the round trip
-    exceeds QUEUE_SECONDS.
+    A whole operation's mean is about equal on all members, and so are their windows. It need not
+    be exact, since the windows limit the rate only if the round trip exceeds QUEUE_SECONDS.
     """
 
     def __init__(self) -> None:
-        self._rates: deque[float] = deque(maxlen=RATE_SAMPLE_COUNT)
+        self._operation_rates: deque[float] = deque(maxlen=OPERATION_RATE_COUNT)
         self._last_sample: tuple[float, int] | None = None
-        self._is_link_limited = False
+        self._byte_count, self._seconds = 0, 0.0
 
     def get_rate(self) -> float | None:
         """Return bytes per second, or None unless the link limits the operations."""
-        return max(self._rates, default=None)
+        return max(self._operation_rates, default=self._get_running_rate())
 
     def add_sample(self, now: float, received_bytes: int | None) -> None:
         """`received_bytes` is a running total, or None if no frame is partly received."""
         last = self._last_sample
         self._last_sample = None if received_bytes is None else (now, received_bytes)
         if last and received_bytes and received_bytes > last[1]:
-            self._rates.append((received_bytes - last[1]) / (now - last[0]))
-            self._is_link_limited = True
+            self._byte_count += received_bytes - last[1]
+            self._seconds += now - last[0]
 
     def end_operation(self, is_complete: bool) -> None:
-        if is_complete and not self._is_link_limited:
-            self._rates.clear()
-        self._last_sample, self._is_link_limited = None, False
+        if rate := self._get_running_rate():
+            self._operation_rates.append(rate)
+        elif is_complete:
+            self._operation_rates.clear()
+        self._last_sample, self._byte_count, self._seconds = None, 0, 0.0
+
+    def _get_running_rate(self) -> float | None:
+        return self._byte_count / self._seconds if self._seconds else None

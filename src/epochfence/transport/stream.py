@@ -12,9 +12,11 @@ def send_bytes(connection: socket.socket, data: bytes) -> None:
     connection.sendall(data)
 
 
-def send_buffers(connection: socket.socket, buffers: Sequence[bytes | memoryview]) -> int:
+def send_buffers(
+    connection: socket.socket, buffers: Sequence[bytes | memoryview], flags: int = 0
+) -> int:
     """Return the number of bytes of `buffers` that one system call sent."""
-    return connection.sendmsg(buffers)
+    return connection.sendmsg(buffers, (), flags)
 
 
 def send_file_part(connection: socket.socket, descriptor: int, offset: int, byte_count: int) -> int:
