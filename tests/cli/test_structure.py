@@ -21,6 +21,19 @@ def test_only_its_own_methods_assign_the_fields_of_a_service_component():
     assert foreign_assignments == []
 
 
+def test_only_the_transport_package_reads_and_writes_network_sockets():
+    calls = {"sendall", "sendmsg", "sendfile", "recv", "recv_into", "recvmsg", "recvmsg_into"}
+    modules = {
+        str(path.relative_to(SOURCE_DIRECTORY))
+        for path in SOURCE_DIRECTORY.rglob("*.py")
+        for node in ast.walk(ast.parse(path.read_text()))
+        if isinstance(node, ast.Attribute) and node.attr.removeprefix("sock_") in calls
+    }
+    assert "transport/stream.py" in modules
+    outside = {name for name in modules if not name.startswith(("transport/", "testing/"))}
+    assert outside == {"rank/watchdog.py"}  # It reads a socket pair from its parent process.
+
+
 def test_a_public_class_name_has_one_meaning():
     modules = defaultdict(list)
     for path in SOURCE_DIRECTORY.rglob("*.py"):

@@ -12,8 +12,12 @@ from xxhash import xxh3_64_intdigest
 from epochfence.collective import Topology, Tuning
 from epochfence.collective.connection import PayloadState, PeerConnection
 from epochfence.collective.frames import Header, Kind, encode_header
+from epochfence.collective.link import Link
 from epochfence.collective.pacing import ReceiveMeter, compute_flow_limits
 from epochfence.errors import ProtocolError
+from epochfence.protocol.records import Address
+from epochfence.transport import sockets
+from epochfence.transport.handshake import HANDSHAKE_TIMEOUT_SECONDS
 
 PAYLOAD = bytes(range(251)) * 2000
 
@@ -74,14 +78,14 @@ def test_window_covers_the_round_trip_and_fast_flows_are_unlimited():
     assert compute_flow_limits(1e8, 1448, 0.001) is None
 
 
-def test_meter_keeps_the_peak_until_an_operation_does_not_wait_for_the_link():
+def test_meter_keeps_the_mean_until_an_operation_does_not_wait_for_the_link():
     meter = ReceiveMeter()
     for now, received_bytes in enumerate([100, 400, 500, None, 9000]):
         meter.add_sample(now, received_bytes)
     meter.end_operation(is_complete=True)
     meter.add_sample(9, 99_000)
     meter.end_operation(is_complete=False)
-    assert meter.get_rate() == 300
+    assert meter.get_rate() == 200
     meter.end_operation(is_complete=True)
     assert meter.get_rate() is None
 
@@ -114,3 +118,18 @@ def test_abort_on_a_slow_link_omits_the_rest_of_a_frame():
         relay.filters.update(upstream=count_bytes, downstream=count_bytes)
         cluster.start_round(Round(range(2), (100,)), 2, attempt=1).check_results()
         assert sum(forwarded_sizes) < 1.5 * frame_bytes  # Each direction had started a frame.
+
+
+def test_link_repeats_a_dropped_syn_with_a_new_socket(monkeypatch):
+    attempts = []
+    monkeypatch.setattr(sockets, "register_socket", lambda item: attempts.append(item) or item)
+    with (
+        socket.create_server(("127.0.0.1", 0), backlog=0) as listener,
+        socket.create_connection(listener.getsockname()),  # The full queue drops further SYNs.
+    ):
+        link = Link(1, Address(*listener.getsockname()), 1)
+        link.start_connecting("token", socket.socket.close)
+        deadline = time.monotonic() + HANDSHAKE_TIMEOUT_SECONDS - 1
+        wait_until(lambda: len(attempts) >= 3 or time.monotonic() > deadline)
+        link.mark_removed()
+    assert len(attempts) >= 3

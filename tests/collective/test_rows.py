@@ -21,14 +21,14 @@ def list_links(groups):
 @pytest.mark.parametrize("absent", [[0], [60], [1, 32, 60, 61, 200]])
 def test_few_absent_groups_need_few_new_connections(absent):
     before, after = list_links(remove_groups(absent[1:])), list_links(remove_groups(absent))
-    assert len(after - before) < len(before) / 10
+    assert len(after - before) < len(before) / 100
 
 
 @pytest.mark.parametrize("absent", [[60], [60, 61], range(10), range(64, 128), range(0, 256, 2)])
 def test_rows_are_balanced_and_every_frame_has_a_receiver(absent):
     groups = remove_groups(absent)
     rows = split_rows(groups, 2)
-    assert tuple(group for row in rows for group in row) == groups
+    assert tuple(sorted(group for row in rows for group in row)) == groups
     assert max(map(len, rows)) - min(map(len, rows)) <= 2
     sent, received = Counter(), Counter()
     for group in groups:

@@ -17,19 +17,14 @@ from epochfence.collective.pacing import FlowLimits, compute_flow_limits
 from epochfence.errors import ProtocolError
 from epochfence.transport.sockets import (
     TCP_NOTSENT_LOWAT,
-    TCP_THIN_LINEAR_TIMEOUTS,
-    TCP_USER_TIMEOUT,
+    TCP_WINDOW_CLAMP,
+    bound_backoff,
 )
 from epochfence.transport.stream import receive_buffers, send_buffers
 from epochfence.transport.tcp_progress import read_tcp_progress
 
 DISCARD_BYTES = 256 << 10
-TCP_WINDOW_CLAMP = 10
 UNLIMITED = FlowLimits(window_bytes=1 << 30, fragment_bytes=0)
-TCP_RTO_MAX_MS = 44
-MAX_RETRANSMISSION_TIMEOUT_MS = 1000
-"""One flow whose backoff has grown to many seconds would hold up the whole all-reduce."""
-MAX_USER_TIMEOUT_MS = 3_600_000
 _TCP_QUICKACK: int | None = getattr(socket, "TCP_QUICKACK", None)
 _CONTINUE = bytes([Marker.CONTINUE])
 
@@ -41,24 +36,12 @@ class PayloadState(Enum):
     ABANDONED = auto()
 
 
-def _bound_backoff(connected: socket.socket) -> bool:
-    """Make `connected` resume soon after any outage. Return False before Linux 6.15."""
-    try:
-        connected.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, MAX_RETRANSMISSION_TIMEOUT_MS)
-        connected.setsockopt(socket.IPPROTO_TCP, TCP_USER_TIMEOUT, MAX_USER_TIMEOUT_MS)
-        # Without any backoff, the retransmissions of many flows would fill the link.
-        connected.setsockopt(socket.IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 0)
-    except OSError:
-        return False
-    return True
-
-
 class PeerConnection:
     """Every method raises OSError, which includes ProtocolError, if the connection is unusable."""
 
     def __init__(self, connected: socket.socket) -> None:
         connected.setblocking(False)
-        self.is_backoff_bounded = _bound_backoff(connected)
+        self.is_backoff_bounded = bound_backoff(connected)
         self.socket = connected
         self.peer: int | None = None
         """None until the HELLO frame of an accepted connection is processed."""
@@ -160,7 +143,7 @@ class PeerConnection:
         """Write at most one fragment, and return whether the frame is complete."""
         unsent = self.unsent
         try:
-            # A short segment at each fragment's end would take a full one's slot in a queue.
+            # Without MSG_MORE, each fragment would end in a short segment.
             flags = socket.MSG_MORE if self._later_fragments else 0
             byte_count = send_buffers(self.socket, unsent, flags)
         except BlockingIOError:

@@ -69,11 +69,6 @@ class Lane:
         self.thread = threading.Thread(target=self._run, name="epochfence-reduce", daemon=True)
         self.thread.start()
 
-    def get_socket(self, peer: int) -> socket.socket | None:
-        """May be called from any thread."""
-        link = self._mesh.links.get(peer)
-        return connection.socket if link and (connection := link.connection) else None
-
     def accept_socket(self, accepted: socket.socket, hello: Header | None = None) -> None:
         connection = PeerConnection(accepted)
         self._mesh.add_connection(connection)

@@ -55,17 +55,25 @@ def _split_by_root(count: int, level_count: int) -> list[range]:
 def split_rows(groups: Sequence[int], level_count: int) -> list[Sequence[int]]:
     """Split sorted `groups` into rows whose length is about the `level_count`-th root of the count.
 
-    Rows are ranges of group numbers while those are balanced, so that an absent group changes one
-    row and most connections stay in use.
+    Rows are ranges of group numbers while those are balanced, so that an absent group moves one
+    other group to a new column, and all other connections stay in use.
     """
     id_count = groups[-1] + 1
-    rows = [
-        groups[bisect_left(groups, part.start) : bisect_left(groups, part.stop)]
+    rows: list[Sequence[int]] = [
+        _fill_vacant_columns(
+            groups[bisect_left(groups, part.start) : bisect_left(groups, part.stop)], part
+        )
         for part in _split_by_root(id_count, level_count)
     ]
     if min(map(len, rows)) >= MIN_ROW_FRACTION * -(-id_count // len(rows)):
         return rows
     return [groups[part.start : part.stop] for part in _split_by_root(len(groups), level_count)]
+
+
+def _fill_vacant_columns(row: Sequence[int], numbers: range) -> list[int]:
+    """Move the last groups of `row` to the indexes of its absent group `numbers`."""
+    last_groups = reversed(row)
+    return [number if number in row else next(last_groups) for number in numbers[: len(row)]]
 
 
 def build_grid_plan(

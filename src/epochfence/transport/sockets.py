@@ -199,12 +199,16 @@ async def _exchange_async(connection: socket.socket, data: bytes, reply_bytes: i
 
 
 def connect_blocking(
-    address: Address, channel: Channel, token: Token, timeout: float = HANDSHAKE_TIMEOUT_SECONDS
+    address: Address,
+    channel: Channel,
+    token: Token,
+    timeout: float = HANDSHAKE_TIMEOUT_SECONDS,
+    syn_timeout: float = math.inf,
 ) -> socket.socket:
     """Return an authenticated socket with `timeout` set. Raises OSError or RefusedError."""
 
     async def connect_route(connection: socket.socket, route: Address, seconds: float) -> None:
-        connection.settimeout(min(seconds, timeout))
+        connection.settimeout(min(seconds, timeout, syn_timeout))
         connection.connect((route.host, route.port))
         connection.settimeout(timeout)
         await _authenticate_server(_exchange_blocking, connection, channel, token)
