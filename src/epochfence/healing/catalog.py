@@ -26,7 +26,7 @@ class Catalog:
     def __init__(self, shard: Shard, store: DiskStore) -> None:
         self._shard = shard
         self._store = store
-        self._budget_bytes = max(MIN_RECENT_UPDATE_BYTES, shard.byte_count // 8)
+        self._budget_bytes = max(MIN_RECENT_UPDATE_BYTES, shard.byte_count // 16)
         self._lock = threading.Lock()
         self._recent_updates: deque[Update] = deque(maxlen=MAX_RECENT_UPDATE_COUNT)
         self._published: WeakValueDictionary[str, ChunkSet] = WeakValueDictionary()
