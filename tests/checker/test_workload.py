@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from epochfence.errors import ConfigurationError
-from epochfence.rank.steps import Step
+from epochfence.protocol.steps import Step
 from epochfence.state.memory import Array
 from epochfence.testing.workload import (
     GRADIENT_NAME,

@@ -5,7 +5,7 @@ import json
 from unittest.mock import Mock, patch
 
 from epochfence.monitoring.history import HistoryWriter
-from epochfence.rank.steps import SavedStep
+from epochfence.protocol.steps import SavedStep
 
 
 def test_no_line_follows_a_torn_one(tmp_path):

@@ -20,9 +20,9 @@ from epochfence.protocol.rank_messages import Compute, Finish, SetFinalStep
 from epochfence.protocol.records import NO_STEP
 from epochfence.protocol.schedule import get_batch_index
 from epochfence.protocol.service_messages import Leave, Stop
+from epochfence.protocol.steps import SavedStep, Step
 from epochfence.rank.executor import RankExecutor
 from epochfence.rank.state_worker import Callbacks, State
-from epochfence.rank.steps import SavedStep, Step
 from epochfence.state.gradients import Gradients
 from epochfence.state.update import GROUP_SUM_KEY
 

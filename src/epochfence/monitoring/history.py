@@ -9,7 +9,7 @@ from typing import Literal
 import msgspec
 
 from epochfence.errors import ConfigurationError
-from epochfence.rank.steps import SavedStep
+from epochfence.protocol.steps import SavedStep
 from epochfence.transport.handshake import PROTOCOL_VERSION
 
 logger = logging.getLogger(__name__)

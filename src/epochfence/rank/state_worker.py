@@ -8,9 +8,9 @@ from typing import Any
 
 from epochfence.healing.catalog import Catalog
 from epochfence.protocol.records import NO_STEP, Stripe
+from epochfence.protocol.steps import SavedStep
 from epochfence.rank import effects as work
 from epochfence.rank.initial_state import InitialState
-from epochfence.rank.steps import SavedStep
 from epochfence.rank.stripe_writer import StripeWriter
 from epochfence.rank.threads import RankThreads
 from epochfence.rank.update_worker import HeldUpdate

@@ -19,7 +19,7 @@ import numpy as np
 import xxhash
 
 from epochfence.errors import ConfigurationError
-from epochfence.rank.steps import Step
+from epochfence.protocol.steps import Step
 from epochfence.state.memory import Array, map_parallel
 
 WORKLOAD_FILE_NAME = "workload.json"

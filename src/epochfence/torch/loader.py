@@ -7,7 +7,7 @@ from typing import Any
 from torch.utils.data import DataLoader, Dataset, default_collate
 
 from epochfence.errors import ConfigurationError
-from epochfence.rank.steps import Step
+from epochfence.protocol.steps import Step
 from epochfence.torch.determinism import derive_seed, seed_generators
 from epochfence.torch.sampling import SampleOrder
 

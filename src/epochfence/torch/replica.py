@@ -17,7 +17,7 @@ from epochfence.errors import ConfigurationError
 from epochfence.healing.export.loaded import add_destinations
 from epochfence.member.replica import Replica as CoreReplica
 from epochfence.member.settings import SettingKeywords, load_settings
-from epochfence.rank.steps import SavedStep, Step
+from epochfence.protocol.steps import SavedStep, Step
 from epochfence.state.memory import Array
 from epochfence.torch.assignments import ConstructorValues
 from epochfence.torch.data_parallel import find_data_partition

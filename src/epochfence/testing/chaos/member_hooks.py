@@ -17,7 +17,7 @@ from epochfence.monitoring.history import EventKind, HistoryWriter
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol.records import Address
 from epochfence.protocol.service_messages import KeepAlive
-from epochfence.rank.steps import Step
+from epochfence.protocol.steps import Step
 from epochfence.rank.watchdog import Watchdog
 from epochfence.state.memory import Array
 from epochfence.storage import files
