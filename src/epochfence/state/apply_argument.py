@@ -5,7 +5,7 @@ import sys
 
 import numpy as np
 
-from epochfence.state._small_tensors import count_references
+from epochfence.state import _small_tensors
 from epochfence.state.layout import MAX_SMALL_TENSOR_BYTES
 from epochfence.state.manifest import TensorSpec
 from epochfence.state.memory import Array
@@ -59,7 +59,7 @@ class ReusableViews:
 
     def _count_references(self) -> int:
         # numpy makes `_buffer` the base of every view that the program derives.
-        return sys.getrefcount(self._buffer) + count_references(self._small_views)
+        return sys.getrefcount(self._buffer) + _small_tensors.count_references(self._small_views)
 
     def is_referenced(self) -> bool:
         """Return whether the program has kept an array that `load_views` would overwrite."""

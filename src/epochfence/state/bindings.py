@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from operator import is_
 
-from epochfence.state._small_tensors import match_entries
+from epochfence.state import _small_tensors
 
 
 class Bindings:
@@ -15,6 +15,8 @@ class Bindings:
     def is_unchanged(self) -> bool:
         """Return whether the mapping has the same entries in the same order."""
         mapping = self._mapping
-        if type(mapping) is dict and match_entries(mapping, self._keys, self._values):
+        if type(mapping) is dict and _small_tensors.match_entries(
+            mapping, self._keys, self._values
+        ):
             return True
         return list(mapping) == self._keys and all(map(is_, mapping.values(), self._values))

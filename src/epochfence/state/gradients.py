@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from epochfence.errors import ConfigurationError
-from epochfence.state._small_tensors import join_arrays, match_arrays, match_entries
+from epochfence.state import _small_tensors
 from epochfence.state.encodings import Dtype, Encoding, find_magnitude
 from epochfence.state.layout import copy_elements, group_small_items
 from epochfence.state.manifest import ChunkSet, Manifest, TensorSpec, choose_chunk_bytes
@@ -117,7 +117,9 @@ class _Run(NamedTuple):
 
     def store_arrays(self, arrays: tuple[Array, ...]) -> None:
         # `join_arrays` returns False for an array that is not C-contiguous.
-        if len(self.pieces) > 1 and join_arrays(arrays, self.indexes, self.destination):
+        if len(self.pieces) > 1 and _small_tensors.join_arrays(
+            arrays, self.indexes, self.destination
+        ):
             return
         for index, (_, start, destination) in zip(self.indexes.tolist(), self.pieces, strict=True):
             array = arrays[index]
@@ -188,7 +190,7 @@ class GradientBuffer:
     def _find_plan(self, names: Collection[str]) -> _Plan | None:
         """Keys that are the last plan's own objects need no hashing."""
         plan = self._last_plan
-        if plan and type(names) is dict and match_entries(names, plan.names):
+        if plan and type(names) is dict and _small_tensors.match_entries(names, plan.names):
             return plan
         return self._plans.get(tuple(names))
 
@@ -202,7 +204,7 @@ class GradientBuffer:
         """Return `gradients` as arrays. Raises ConfigurationError unless the layout has each."""
         arrays = dict(gradients)
         plan = self._find_plan(arrays)
-        if plan and match_arrays(tuple(arrays.values()), plan.shapes, plan.dtypes):
+        if plan and _small_tensors.match_arrays(tuple(arrays.values()), plan.shapes, plan.dtypes):
             return arrays
         arrays = {name: np.asarray(value) for name, value in arrays.items()}
         for name, array in arrays.items():

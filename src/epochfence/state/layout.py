@@ -10,7 +10,7 @@ import numpy as np
 from numpy.lib.recfunctions import repack_fields
 
 from epochfence.errors import ConfigurationError
-from epochfence.state._small_tensors import copy_spans, create_spans, read_spans
+from epochfence.state import _small_tensors
 from epochfence.state.manifest import (
     LOCKED_SLICE_BYTES,
     MIN_UNLOCKED_HASH_BYTES,
@@ -171,14 +171,17 @@ class _Run(NamedTuple):
 
     def read_bytes(self) -> memoryview | bytes:
         if len(self.pieces) > 1:
-            return read_spans(self.spans)
+            return _small_tensors.read_spans(self.spans)
         data, _, tensor, start, stop = self.pieces[0]
         return data or tensor.read_bytes(start, stop)
 
 
 def _create_runs(pieces: list[_Piece]) -> list[_Run]:
     runs = group_small_items(pieces, lambda piece: len(piece.data) if piece.data else None)
-    return [_Run(run, create_spans([piece.data for piece in run if piece.data])) for run in runs]
+    return [
+        _Run(run, _small_tensors.create_spans([piece.data for piece in run if piece.data]))
+        for run in runs
+    ]
 
 
 def _hash_runs(runs: list[_Run]) -> bytes:
@@ -190,7 +193,7 @@ def _copy_runs(runs: list[_Run], flat: memoryview, *, to_flat: bool) -> None:
         pieces = run.pieces
         if len(pieces) > 1:
             start, stop = pieces[0].flat_range.start, pieces[-1].flat_range.stop
-            copy_spans(run.spans, flat[start:stop], to_flat)
+            _small_tensors.copy_spans(run.spans, flat[start:stop], to_flat)
         else:
             _copy_pieces(pieces, flat, to_flat=to_flat)
 
