@@ -60,3 +60,22 @@ started at zero. It also passed emptied files, because a torn or absent file exc
 The first version let a torn line excuse a file that had only its header; a test of damaged files
 found that. The new rules were run on the histories of the 53 quick scenarios of 0.2.0 to look for
 false reports, and gave none.
+
+## A history of 256 groups of 8
+
+A 9 GB history had no verdict after 7 minutes. `benchmarks/history_check.py` generates one of the same
+shape: 669 steps, 45 epochs, 9.9 GB. One run each, at a load average of 30 to 75 on 32 cores:
+
+| Checker | History | Time | CPU time | Largest process |
+|---|---|---|---|---|
+| 0.3.0 | 9.9 GB | 612 s | 726 s | 2,369 MiB |
+| 8 processes read whole groups and replay ranks; per-rank records are spilled by group | 9.9 GB | 95 s | 439 s | 286 MiB |
+| The same, with batches recorded as runs | 5.7 GB | 67 s | 310 s | 248 MiB |
+
+Every rank had recorded every group's batch in every step. Runs lose nothing. A digest would be
+as small, but the checker would then have to share the product's hash. About 2 GB of the rest are the
+peers and the schedule of each epoch, in each rank's file.
+
+No rule changed. The rules across processes now loop over groups outermost, so one group's records are
+in memory at a time. They still run in one process. Memory still grows with groups × steps, for
+acknowledgements and batches, but no longer with ranks. The generated history has no faults.

@@ -39,3 +39,33 @@ xxhash 35.6, ml_dtypes 38.2, other modules 40.8, epochfence 45.4. Of that, 20 ar
 processes share. Recent updates take up to 16 more, which leaves about 4 of the 65 for threads and
 buffers. The watchdog has 24, of which 13 are private; without asyncio it would have 19. No import is
 worth removing: the largest candidate of a member, `numpy.lib.recfunctions`, is 1.5.
+
+## Toward 2 shards
+
+The target became 2 shards for gradients of 1/7 to 1/3. I traced the live mappings again. The excess was
+pins: with 3 or 4 holders a stripe is most of the shard, its writer synced after each MiB, and so the next
+save copied nearly all of it. Half a shard also stayed resident for that copy.
+
+Largest peak of four members in `memory_churn.py`, one run of 35 to 80 s each, on a loaded machine:
+
+| Change, each on top of the last | 1/7 | 1/3 |
+|---|---|---|
+| None | 2.38 | 2.82 |
+| The reserve is at most 1/2 shard less two updates; the rest is written ahead of the paced syncs | 1.87 | 2.58 |
+| The same before the first update's size is known (a wrong guess at the remaining peak) | | 2.74 |
+| A save waits for that write for half a computation; a learner frees a replayed update before the next fetch | 1.87 | 2.12 |
+| An aborted attempt's buffer is unmapped at its release; 300 s | | 2.23; the other members 1.88-1.96 |
+
+The peak of the second and third rows came from checkpoints that start just before a commit, as those for a
+learner can. That of the fourth was a second update buffer. That of the last was a write that outlasted
+the wait; the load average reached 64 in that run. A hard bound would make survivors wait for the slowest disk.
+
+The chunks were in the page cache before too, so this removes a copy and does not just move one. They are
+dirty for longer, though, and the kernel may write them back unpaced. `msync` syncs a range, with the device's
+cache; `fdatasync` would write all of them at once.
+
+The write-ahead may cost stall. On the peer workload the limit of 1/2 gave 1.91 shards. Median stalls of
+four kills were 0.135, 0.135 and 0.27 s with it, and 0.058, 0.30 and 0.027 s without, in alternating runs
+whose noise allows no conclusion. So the limit is 9/16, with which that job writes nothing ahead, and has
+2.03 shards. Halving the recent updates to 1/16 shard then gave 1.99 and 2.02. The stall in jobs that do
+write ahead has not been measured on an idle machine.

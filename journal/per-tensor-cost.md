@@ -64,3 +64,22 @@ The second row follows `benchmarks/control_plane.py rejoin:2048x1 --processes 8 
 --heal-seconds 3 --compute-seconds 1`. The limit staggers the heals, and their admission took one
 more epoch in both pairs of runs. It was kept because the unlimited cost is quadratic. About 3 MiB of
 the remaining growth is free memory that the allocator retains.
+
+## Native loops
+
+`interfaces.py --interfaces core --cases many few` is the first table's workload. CPU ms per step, at a load
+average of about 30; the first and last rows ran alternately:
+
+| Change | 40,000 tensors | 4 tensors |
+|---|---|---|
+| None | 67, 61, 64 | 12 |
+| C loops for copies, shapes, bindings and reference counts; one run | 36 | 12 |
+| Also: the plan is found by the identity of the keys, tensors by position, and names are hashed on demand | 29, 27, 26 | 12 |
+
+A later, quieter run gave 23 against 11. `bytes.join` had requested a buffer from each array. The state's
+addresses are now a table, which also makes rollbacks native. Gradients are new arrays in each step, so
+their fields are read directly.
+
+A few milliseconds is still not reached. No remaining pass takes more than 3 ms under the profiler: six
+scans of a dict (3 ms), two gathers for hashes (2 ms), copies of the dicts, and the tensor list in each
+manifest, which is part of the stored checksums.
