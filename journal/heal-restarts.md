@@ -1,6 +1,6 @@
 # Heals that restarted from zero
 
-A learner gives up its snapshot when no source has offered some chunk for 5 s. Two faults caused that
+A learner gives up its snapshot when no source has offered some chunk for 5 s. Three situations caused that
 although the chunks existed, or could have.
 
 ## A service restart
@@ -39,3 +39,16 @@ one run each:
 |---|---|---|---|
 | Sorted | 2 | 1.73 | 30.2 |
 | Spread | 1 | 1.07 | 19.8 |
+
+## One source among hundreds of relays
+
+When one group healed 255, 19 transfers were aborted. Reading the code gave three causes. The first two
+are reproduced by tests with two or three members; the run at 256 groups was not repeated for this change.
+
+| Cause | Change |
+|---|---|
+| One failed request erased the only holder's offer, and its next probe came after those of 254 relays | It is probed first. Data is missing only once every source was asked after the missing set last changed. |
+| The 5 s ran while anything was missing, even if relays kept delivering those chunks | They apply to one unchanged set of one object. |
+| The 20 s for a slow source counted from its last answer, which is old if it was not asked | They count from its first timeout. |
+
+Real loss is detected one round of probes later: 5 ms per source.

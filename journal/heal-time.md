@@ -175,6 +175,19 @@ its link full beside a ring. Ratios of `--sources 6 --state-mib 64 --gradient-mi
 Beside the ring, 20 sources gave 1.10 and 1.11. 48 streams were not kept: they also miss 1.15, and raised
 the longest silence of a heartbeat from 0.6 to 0.85 s.
 
+The all-reduce's equal TCP windows (all-reduce-pacing.md) removed the displacement. Traces from before
+them showed the learner's link 70 to 80% busy with one object's 18 streams, and full with 33. So a variant
+gave an object the streams that a second one leaves unused, and prefetched during the tail of other fetches.
+Its runs and those of the middle row ran at the same time:
+
+| | 8 sources, 50 Mbit/s, 200 ms, BBR | 33 packets, BBR | 3 s, CUBIC |
+|---|---|---|---|
+| Earlier pacing | 1.25, 1.24 | 1.20, 1.02 | 1.50 |
+| Equal windows (chosen) | 0.99, 1.08, 1.02 | 0.96, 0.94, 0.92 | 0.93, 1.01, 1.02 |
+| and the variant (not kept) | 1.06, 1.11, 1.05 | 1.03, 1.06, 1.03 | 1.05, 1.02, 0.86 |
+
+Steps are 7 to 25% longer during these heals, which lowers the ratio.
+
 ## Long steps
 
 Steps of 5 to 8.8 s instead of 3.5 also occur with no added disk load, in both versions, and before a heal
@@ -208,6 +221,12 @@ once the kernel had its bytes, so each late upload admitted another. A slot now 
 acknowledges bytes: 83 s there, 1.7 times one heal. Learners also drop streams while responses wait
 more than 150 ms in queues; that has been run only on the local links, where it changed nothing
 measurable (one heal through 5 s queues: 1.07, 1.11 against 1.17, 1.09).
+
+`mass-recovery.toml` took 19 to 20 s for a 10 s copy. The guess was that 31 copies of each update took a
+third of the source's uplink. A trace showed instead that the source had sent every chunk once after 12 s,
+but the relays started after 5 s and reached their full rate after 9 s. The first requests had 1 MiB, about
+nine of them shared the uplink, and a chunk is relayed only when its request ends. Snapshot requests now
+start with one chunk: 14.7 s instead of 18.8, one run each at a load of 80.
 
 One mass heal never finished. The learner's scheduler was blocked in
 `SimpleQueue.get(timeout=0.005)`: in CPython 3.11, a timeout that expires between a spurious wake-up
