@@ -25,6 +25,9 @@ from epochfence.transport.tcp_progress import read_tcp_progress
 
 DISCARD_BYTES = 256 << 10
 UNLIMITED = FlowLimits(window_bytes=1 << 30, fragment_bytes=0)
+TCP_RTO_MIN_US = 45
+MIN_RETRANSMISSION_TIMEOUT_US = 20_000
+"""With the default of 200 ms, a loss at the end of any frame delays the whole job that long."""
 _TCP_QUICKACK: int | None = getattr(socket, "TCP_QUICKACK", None)
 _CONTINUE = bytes([Marker.CONTINUE])
 
@@ -42,6 +45,8 @@ class PeerConnection:
     def __init__(self, connected: socket.socket) -> None:
         connected.setblocking(False)
         self.is_backoff_bounded = bound_backoff(connected)
+        with suppress(OSError):  # Before Linux 6.15.
+            connected.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MIN_US, MIN_RETRANSMISSION_TIMEOUT_US)
         self.socket = connected
         self.peer: int | None = None
         """None until the HELLO frame of an accepted connection is processed."""
