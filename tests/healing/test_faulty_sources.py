@@ -24,7 +24,7 @@ class FaultySocket(socket.socket):
         super().__init__(fileno=connection.detach())
         self.fault, self.triggered, self.released = fault, triggered, released
 
-    def sendmsg(self, views):
+    def sendmsg(self, views, *_):
         data = bytearray(b"".join(views))
         middle = len(data) // 2
         self.sendall(data[:middle])

@@ -46,9 +46,9 @@ class _LimitedSocket:
         self.fileno, self.sendall = connection.fileno, connection.sendall
         self.setsockopt = connection.setsockopt
 
-    def sendmsg(self, views: list[memoryview]) -> int:
+    def sendmsg(self, views: list[memoryview], _: tuple[()], flags: int) -> int:
         return self._link.transfer_slice(
-            lambda limit: self._connection.send(views[0][:limit]), len(views[0])
+            lambda limit: self._connection.send(views[0][:limit], flags), len(views[0])
         )
 
     def recvmsg_into(self, views: list[memoryview], _: int, flags: int) -> tuple[int]:
