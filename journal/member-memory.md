@@ -67,5 +67,6 @@ cache; `fdatasync` would write all of them at once.
 The write-ahead may cost stall. On the peer workload the limit of 1/2 gave 1.91 shards. Median stalls of
 four kills were 0.135, 0.135 and 0.27 s with it, and 0.058, 0.30 and 0.027 s without, in alternating runs
 whose noise allows no conclusion. So the limit is 9/16, with which that job writes nothing ahead, and has
-2.03 shards. Halving the recent updates to 1/16 shard then gave 1.99 and 2.02. The stall in jobs that do
-write ahead has not been measured on an idle machine.
+2.03 shards. Halving the recent updates to 1/16 shard then gave 1.99 and 2.02. With `--groups 4`, which does write
+ahead, 12 kills in three alternating runs stalled for 0.079 s in the median and 0.136 s at most, against
+0.074 and 0.121 s with the former reserve and no write-ahead. The machine was not idle.
