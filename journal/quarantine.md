@@ -11,7 +11,8 @@ non-finite would quarantine the data set.
 several groups the others adopt step s, so the failure belongs to the next row. With one group the previous
 batch is blamed. The first version retried a suspect in the row after the current one, and a job of one
 group then never saved another step. Suspects now go into the first row or at least two rows later, and
-never next to each other on one group.
+never next to each other on one group. A single group gets a new batch after each: when returned ones
+followed, the simulator quarantined the good batch before two fatal ones.
 
 **Late groups** count only once one has exceeded the progress timeout on the batch. If they never counted,
 a job with enough groups passed a hanging batch around without end. A batch that takes 10 s must not be quarantined by three

@@ -9,7 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from epochfence.protocol.planning import plan_schedule
-from epochfence.protocol.records import Schedule
+from epochfence.protocol.records import FailedBatch, Schedule
 from epochfence.protocol.schedule import (
     BatchPosition,
     count_batches_before,
@@ -223,6 +223,14 @@ def test_batches_of_a_removed_group_are_assigned_first():
     second = plan_schedule(first, 2, [0, 1], lookahead=2)
     rows = [get_batch_indexes(second, step) for step in range(2, 6)]
     assert rows == [{0: 3, 1: 4}, {0: 6, 1: 7}, {0: 5, 1: 8}, {0: 9, 1: 10}]
+
+
+def test_single_group_retries_a_suspect_before_a_batch_that_was_never_issued():
+    suspect = FailedBatch(0, (0,), 1, "exited")
+    previous = Schedule(1, tuple({0: index} for index in range(6)), (0,), (), 6, (suspect,))
+    schedule = plan_schedule(previous, 1, [0], lookahead=2, admitted=[0])
+    batches = [get_batch_index(schedule, step, 0) for step in range(1, 8)]
+    assert sorted(batches) == list(range(7)) and batches[batches.index(0) + 1] == 6
 
 
 @st.composite

@@ -37,6 +37,10 @@ class _Assignment:
         self.unassigned.remove(batch_index)
         self.rows[row_index][group] = batch_index
 
+    def _assign_new_batch(self, row_index: int, group: int) -> None:
+        self.rows[row_index][group] = self._next_index
+        self._next_index += 1
+
     def assign_to_first_row(self, batch_index: int, avoided_group: int | None) -> None:
         """Displaces another batch if the row is full."""
         group = min(self._contributors, key=lambda g: (g == avoided_group, g in self.rows[0]))
@@ -61,8 +65,14 @@ class _Assignment:
         self.unassigned.update(range(self._next_index, self._next_index + distance))
         self._next_index += distance
         for group in sorted(set(self._contributors).difference(self.rows[0])):
-            self.rows[0][group] = self._next_index
-            self._next_index += 1
+            self._assign_new_batch(0, group)
+
+    def follow_with_new_batches(self, group: int, batch_indexes: Collection[int]) -> None:
+        """Give `group` a new batch after each of `batch_indexes`, unless it has one there."""
+        for index in [i + 1 for i, row in enumerate(self.rows) if row.get(group) in batch_indexes]:
+            self.rows += [{} for _ in range(len(self.rows), index + 1)]
+            if group not in self.rows[index]:
+                self._assign_new_batch(index, group)
 
     def fill_rows(
         self, first_row_index: int, failed: set[int], rotation: int
@@ -167,6 +177,10 @@ def plan_schedule(
         assignment.fill_first_row_with_new_batches(
             min(BATCH_DISTANCE_PER_HANG * hang_count, MAX_BATCH_DISTANCE)
         )
+    if len(groups) == 1:
+        # A single group's exit may be due to the next batch, which must not follow it again.
+        exited = {index for index, batch in suspects.items() if batch.fault == "exited"}
+        assignment.follow_with_new_batches(groups[0], exited)
     # A step's replacements would otherwise have a constant stride, which bad batches may share.
     rotation = max(0, len(faults) - len(contributors))
     failed = rejected_batches.union(suspects)
