@@ -7,6 +7,8 @@ CPU's instruction, which IEEE 754 requires to round correctly.
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
+from importlib import import_module
 from typing import Any
 
 import numpy as np
@@ -14,6 +16,7 @@ import torch
 from torch import Tensor
 from torch.overrides import TorchFunctionMode
 
+from epochfence.torch.adam import step_parameters
 from epochfence.torch.tensors import view_as_array
 
 _method_lock = threading.Lock()
@@ -48,6 +51,9 @@ _REPLACEMENTS_BY_FUNCTION: dict[object, _Function] = {
     torch.sqrt: _compute_root,
     torch.sqrt_: _compute_root_in_place,
 }
+_ADAM_ATTRIBUTE = (import_module("torch.optim.adam"), "_single_tensor_adam")
+if hasattr(*_ADAM_ATTRIBUTE):  # The name is private.
+    _REPLACEMENTS[_ADAM_ATTRIBUTE] = partial(step_parameters, getattr(*_ADAM_ATTRIBUTE))
 
 
 class ExactSquareRoots(TorchFunctionMode):

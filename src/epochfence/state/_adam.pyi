@@ -1,0 +1,5 @@
+from collections.abc import Sequence
+
+from epochfence.state.memory import Array
+
+def step_adam(buffers: Sequence[Array], scalars: Sequence[float], is_bfloat16: bool, /) -> None: ...

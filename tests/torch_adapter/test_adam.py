@@ -1,0 +1,89 @@
+"""The native Adam step gives the bytes of torch's operations, so that old update logs replay."""
+
+import math
+
+import pytest
+import torch
+from torch import nn, optim
+
+from epochfence.torch import adam
+from epochfence.torch.square_root import ExactSquareRoots, replace_square_roots
+from epochfence.torch.tensors import view_as_array
+
+HAS_FUSED_KERNELS = torch.backends.cpu.get_cpu_capability() in ("AVX2", "AVX512")
+
+
+def create_tensors(dtype):
+    tensors = [torch.randn(size) for size in (3, 4099, adam.TASK_BYTES + 37)]
+    tensors[1][:4] = torch.tensor([0.0, -0.0, -math.inf, 1e-40])
+    tensors.append(torch.randn(70, 90).t())
+    tensors.append(torch.randn(16, 32, 3, 3).to(memory_format=torch.channels_last))
+    return [tensor.to(dtype) for tensor in tensors]
+
+
+def create_overlapping_tensors(dtype):
+    tensor = torch.randn(10_000).to(dtype)
+    return [tensor[:6000], tensor[4000:], tensor[2000:8000]]
+
+
+def train_state(context, dtype, create=create_tensors, name="AdamW", **options):
+    torch.manual_seed(0)
+    parameters = list(map(nn.Parameter, create(dtype)))
+    optimizer = getattr(optim, name)(parameters, **options)
+    for step in range(3):
+        for index, parameter in enumerate(parameters):
+            # The squares range from underflow to overflow.
+            magnitudes = torch.empty_like(parameter).uniform_(-60, 50).exp()
+            parameter.grad = None if index == step else torch.randn_like(parameter) * magnitudes
+        with context():
+            optimizer.step()
+    tensors = [t for p in parameters for t in (p, *optimizer.state[p].values())]
+    if dtype == torch.bfloat16:  # torch's vector and scalar loops encode NaN differently.
+        tensors = [tensor.masked_fill(tensor.isnan(), math.nan) for tensor in tensors]
+    return [hash(view_as_array(tensor).tobytes()) for tensor in tensors]
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize(
+    ("options", "is_native"),
+    [
+        ({}, True),
+        ({"name": "Adam"}, True),
+        ({"lr": 1, "betas": (0.51, 0.0), "eps": 0.3, "weight_decay": 0.7}, True),
+        ({"lr": 0.0}, True),
+        ({"betas": (0.5, 0.9)}, False),
+        ({"name": "Adam", "weight_decay": 0.1}, False),
+        ({"amsgrad": True}, False),
+        ({"maximize": True}, False),
+        ({"lr": torch.tensor(0.1)}, False),
+        ({"create": create_overlapping_tensors}, False),
+    ],
+)
+def test_state_equals_torchs(dtype, options, is_native, monkeypatch):
+    expected = train_state(ExactSquareRoots, dtype, **options)
+    train_state(replace_square_roots, dtype, create_overlapping_tensors)  # Runs the probe.
+    calls, step_adam = [], adam.step_adam
+    monkeypatch.setattr(adam, "step_adam", lambda *task: calls.append(step_adam(*task)))
+    assert train_state(replace_square_roots, dtype, **options) == expected
+    if HAS_FUSED_KERNELS:
+        assert bool(calls) == is_native
+
+
+def test_probe_rejects_a_reference_that_differs_in_one_bit():
+    def step_differently(parameters, *lists, **options):
+        original(parameters, *lists, **options)
+        parameters[0].view(torch.int32)[-1] ^= 1
+
+    original = pytest.importorskip("torch.optim.adam")._single_tensor_adam
+    with replace_square_roots():
+        assert not adam.matches_reference(step_differently, torch.float32)
+
+
+def test_autograd_detects_a_graph_from_before_the_step():
+    parameter = nn.Parameter(torch.ones(adam.MIN_ELEMENT_COUNT))
+    loss = parameter.square().sum()
+    loss.backward(retain_graph=True)
+    with replace_square_roots():
+        optim.AdamW([parameter]).step()
+    with pytest.raises(RuntimeError, match="modified by an inplace operation"):
+        loss.backward()
