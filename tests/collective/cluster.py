@@ -108,12 +108,13 @@ class Cluster:
         attempt: int = 0,
         groups: Iterable[int] | None = None,
         layout_digest: str = "layout",
+        phase: int = 0,
     ) -> Round:
         for group in arrays.groups if groups is None else groups:
             inputs, outputs = arrays.inputs.get(group), arrays.outputs[group]
             segments, progress = create_segments(inputs, outputs), arrays.progress.get(group)
             arrays.futures[group] = self.members[group].start_reduce(
-                step, attempt, segments, arrays.contributors, layout_digest, progress
+                step, attempt, segments, arrays.contributors, layout_digest, progress, phase
             )
         return arrays
 

@@ -109,6 +109,22 @@ def test_future_frame_is_kept_behind_an_abort(peer: ScriptedPeer) -> None:
     assert np.isnan(superseded.outputs[1][0]).all()
 
 
+def test_frames_of_two_phases_are_not_confused(peer: ScriptedPeer) -> None:
+    first, second = peer.arrays, Round([0, 1], (1000,), seed=1)
+    next_frame = peer.encode_result(second.expected[0].tobytes(), phase=1)
+    peer.socket.sendall(peer.encode_result())
+    first.check_group(1)
+    peer.cluster.start_round(second, STEP, ATTEMPT, [1], phase=1)
+    peer.socket.sendall(peer.encode_result() + next_frame)
+    second.check_group(1)
+    assert peer.member.rejected_count == 1
+
+
+def test_frame_of_the_next_phase_reveals_lost_frames(peer: ScriptedPeer) -> None:
+    peer.socket.sendall(peer.encode_result(phase=1))
+    peer.check_failure()
+
+
 def test_future_frames_are_not_buffered_without_bound(peer: ScriptedPeer) -> None:
     frame = peer.encode_result(bytes(1 << 20), attempt=ATTEMPT + 1)
     peer.socket.settimeout(0.5)

@@ -59,7 +59,7 @@ class Collective:
         self._lanes = [self._create_lane(0)]
         self._job_id: str | None = None
         self._groups: tuple[int, ...] = ()
-        self._key: OperationKey = (0, BEFORE_FIRST_STEP, 0)
+        self._key: OperationKey = (0, BEFORE_FIRST_STEP, 0, 0)
         self._reduction: Reduction | None = None
 
     @property
@@ -85,7 +85,7 @@ class Collective:
             raise ValueError(f"peers {sorted(peers)} do not include group {self._group}")
         self.abort()
         if (job_id, epoch) != (self._job_id, self._key[0]):
-            self._job_id, self._key = job_id, (epoch, BEFORE_FIRST_STEP, 0)
+            self._job_id, self._key = job_id, (epoch, BEFORE_FIRST_STEP, 0, 0)
         self._groups = tuple(sorted(peers))
         neighbor_groups = self._tuning.find_neighbors(self._groups, self._group)
         neighbors = {peer: peers[peer] for peer in neighbor_groups}
@@ -105,18 +105,20 @@ class Collective:
         contributors: frozenset[int],
         layout_digest: str,
         inputs: InputProgress | None = None,
+        phase: int = 0,
     ) -> Future[None]:
         """Start writing the mean of the inputs of `contributors` to the outputs of `segments`.
 
         The future is cancelled by an abort, or fails with CollectiveError. Once it is done, the
-        arrays are no longer accessed. Without `inputs`, all elements are ready.
+        arrays are no longer accessed. Without `inputs`, all elements are ready. An attempt may have
+        several operations, with ascending `phase`.
         """
         self._check_arguments(segments, contributors)
         self.abort()
-        key = (self._key[0], step, attempt)
+        key = (self._key[0], step, attempt, phase)
         if key <= self._key:
             refused: Future[None] = Future()
-            reason = f"epoch, step and attempt {key} do not follow {self._key}"
+            reason = f"epoch, step, attempt and phase {key} do not follow {self._key}"
             refused.set_exception(CollectiveError((), reason))
             return refused
         self._key = key

@@ -11,12 +11,12 @@ from epochfence.errors import ProtocolError
 MAGIC = b"EFAR"
 MAX_PAYLOAD_BYTES = 16 << 20
 BEFORE_FIRST_STEP = -(1 << 63)
-_FIELDS = struct.Struct("<4sBBIQqqqQIIIIQI")
+_FIELDS = struct.Struct("<4sBBIQqqqQIIIIQIB")
 _CHECKSUM = struct.Struct("<Q")
 HEADER_BYTES = _FIELDS.size + _CHECKSUM.size
 
-OperationKey = tuple[int, int, int]
-"""Epoch, step and attempt. Tuple order is the order of operations."""
+OperationKey = tuple[int, int, int, int]
+"""Epoch, step, attempt and phase. Tuple order is the order of operations."""
 
 
 class Kind(IntEnum):
@@ -54,6 +54,8 @@ class Header(NamedTuple):
     payload_checksum: int = 0
     fragment_bytes: int = 0
     """If not 0, a `Marker` byte separates the payload into fragments of this size."""
+    phase: int = 0
+    """The index of the operation in its attempt."""
 
 
 def hash_text(text: str) -> int:

@@ -57,7 +57,7 @@ class Lane:
         self._meter = ReceiveMeter()
         self._job: int | None = None
         # The key and layout of the latest operation, whether or not it still runs.
-        self._key: OperationKey = (0, BEFORE_FIRST_STEP, 0)
+        self._key: OperationKey = (0, BEFORE_FIRST_STEP, 0, 0)
         self._layout = 0
         self._operation: Operation | None = None
         self._scratch = Scratch()
@@ -82,7 +82,7 @@ class Lane:
             self._mesh.set_neighbors(epoch, {})
         if (job, epoch) != (self._job, self._key[0]):
             self._job = job
-            self._set_key((epoch, BEFORE_FIRST_STEP, 0), 0)
+            self._set_key((epoch, BEFORE_FIRST_STEP, 0, 0), 0)
         self._mesh.set_neighbors(epoch, neighbors)
         self._resume_parked()
         # A connection to a host that has restarted is reset only when it is written to.
@@ -180,7 +180,7 @@ class Lane:
                 if link.connection is not None:
                     # The peer must not take an abandoned frame for a lost one.
                     link.sent_count -= link.connection.release_arrays()
-        self._meter.end_operation(is_complete)
+        self._meter.end_operation(is_complete, phase=self._key[3])
         if self._meter.get_rate() is None:
             self._mesh.limit_flows(None)
         operation.reduction.release_lane(is_complete, error)
@@ -239,7 +239,7 @@ class Lane:
             raise ProtocolError(f"unexpected frame of kind {header.kind} from {header.sender}")
         link.retry_seconds = 0.0
         connection.header = header if header.payload_bytes else None
-        key, operation = (header.epoch, header.step, header.attempt), self._operation
+        key, operation = (header.epoch, header.step, header.attempt, header.phase), self._operation
         is_rejected = False
         if header.job != self._job or key < self._key or (key == self._key and not operation):
             is_rejected = True
@@ -344,7 +344,8 @@ class Lane:
 
     def _encode_header(self, kind: Kind, *fields: int) -> bytes:
         sender = (kind, self._index, self._group, self._job or 0)
-        return encode_header(Header(*sender, *self._key, self._layout, *fields))
+        header = Header(*sender, *self._key[:3], self._layout, *fields, phase=self._key[3])  # type: ignore[misc]
+        return encode_header(header)
 
     def _write_unsent(self, connection: PeerConnection) -> None:
         try:

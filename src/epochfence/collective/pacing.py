@@ -50,6 +50,7 @@ class ReceiveMeter:
         self._operation_rates: deque[float] = deque(maxlen=OPERATION_RATE_COUNT)
         self._last_sample: tuple[float, int] | None = None
         self._byte_count, self._seconds = 0, 0.0
+        self._measured_phase = 0
 
     def get_rate(self) -> float | None:
         """Return bytes per second, or None unless the link limits the operations."""
@@ -63,10 +64,12 @@ class ReceiveMeter:
             self._byte_count += received_bytes - last[1]
             self._seconds += now - last[0]
 
-    def end_operation(self, is_complete: bool) -> None:
+    def end_operation(self, is_complete: bool, phase: int = 0) -> None:
+        """A short `phase` says nothing about the link if the attempt's other one is long."""
         if rate := self._get_running_rate():
             self._operation_rates.append(rate)
-        elif is_complete:
+            self._measured_phase = phase
+        elif is_complete and phase == self._measured_phase:
             self._operation_rates.clear()
         self._last_sample, self._byte_count, self._seconds = None, 0, 0.0
 
