@@ -47,10 +47,9 @@ class Catalog:
 
     def _evict_updates(self, min_count: int) -> None:
         updates = self._recent_updates
-        while len(updates) > min_count:
-            if len(updates) * updates[0].byte_count <= self._budget_bytes:
-                return
-            updates.popleft()
+        byte_count = sum(update.byte_count for update in updates)
+        while len(updates) > min_count and byte_count > self._budget_bytes:
+            byte_count -= updates.popleft().byte_count
 
     def publish_chunks(self, chunk_set: ChunkSet) -> None:
         """Offer `chunk_set` for as long as its owner references it."""

@@ -1,9 +1,10 @@
 """Maps the arrays of a state onto one byte sequence, in the order of their names."""
 
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from functools import cache, cached_property, partial
 from itertools import accumulate, pairwise
+from operator import attrgetter
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -319,6 +320,23 @@ class Layout:
         if self.chunk_bytes < MIN_UNLOCKED_COPY_BYTES:
             byte_count = 0
         map_parallel(partial(_copy_runs, flat=flat, to_flat=True), chunks, byte_count)
+
+    def store_rows(self, flat: memoryview, rows: Mapping[str, Array]) -> set[int]:
+        """Copy the `rows` of each named tensor to `flat`, unless it is not C-contiguous.
+
+        Returns the chunks that hold bytes of copied tensors only.
+        """
+        covered: set[int] = set()
+        for name, indexes in rows.items():
+            position = bisect_left(self.specs, name, key=attrgetter("name"))
+            tensor, (start, stop) = self._tensors[position], self._offsets[position : position + 2]
+            assert tensor.spec.name == name
+            if tensor.data is not None and not tensor.spec.axes:
+                row_dtype = np.dtype((np.void, tensor.byte_count // len(tensor.array)))
+                values = np.frombuffer(tensor.data, row_dtype).take(indexes)
+                np.frombuffer(flat[start:stop], row_dtype).put(indexes, values)
+                covered.update(range(-(-start // self.chunk_bytes), stop // self.chunk_bytes))
+        return covered
 
     def load_bytes(self, flat: memoryview) -> Manifest:
         """Copy `flat` to the arrays, and return the manifest of what the arrays then hold."""

@@ -4,7 +4,7 @@ import math
 import struct
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
@@ -19,7 +19,7 @@ from epochfence.state.manifest import (
     get_stripe_chunks,
     split_chunks,
 )
-from epochfence.state.memory import BufferPool, map_parallel
+from epochfence.state.memory import Array, BufferPool, map_parallel
 from epochfence.state.shared_memory import open_saved_buffer
 
 PIN_BUDGET_SLACK_BYTES = 64 << 20
@@ -37,6 +37,14 @@ class InheritedBase(NamedTuple):
 
     step: int
     manifest: Manifest
+
+
+class RowChanges(NamedTuple):
+    """Between two states, each tensor that `rows` names differs in those rows only."""
+
+    base_checksum: str
+    checksum: str
+    rows: Mapping[str, Array]
 
 
 class PinEvictedError(OSError):
@@ -261,19 +269,21 @@ class SavedCopy:
         if isinstance(self.content, Staging):
             self.content.revoke_writers()
 
-    def store_state(self, manifest: Manifest) -> None:
+    def store_state(self, manifest: Manifest, changes: RowChanges | None = None) -> None:
         """Copy the chunks of the live arrays, which `manifest` describes, that have changed."""
         self._revoke_staging()
         chunks = split_chunks(self.data, manifest.chunk_bytes)
         reusable = self.find_reusable_chunks(manifest)
         self._refresh_index = (self._refresh_index + 1) % REFRESH_PERIOD_SAVES
-        overwritten = {
-            index
-            for index in range(len(chunks))
-            if index not in reusable or index % REFRESH_PERIOD_SAVES == self._refresh_index
-        }
+        refreshed = range(self._refresh_index, len(chunks), REFRESH_PERIOD_SAVES)
+        overwritten = set(range(len(chunks))).difference(reusable).union(refreshed)
+        base = self.content
+        rows: Mapping[str, Array] = {}
+        if changes and base and changes[:2] == (base.manifest.checksum, manifest.checksum):
+            rows = changes.rows if len(base.chunks) == len(chunks) else {}
         self._invalidate_content(overwritten)
-        self._layout.store_chunks(self.data, overwritten)
+        patched = self._layout.store_rows(self.data, rows).difference(refreshed)
+        self._layout.store_chunks(self.data, overwritten - patched)
         self.content = ChunkSet(manifest, dict(enumerate(chunks)))
 
     def find_reusable_chunks(self, manifest: Manifest) -> set[int]:

@@ -12,7 +12,7 @@ from epochfence.state.bindings import Bindings
 from epochfence.state.layout import Layout
 from epochfence.state.manifest import ChunkSet, Manifest
 from epochfence.state.memory import Array, stop_helper_threads
-from epochfence.state.saved_copy import InheritedBase, Pin, SavedCopy, Staging
+from epochfence.state.saved_copy import InheritedBase, Pin, RowChanges, SavedCopy, Staging
 
 
 class Shard:
@@ -37,6 +37,7 @@ class Shard:
         self._lock = threading.RLock()
         self._manifest: Manifest | None = None
         self._is_saved = False
+        self._row_changes: RowChanges | None = None
         self.layout_digest = self._layout.digest
         self.byte_count = self._layout.byte_count
         self.position: tuple[int, str] = (NO_STEP, "")
@@ -80,6 +81,10 @@ class Shard:
             self._manifest, self._is_saved = None, False
             self.position = (self.position[0], "")
 
+    def record_row_changes(self, changes: RowChanges) -> None:
+        """Let a save that leads from one of the two states to the other copy only those rows."""
+        self._row_changes = changes
+
     def save_step(self, manifest: Manifest, step: int) -> None:
         """Set the position and copy the live arrays to the saved copy."""
         with self._lock:
@@ -101,7 +106,7 @@ class Shard:
         """Bring the saved copy up to the position. Call this before a step follows a heal."""
         with self._lock:
             if not self._is_saved and self._manifest is not None:
-                self._saved.store_state(self._manifest)
+                self._saved.store_state(self._manifest, self._row_changes)
                 self._mark_saved()
 
     def discard_saved_copy(self) -> None:

@@ -31,6 +31,8 @@ from epochfence.storage.write_gate import WriteGate
 from epochfence.system.directory_lock import DirectoryLock
 
 logger = logging.getLogger(__name__)
+RESERVE_STEP_BYTES = 4 << 10
+"""The reserve's allowance for headers covers an update that is this much larger."""
 SLOT_BATCH_COUNT = 32
 MIN_DIRECT_WRITE_BYTES = 1 << 20
 """Allocating page cache for a new slot can take longer than the write and the sync."""
@@ -160,7 +162,11 @@ class DiskStore:
 
     def reserve_space(self, checkpoint_bytes: int, update_bytes: int) -> None:
         """Keep enough space allocated, in the background, to recover from a full disk."""
-        if self._reserved_sizes is None:
+        # Updates with sparse gradients differ in size.
+        if (
+            self._reserved_sizes is None
+            or update_bytes > self._reserved_sizes[1] + RESERVE_STEP_BYTES
+        ):
             self._reserved_sizes = (checkpoint_bytes, update_bytes)
             with suppress(RuntimeError):  # The store is closed.
                 self._cleaner.submit(self._reserve.allocate_space, *self._reserved_sizes)
