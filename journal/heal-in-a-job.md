@@ -80,3 +80,24 @@ of 28. The other two of that job reached 1.9 and 2.2. Three changes alternated i
 | Requests of 8 MiB, which are hashed while they are in the cache | 2.1, 1.1, 1.6 |
 | 16 streams from the start | 2.1, 1.5, 1.8 |
 | No second verification before the install, so that a flipped bit would cost the learner's old state | 2.2, 2.6, 2.5 |
+
+## A second trace, on an idle machine
+
+The figure had become 2.3 GB/s (0.8 to 3.1), with stalls of 0.12 to 0.58 s. Page faults of the saved copy
+were a wrong guess: it is written before the transfer opens. The copy takes 20 to 100 ms to plan, 180 to
+330 ms to fetch and 50 to 140 ms to install. Between idle processes the whole heal takes 160 to 180 ms. In
+the job, seven members hash and save their state with eight threads each for about half of every step.
+
+One job of three heals per row, so only large differences count. The host was short of CPU time in the jobs marked †.
+
+| Change | Install, ms | GB/s | Stall, s |
+|---|---|---|---|
+| Updates wait up to 1 s for the copy (kept) | 119 to 142 | 2.1 to 2.5 | 0.16 to 0.22 |
+| and no second verification if only an initial state is overwritten (kept) | 50 to 83 | 2.1 to 3.2 | 0.15 to 0.23 |
+| The same † | 79 to 123 | 2.1 to 2.4 | 0.19 to 0.22 |
+| Both, and checkpoint writes start 1 s late, which gave the learner an older snapshot † | 69 to 186 | 1.8 to 2.4 | 0.15 to 0.24 |
+| Both, and chunks are received and hashed in 512 KiB pieces, to stay in the cache † | 66 to 222 | 0.7 to 0.8 | 0.22 to 0.48 |
+
+The longest step was the admission's. The epoch starts 130 to 165 ms after the commit, of which the last
+update's fetch takes 50 to 80. The new member then spent 27 to 65 ms on fetching the gradient layout over
+new connections, while all others waited in the all-reduce. It now fetches the layout during the heal.
