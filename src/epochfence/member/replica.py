@@ -4,6 +4,7 @@ import operator
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, MutableMapping
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from types import MappingProxyType, TracebackType
 from typing import Any, Self, Unpack
 
@@ -19,11 +20,11 @@ from epochfence.monitoring.logs import configure_member_logging
 from epochfence.protocol.rank_messages import Compute, Finish, SetFinalStep
 from epochfence.protocol.records import NO_STEP
 from epochfence.protocol.schedule import get_batch_index
-from epochfence.protocol.service_messages import Leave, Stop
+from epochfence.protocol.service_messages import COMPRESSION_KEY, Leave, Stop
 from epochfence.protocol.steps import SavedStep, Step
 from epochfence.rank.executor import RankExecutor
 from epochfence.rank.state_worker import Callbacks, State
-from epochfence.state.gradients import Gradients
+from epochfence.state.gradients import Gradients, describe_gradients
 from epochfence.state.update import GROUP_SUM_KEY
 
 __all__ = ["GROUP_SUM_KEY", "Replica", "SavedStep", "Step"]
@@ -47,6 +48,7 @@ class Replica:
     `update_only` names the tensors that the computation never reads, such as an optimizer's. They
     are read-only outside `apply_update`, and need no checksum after each computation.
     `rounded_means` names 16-bit gradients whose mean keeps that dtype, which saves bandwidth.
+    `compressible` limits the setting `gradient_compression` to those gradients.
     """
 
     def __init__(
@@ -59,6 +61,7 @@ class Replica:
         environment: Mapping[str, str] | None = None,
         update_only: Iterable[str] = (),
         rounded_means: Iterable[str] = (),
+        compressible: Iterable[str] | None = None,
         **settings: Unpack[SettingKeywords],
     ) -> None:
         if not isinstance(state, MutableMapping):
@@ -67,12 +70,15 @@ class Replica:
         for name, function in {"apply_update": apply_update, **optional}.items():
             if not (callable(function) or (function is None and name in optional)):
                 raise ConfigurationError(f"{name} is a {type(function).__name__}, not callable")
-        if isinstance(update_only, str) or not isinstance(update_only, Iterable):
-            raise ConfigurationError(f"update_only={update_only!r} is not a collection of names")
+        name_lists = {"update_only": update_only, "rounded_means": rounded_means}
+        for name, names in {**name_lists, "compressible": compressible or ()}.items():
+            if isinstance(names, str) or not isinstance(names, Iterable):
+                raise ConfigurationError(f"{name}={names!r} is not a collection of names")
         update_only = frozenset(update_only)
         if unknown := sorted(map(repr, update_only - state.keys())):
             raise ConfigurationError(f"update_only names {unknown[0]}, which is not a key of state")
         self.settings = load_settings(**settings)
+        compression = self.settings.gradient_compression
         self._state, self._on_saved = state, on_saved
         self._inputs = MemberInputs(self.settings, state.values())
         self._callbacks = Callbacks(
@@ -80,10 +86,16 @@ class Replica:
             self._announce_saved_step,
             compute_summand,
             update_only,
-            frozenset(rounded_means),
+            partial(
+                describe_gradients,
+                rounded_means=frozenset(rounded_means),
+                compression=compression,
+                compressible=None if compressible is None else frozenset(compressible),
+            ),
         )
         self._environment = describe_environment()
         self._environment.update((str(k), str(v)) for k, v in (environment or {}).items())
+        self._environment[COMPRESSION_KEY] = str(compression)
         self._runtime: MemberRuntime | None = None
         self._unsubmitted: Compute | None = None
         self._refused_gradients: Gradients | None = None

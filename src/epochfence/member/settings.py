@@ -12,6 +12,7 @@ from epochfence.protocol.inputs import INPUT_NAME_PATTERN
 from epochfence.protocol.member_settings import DEFAULT_DATA_DIRECTORY, MemberSettings
 from epochfence.protocol.records import MAX_GROUP_COUNT, parse_addresses
 from epochfence.protocol.schedule import BatchPosition, parse_batch_position
+from epochfence.state.quantization import QUANTIZED_ENCODINGS
 from epochfence.transport.credentials import find_run_id
 from epochfence.transport.handshake import load_token
 
@@ -39,6 +40,7 @@ class SettingKeywords(TypedDict, total=False):
     override_inputs: str | None
     run_id: str | None
     connect_timeout: float | None
+    gradient_compression: str | None
 
 
 def parse_port_range(text: str) -> range:
@@ -66,6 +68,12 @@ def _parse_positive(text: str) -> float:
     if not 0 < float(text) < math.inf:
         raise ValueError("expected a positive number")
     return float(text)
+
+
+def _parse_compression(text: str) -> str:
+    if text not in QUANTIZED_ENCODINGS:
+        raise ValueError(f"expected one of {', '.join(QUANTIZED_ENCODINGS)}")
+    return text
 
 
 def load_settings(**keywords: Unpack[SettingKeywords]) -> MemberSettings:
@@ -120,4 +128,5 @@ def load_settings(**keywords: Unpack[SettingKeywords]) -> MemberSettings:
         find_run_id(keywords.get("run_id"), os.environ),
         root is default_root,
         connect_timeout=read_setting("connect_timeout", _parse_positive) or CONNECT_TIMEOUT_SECONDS,
+        gradient_compression=read_setting("gradient_compression", _parse_compression),
     )

@@ -70,6 +70,7 @@ def _render_header(status: Status, summary: Summary) -> list[RenderableType]:
             f"(minimum {status.min_replicas}), {status.batch_count} batches saved"
         ),
     ]
+    lines += [Text(f"Suggestion: {suggestion}", "yellow") for suggestion in status.suggestions]
     if count := len(status.quarantined_batches):
         lines.append(Text(f"{count} batches quarantined; see `epochfence batches`", "yellow"))
     if status.saved_step_age_seconds is not None:

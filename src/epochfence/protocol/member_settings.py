@@ -37,3 +37,4 @@ class MemberSettings:
     run_id: str = ""
     has_default_data_directory: bool = False
     connect_timeout: float = CONNECT_TIMEOUT_SECONDS
+    gradient_compression: str | None = None

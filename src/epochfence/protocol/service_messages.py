@@ -27,6 +27,9 @@ from epochfence.protocol.records import (
 from epochfence.protocol.schedule import BatchPosition
 from epochfence.protocol.status import LauncherStatus, Status, Subscribe
 
+COMPRESSION_KEY = "gradient_compression"
+"""The entry of `Report.environment` on which all groups of a run must agree."""
+
 # Member to service.
 
 

@@ -89,6 +89,8 @@ class Status(Message, frozen=True, omit_defaults=False):
     """A run has ended on the last step of the service's log, and no group of a new one runs."""
     exporting_group: int | None = None
     """The group whose launcher writes the periodic exports."""
+    suggestions: tuple[str, ...] = ()
+    """Settings that would make the job faster."""
 
 
 class Subscribe(Message, frozen=True):

@@ -11,6 +11,7 @@ from epochfence.protocol.inputs import (
     describe_override,
     find_conflicts,
 )
+from epochfence.quorum.compression import refuse_other_compressions
 from epochfence.quorum.initial_state import report_resumed_state
 from epochfence.quorum.removal import require_epoch_change
 from epochfence.quorum.sessions import refuse_group
@@ -81,6 +82,8 @@ def _answer_declaration(state: JobState, group: Group, ballot: _Ballot) -> None:
 
 def review_declarations(state: JobState) -> None:
     assert state.job is not None
+    if state.declarations.get_unanswered_groups():
+        refuse_other_compressions(state)
     unanswered = (state.groups[index] for index in state.declarations.get_unanswered_groups())
     if groups := list(filter(_is_iterating, unanswered)):
         if not _has_bound_inputs(state):

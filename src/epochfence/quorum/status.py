@@ -12,6 +12,7 @@ from epochfence.protocol.status import (
 )
 from epochfence.quorum import adoption, membership
 from epochfence.quorum.checkpoints import get_head_holders
+from epochfence.quorum.compression import suggest_compression
 from epochfence.quorum.initial_state import find_awaited_groups
 from epochfence.quorum.quarantine import describe_blocking_batch
 from epochfence.quorum.state import Group, JobState, format_groups
@@ -198,5 +199,6 @@ def create_status(state: JobState) -> Status:
         ),
         quarantined_batches=state.schedule.quarantined if epoch else (),
         exporting_group=state.readers.get_exporting_group(state.now),
+        suggestions=suggest_compression(state, step_seconds),
         counters={counter.value: count for counter, count in state.counters.items()},
     )

@@ -107,7 +107,7 @@ class RankExecutor:
                 catalog,
                 self.threads,
                 self._complete,
-                callbacks.rounded_means,
+                callbacks.describe_layout,
             )
             resources.callback(self._updates.close)
             self.close = resources.pop_all().close

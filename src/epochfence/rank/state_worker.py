@@ -14,8 +14,8 @@ from epochfence.rank.initial_state import InitialState
 from epochfence.rank.stripe_writer import StripeWriter
 from epochfence.rank.threads import RankThreads
 from epochfence.rank.update_worker import HeldUpdate
-from epochfence.state import Shard, Update, UpdateLink
-from epochfence.state.gradients import Gradients
+from epochfence.state import Manifest, Shard, Update, UpdateLink
+from epochfence.state.gradients import Gradients, describe_gradients
 from epochfence.state.guard import StateGuard
 from epochfence.state.memory import Array
 
@@ -28,7 +28,7 @@ class Callbacks:
     on_saved: Callable[[SavedStep], object]
     compute_summand: Callable[[Gradients], float] | None
     update_only: frozenset[str] = frozenset()
-    rounded_means: frozenset[str] = frozenset()
+    describe_layout: Callable[[Gradients], Manifest] = describe_gradients
 
 
 class StateWorker:

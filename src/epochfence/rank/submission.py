@@ -52,13 +52,13 @@ class Submission:
         self.names.update(gradients)
         self.pending.update((name, np.array(value)) for name, value in gradients.items())
 
-    def store_gradients(self, buffer: GradientBuffer, arrays: dict[str, Array]) -> None:
+    def store_gradients(self, buffer: GradientBuffer, arrays: dict[str, Array], step: int) -> None:
         """Copy validated `arrays`, and offer them to the all-reduce."""
         self._unhashed_names.extend(arrays)
         self.is_started = True
         if self.pending:
             arrays, self.pending = buffer.validate_gradients(self.pending) | arrays, {}
-        stored = buffer.store_gradients(arrays) if self.is_finite else None
+        stored = buffer.store_gradients(arrays, step) if self.is_finite else None
         self.is_finite = stored is not None
         if stored and stored.ranges:
             self.progress.magnitude = max(self.progress.magnitude, stored.magnitude)

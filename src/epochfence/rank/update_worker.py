@@ -1,7 +1,7 @@
 """Holds a rank's gradient, and obtains each update by an all-reduce or a download."""
 
 import threading
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
 
@@ -16,9 +16,9 @@ from epochfence.rank import effects as work
 from epochfence.rank.outliers import MOMENT_COUNT, find_outlier
 from epochfence.rank.submission import Submission
 from epochfence.rank.threads import RankThreads
-from epochfence.state import GradientBuffer, Update, UpdateLink
+from epochfence.state import GradientBuffer, Manifest, Update, UpdateLink
 from epochfence.state.encodings import FLOAT64_ENCODING
-from epochfence.state.gradients import Gradients, describe_gradients
+from epochfence.state.gradients import Gradients
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,13 +48,13 @@ class UpdateWorker:
         catalog: Catalog,
         threads: RankThreads,
         complete: Callable[[work.Completion], None],
-        rounded_means: Collection[str],
+        describe_layout: Callable[[Gradients], Manifest],
     ) -> None:
         self._collective, self._healer, self._catalog = collective, healer, catalog
         self._threads, self._complete = threads, complete
         self._gradients: GradientBuffer | None = None
         self._gradients_lock = threading.Lock()
-        self._rounded_means = rounded_means
+        self._describe_layout = describe_layout
         self._submission = (0, Submission())
         """That of the latest computation, with its request."""
         self._output: Update | None = None
@@ -105,7 +105,7 @@ class UpdateWorker:
             submission.names.update(arrays)
         else:
             is_started = submission.is_started
-            submission.store_gradients(buffer, arrays)
+            submission.store_gradients(buffer, arrays, command.step)
             if not is_started:
                 self._complete(work.GradientStarted(command.request_id, submission.progress))
 
@@ -114,7 +114,7 @@ class UpdateWorker:
         submission.check_new_gradients(gradients)
         buffer = self._gradients
         if buffer is None:
-            layout = describe_gradients({**submission.pending, **gradients}, self._rounded_means)
+            layout = self._describe_layout({**submission.pending, **gradients})
             buffer = self._adopt_buffer(GradientBuffer(layout))
         buffer.check_names(submission.names.union(gradients) if submission.names else gradients)
         self.add_gradients(gradients, command, may_store=True)
@@ -136,7 +136,9 @@ class UpdateWorker:
         # Without a reference to the last update, the next one reuses its buffer.
         self._output = None
         self._catalog.release_updates()
-        update = self._output = gradients.create_update(is_retry=effect.step == self._reduced_step)
+        update = self._output = gradients.create_update(
+            effect.step, is_retry=effect.step == self._reduced_step
+        )
         self._reduced_step = effect.step
         inputs, contributors = effect.gradient, effect.find_contributors()
         segments = [

@@ -13,11 +13,11 @@ from epochfence.state import _sums
 from epochfence.state.memory import Array
 
 Dtype = np.dtype[Any]
-_FORMATS = {
+NATIVE_FORMATS = {
     np.dtype(name): index
     for index, name in enumerate(("float32", "bfloat16", "float16", "float64"))
 }
-"""As numbered in _sums.c."""
+"""As numbered in native.h."""
 
 
 @dataclass(frozen=True)
@@ -30,8 +30,8 @@ class Encoding:
 
     def sum_operands(self, operands: Sequence[Array], output: Array, divisor: int | None) -> None:
         """Add in the given order. With `divisor`, write the mean, which is rounded once."""
-        pairs = [(operand.view(np.uint8), _FORMATS[operand.dtype]) for operand in operands]
-        _sums.sum_operands(pairs, output.view(np.uint8), _FORMATS[output.dtype], divisor or 1)
+        pairs = [(operand.view(np.uint8), NATIVE_FORMATS[operand.dtype]) for operand in operands]
+        _sums.sum_operands(pairs, output.view(np.uint8), NATIVE_FORMATS[output.dtype], divisor or 1)
 
 
 FLOAT64_ENCODING = Encoding(*[np.dtype(np.float64)] * 3)

@@ -16,6 +16,15 @@ from epochfence.state.encodings import Dtype, Encoding, find_magnitude
 from epochfence.state.layout import copy_elements, group_small_items
 from epochfence.state.manifest import ChunkSet, Manifest, TensorSpec, choose_chunk_bytes
 from epochfence.state.memory import Array, BufferPool, allocate_buffer, map_parallel
+from epochfence.state.quantization import (
+    COMPRESSIBLE_DTYPES,
+    MAX_EXACT_ELEMENT_COUNT,
+    UNIT_LENGTH,
+    QuantizedEncoding,
+    count_items,
+    create_quantized_spec,
+    parse_mean_dtype,
+)
 from epochfence.state.update import Packing, Update
 
 Gradients = Mapping[str, Array]
@@ -58,16 +67,24 @@ def _describe_dtype(dtype: Dtype) -> tuple[str, str | None]:
 @cache
 def _get_encoding(submitted_dtype: str, mean_dtype: str) -> Encoding:
     """A complex value is two elements."""
+    if quantized := parse_mean_dtype(mean_dtype)[0]:
+        return quantized
     sum_dtype = np.empty(0, _describe_dtype(np.dtype(submitted_dtype))[1]).real.dtype
     input_dtype = np.dtype(submitted_dtype) if submitted_dtype in _HALF_DTYPES else sum_dtype
     return Encoding(input_dtype, sum_dtype, np.empty(0, mean_dtype).real.dtype)
 
 
-def describe_gradients(gradients: Gradients, rounded_means: Collection[str] = ()) -> Manifest:
+def describe_gradients(
+    gradients: Gradients,
+    rounded_means: Collection[str] = (),
+    compression: str | None = None,
+    compressible: Collection[str] | None = None,
+) -> Manifest:
     """Return the layout of `gradients`: an object without bytes, which peers can request.
 
     It lists the submitted tensors, and then their means. The mean of a 16-bit gradient in
-    `rounded_means` keeps that dtype.
+    `rounded_means` keeps that dtype. `compression` applies to the large tensors of `compressible`,
+    or to all large ones.
     """
     if not isinstance(gradients, Mapping) or not all(isinstance(key, str) for key in gradients):
         raise ConfigurationError("gradients must be a mapping from str to numpy.ndarray")
@@ -83,6 +100,13 @@ def describe_gradients(gradients: Gradients, rounded_means: Collection[str] = ()
             mean_dtype = dtype
         submitted.append(TensorSpec(name, dtype, array.shape, array.itemsize))
         means.append(TensorSpec(name, mean_dtype, array.shape, np.dtype(mean_dtype).itemsize))
+        if (
+            compression
+            and array.size > MAX_EXACT_ELEMENT_COUNT
+            and dtype in COMPRESSIBLE_DTYPES
+            and (compressible is None or name in compressible)
+        ):
+            means[-1] = create_quantized_spec(means[-1], compression)
     return Manifest((*submitted, *means), 0, choose_chunk_bytes(0, is_update=True), b"")
 
 
@@ -91,7 +115,7 @@ def _get_packing_order(specs: tuple[TensorSpec, TensorSpec]) -> tuple[int, str, 
     submitted, mean = specs
     half_dtype = submitted.dtype if submitted.dtype in _HALF_DTYPES else ""
     name = _DIGITS.sub(lambda match: match[0].zfill(12), submitted.name)
-    return -_get_encoding(submitted.dtype, mean.dtype).output_dtype.itemsize, half_dtype, name
+    return -_get_encoding(submitted.dtype, mean.dtype).output_dtype.alignment, half_dtype, name
 
 
 class _Slot(NamedTuple):
@@ -127,6 +151,19 @@ class _Run(NamedTuple):
                 destination[...] = array
             else:
                 copy_elements(array, start, destination, to_flat=True)
+
+    def encode_arrays(
+        self, arrays: tuple[Array, ...], encoding: QuantizedEncoding, step: int
+    ) -> float:
+        """Return the magnitude of the only piece, whose start is the index of a unit."""
+        ((_, first_unit, units),), array = self.pieces, arrays[self.indexes[0]]
+        start, length = first_unit * UNIT_LENGTH, len(units) * UNIT_LENGTH
+        if array.flags.c_contiguous:
+            values = array.reshape(-1)[start : start + length]
+        else:
+            values = np.empty(min(length, array.size - start), array.dtype)
+            copy_elements(array, start, values, to_flat=True)
+        return encoding.encode_values(values, units, step)
 
 
 @dataclass(slots=True)
@@ -172,7 +209,7 @@ class GradientBuffer:
             for submitted, mean in run:
                 dtype = np.dtype(submitted.dtype)
                 stored_dtype = np.dtype(mean.dtype) if dtype.kind == "c" else encoding.input_dtype
-                ends.append(ends[-1] + math.prod(mean.shape) * (1 + (dtype.kind == "c")))
+                ends.append(ends[-1] + count_items(mean) * (1 + (dtype.kind == "c")))
                 elements = ElementRange(len(self.encodings), ends[-2], ends[-1])
                 self._slots[mean.name] = _Slot(elements, mean.shape, dtype, stored_dtype)
             self.encodings.append(encoding)
@@ -225,11 +262,13 @@ class GradientBuffer:
         for name in sorted(names, key=lambda name: self._slots[name].elements):
             (segment, first, end), shape, _, dtype = self._slots[name]
             values = self.segments[segment]
-            block_size = BLOCK_BYTES // values.itemsize
+            is_quantized = isinstance(self.encodings[segment], QuantizedEncoding)
+            block_size = BLOCK_BYTES // (4 * UNIT_LENGTH if is_quantized else values.itemsize)
             for start in range(first, end, block_size):
                 stop = min(end, start + block_size)
                 piece = values[start:stop].view(dtype)
-                piece = piece.reshape(shape) if (start, stop) == (first, end) else piece
+                if (start, stop) == (first, end) and not is_quantized:
+                    piece = piece.reshape(shape)
                 last = blocks[-1].elements if blocks else None
                 if last and last[::2] == (segment, start) and start - last.start < block_size:
                     blocks[-1].elements = ElementRange(segment, last.start, stop)
@@ -270,8 +309,8 @@ class GradientBuffer:
         self._last_plan = plan
         return plan
 
-    def store_gradients(self, arrays: Gradients) -> StoredGradients | None:
-        """Copy validated `arrays`, and return the ranges that they fill.
+    def store_gradients(self, arrays: Gradients, step: int = 0) -> StoredGradients | None:
+        """Copy or quantize validated `arrays`, and return the ranges that they fill.
 
         Returns None if a value is not finite or could overflow a sum.
         """
@@ -282,6 +321,8 @@ class GradientBuffer:
         blocks, values = self._ensure_plan(arrays).blocks, tuple(arrays.values())
 
         def store_block(block: _Block) -> float:
+            if isinstance(encoding := self.encodings[block.elements.segment], QuantizedEncoding):
+                return max(run.encode_arrays(values, encoding, step) for run in block.runs)
             with np.errstate(all="ignore"):
                 for run in block.runs:
                     run.store_arrays(values)
@@ -297,11 +338,11 @@ class GradientBuffer:
             return None
         return StoredGradients([block.elements for block in blocks], magnitude)
 
-    def create_update(self, *, is_retry: bool = False) -> Update:
+    def create_update(self, step: int = 0, *, is_retry: bool = False) -> Update:
         """Return an update with uninitialized segments of the same lengths."""
         segments = [
             (encoding.output_dtype, ends[-1])
             for encoding, ends in zip(self.encodings, self.tensor_ends, strict=True)
         ]
         buffer = self._pool.acquire_buffer(self.byte_count, is_replacement=is_retry)
-        return Update(self._packing, buffer, segments)
+        return Update(self._packing, buffer, step, segments)

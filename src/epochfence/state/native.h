@@ -51,6 +51,25 @@ static inline uint16_t round_to_bfloat16(float value) {
     return (uint16_t)((bits + 0x7fff + (bits >> 16 & 1)) >> 16);
 }
 
+enum { FLOAT32, BFLOAT16, FLOAT16, FLOAT64, FORMAT_COUNT };
+static const Py_ssize_t ITEM_BYTES[FORMAT_COUNT] = {4, 2, 2, 8};
+
+static inline float widen_float16(uint16_t half) {
+    uint32_t magnitude = half & 0x7fff, sign = (uint32_t)(half & 0x8000) << 16;
+    uint32_t normal = (magnitude << 13) + ((magnitude >= 0x7c00 ? 224u : 112u) << 23);
+    uint32_t subnormal = get_bits((float)(int32_t)magnitude * 0x1p-24f);
+    return get_float(sign | (magnitude < 0x400 ? subnormal : normal));
+}
+
+static inline uint16_t round_to_float16(float value) {
+    uint32_t bits = get_bits(value) & 0x7fffffff, sign = get_bits(value) >> 16 & 0x8000;
+    /* Beside 0.5, the last place of a float32 is that of a subnormal float16. */
+    uint32_t subnormal = get_bits(get_float(bits) + 0.5f) - get_bits(0.5f);
+    uint32_t normal = (bits - (112u << 23) + 0xfff + (bits >> 13 & 1)) >> 13;
+    uint32_t finite = bits < 113u << 23 ? subnormal : normal < 0x7c00 ? normal : 0x7c00;
+    return (uint16_t)(sign | (bits > 0x7f800000 ? 0x7e00 : finite));
+}
+
 typedef struct {
     Py_ssize_t count;
     Py_buffer *views;

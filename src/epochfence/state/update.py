@@ -21,26 +21,33 @@ from epochfence.state.manifest import (
     compute_digests,
     split_chunks,
 )
-from epochfence.state.memory import Array, BufferPool
+from epochfence.state.memory import Array, BufferPool, map_parallel
+from epochfence.state.quantization import UNIT_LENGTH, count_items, parse_mean_dtype
 
 GROUP_SUM_KEY = "epochfence.group_sum"
+DECODE_TASK_UNITS = 1 << 15
+_decoded_buffers = BufferPool(max_free_count=1)
 
 
 class Packing:
-    """The positions of `tensors` in a buffer."""
+    """The positions of `tensors` in a buffer. Quantized tensors come last."""
 
     def __init__(self, tensors: tuple[TensorSpec, ...], *, is_shared: bool = False) -> None:
         """With `is_shared`, the updates of many steps use this object."""
         self.tensors = tensors
-        self._reuses_views = is_shared and has_many_small_tensors(tensors)
+        exact_count = len(tensors)
+        while exact_count and parse_mean_dtype(tensors[exact_count - 1].dtype)[0]:
+            exact_count -= 1
+        self._exact, self._quantized = tensors[:exact_count], tensors[exact_count:]
+        self._reuses_views = is_shared and has_many_small_tensors(self._exact)
         self._reusable_views: ReusableViews | None = None
-        self.byte_count = sum(math.prod(spec.shape) * spec.item_bytes for spec in tensors)
+        self.byte_count = sum(count_items(spec) * spec.item_bytes for spec in tensors)
 
     @cached_property
     def _runs(self) -> list[tuple[str, slice, list[tuple[str, slice, tuple[int, ...]]]]]:
         """Per run of one dtype: its bytes, and the name, elements and shape of each tensor."""
         runs, start = [], 0
-        for dtype, specs in groupby(self.tensors, attrgetter("dtype")):
+        for dtype, specs in groupby(self._exact, attrgetter("dtype")):
             entries, end = [], 0
             for spec in specs:
                 first, end = end, end + math.prod(spec.shape)
@@ -51,13 +58,37 @@ class Packing:
         return runs
 
     def create_views(self, buffer: Array) -> dict[str, Array]:
-        """Return the tensors in `buffer`, in the order of their names."""
+        """Return the exact tensors in `buffer`, in the order of their names."""
         views = {}
         for dtype, byte_range, entries in self._runs:
             flat = buffer[byte_range].view(dtype)
             for name, elements, shape in entries:
                 views[name] = flat[elements] if len(shape) == 1 else flat[elements].reshape(shape)
         return views if len(self._runs) == 1 else dict(sorted(views.items()))
+
+    def decode_tensors(self, buffer: Array, step: int) -> dict[str, Array]:
+        """Return the read-only values of the quantized tensors in `buffer`."""
+        if not self._quantized:
+            return {}
+        encoding, dtypes = parse_mean_dtype(self._quantized[0].dtype)[0], []
+        assert encoding is not None
+        offsets, unit_offsets = [0], [0, *accumulate(map(count_items, self._quantized))]
+        for spec in self._quantized:
+            dtypes.append(np.dtype(parse_mean_dtype(spec.dtype)[1]))
+            offsets.append(offsets[-1] + count_items(spec) * UNIT_LENGTH * dtypes[-1].itemsize)
+        unit_dtype = encoding.output_dtype
+        units = buffer[-unit_offsets[-1] * unit_dtype.itemsize :].view(unit_dtype)
+        memory, tensors, tasks = _decoded_buffers.acquire_buffer(offsets[-1]), {}, []
+        for index, spec in enumerate(self._quantized):
+            values = memory[offsets[index] :].view(dtypes[index])[: math.prod(spec.shape)]
+            tensor_units = units[unit_offsets[index] : unit_offsets[index + 1]]
+            for start in range(0, len(tensor_units), DECODE_TASK_UNITS):
+                part = values[start * UNIT_LENGTH :][: DECODE_TASK_UNITS * UNIT_LENGTH]
+                tasks.append((part, tensor_units[start : start + DECODE_TASK_UNITS], step))
+            tensors[spec.name] = values.reshape(spec.shape)
+            tensors[spec.name].flags.writeable = False
+        map_parallel(lambda task: encoding.decode_values(*task), tasks, offsets[-1])
+        return tensors
 
     def load_reusable_views(self, buffer: Array) -> dict[str, Array] | None:
         """Return None unless views can be reused. Only the training thread may call this."""
@@ -66,7 +97,7 @@ class Packing:
             self._reuses_views, self._reusable_views = False, None
         if not self._reuses_views:
             return None
-        self._reusable_views = self._reusable_views or ReusableViews(self.tensors)
+        self._reusable_views = self._reusable_views or ReusableViews(self._exact)
         return self._reusable_views.load_views(buffer)
 
 
@@ -74,12 +105,13 @@ class Update:
     """The mean gradient of one step. `segments` must not change after `seal_chunks`."""
 
     def __init__(
-        self, packing: Packing, buffer: Array, segments: Sequence[tuple[Dtype, int]] = ()
+        self, packing: Packing, buffer: Array, step: int, segments: Sequence[tuple[Dtype, int]] = ()
     ) -> None:
         """`segments` has the dtype and the length of each output of an all-reduce."""
-        self._packing = packing
+        self._packing, self._step = packing, step
         self._buffer = buffer
         self._manifest: Manifest | None = None
+        self._decoded: dict[str, Array] = {}
         self._offsets = [0, *accumulate(dtype.itemsize * length for dtype, length in segments)]
         self.segments = [
             buffer[start : start + dtype.itemsize * length].view(dtype)
@@ -90,7 +122,9 @@ class Update:
     @classmethod
     def from_manifest(cls, manifest: Manifest, pool: BufferPool) -> "Update":
         """Return a sealed update whose `chunks` the caller fills."""
-        update = cls(Packing(manifest.tensors), pool.acquire_buffer(manifest.byte_count))
+        assert manifest.link is not None
+        buffer = pool.acquire_buffer(manifest.byte_count)
+        update = cls(Packing(manifest.tensors), buffer, manifest.link.step)
         update._manifest = manifest
         return update
 
@@ -117,11 +151,20 @@ class Update:
         return self.manifest.link
 
     @cached_property
-    def gradients(self) -> dict[str, Array]:
-        """Read-only views, in the order of their names."""
+    def _exact_tensors(self) -> dict[str, Array]:
         read_only = self._buffer.view()
         read_only.flags.writeable = False
         return self._packing.create_views(read_only)
+
+    def _add_decoded_tensors(self, exact: dict[str, Array]) -> dict[str, Array]:
+        decoded = self._decoded or self._packing.decode_tensors(self._buffer, self._step)
+        self._decoded = decoded
+        return dict(sorted((exact | decoded).items())) if decoded else exact
+
+    @property
+    def gradients(self) -> dict[str, Array]:
+        """Read-only arrays, in the order of their names."""
+        return self._add_decoded_tensors(self._exact_tensors)
 
     @cached_property
     def chunks(self) -> list[memoryview]:
@@ -144,7 +187,9 @@ class Update:
 
     def create_apply_argument(self, link: UpdateLink) -> dict[str, Array]:
         """Return the `gradients` argument of `apply_update`."""
-        gradients = self._packing.load_reusable_views(self._buffer) or dict(self.gradients)
+        exact = self._packing.load_reusable_views(self._buffer) or dict(self._exact_tensors)
+        gradients = self._add_decoded_tensors(exact)
+        self._decoded = {}  # The update is retained for learners, who need only its bytes.
         if link.group_sum is not None:
             gradients[GROUP_SUM_KEY] = np.array(link.group_sum)
         return gradients

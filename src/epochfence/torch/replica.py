@@ -72,6 +72,7 @@ class Replica:
             state.apply_update,
             update_only=state.update_only_names,
             rounded_means=state.gradients.list_bfloat16_keys(),
+            compressible=[b.key for b in state.gradients.buckets if len(b.parameters) == 1],
             on_saved=self._announce_saved_step if on_saved else None,
             compute_summand=state.gradients.compute_squared_norm if max_grad_norm else None,
             environment={

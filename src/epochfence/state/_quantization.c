@@ -1,0 +1,256 @@
+/* Quantizes gradients in units of 64 values: a little-endian bfloat16 scale, then the levels.
+ *
+ * With n bytes of levels, byte j holds values j, j + n, ... from its lowest bits. A level q of b
+ * bits means q - 127 scales for b = 8, and q + 0.5 - 2^(b-1) otherwise. Below 8 bits the values
+ * are rotated first. Logged updates are decoded here, so decoding must never change.
+ */
+
+#include "native.h"
+#include <math.h>
+
+#define UNIT_LENGTH 64
+#define LANE_COUNT 8
+#define INLINE static inline __attribute__((always_inline))
+#define FOR_EACH_VALUE for (int i = 0; i < UNIT_LENGTH; i++)
+/* A unit of smaller values is zero, since their reciprocals could overflow. */
+#define MIN_MAGNITUDE 0x1p-112f
+
+INLINE Py_ssize_t get_unit_bytes(int bits) { return 2 + UNIT_LENGTH * bits / 8; }
+
+INLINE uint32_t mix_bits(uint32_t bits) {
+    bits = (bits ^ bits >> 16) * 0x9e3779b1u;
+    bits = (bits ^ bits >> 15) * 0x9e3779b1u;
+    return bits ^ bits >> 16;
+}
+
+INLINE void create_signs(uint32_t seed, float *signs) {
+    FOR_EACH_VALUE signs[i] = mix_bits(mix_bits(seed) + (uint32_t)i) >> 31 ? -1.0f : 1.0f;
+}
+
+/* The Hadamard transform. Applied twice, it multiplies by 64. */
+INLINE void transform_unit(float *restrict values) {
+    float other[UNIT_LENGTH];
+#pragma GCC unroll 3
+    for (int round = 0; round < 3; round++) {
+        for (int i = 0; i < 32; i++) {
+            other[i] = values[2 * i] + values[2 * i + 1];
+            other[i + 32] = values[2 * i] - values[2 * i + 1];
+        }
+        for (int i = 0; i < 32; i++) {
+            values[i] = other[2 * i] + other[2 * i + 1];
+            values[i + 32] = other[2 * i] - other[2 * i + 1];
+        }
+    }
+}
+
+/* Integers order the magnitudes of floats, NaN last. */
+INLINE int32_t find_magnitude_bits(const float *values) {
+    int32_t largest = 0;
+    FOR_EACH_VALUE largest = Py_MAX(largest, (int32_t)(get_bits(values[i]) & 0x7fffffff));
+    return largest;
+}
+
+INLINE float compute_dot_product(const float *left, const float *right) {
+    float products[UNIT_LENGTH], sums[LANE_COUNT];
+    FOR_EACH_VALUE products[i] = left[i] * right[i];
+    for (int i = 0; i < 32; i++) products[i] += products[i + 32];
+#pragma GCC unroll 1
+    for (int i = 0; i < LANE_COUNT; i++)
+        sums[i] = (products[i] + products[i + 8]) + (products[i + 16] + products[i + 24]);
+    return ((sums[0] + sums[4]) + (sums[1] + sums[5])) + ((sums[2] + sums[6]) + (sums[3] + sums[7]));
+}
+
+/* Overwrites the finite `values`. */
+INLINE void encode_unit(float *restrict values, uint8_t *restrict unit, int bits, uint32_t seed) {
+    const int level_bytes = UNIT_LENGTH * bits / 8;
+    float magnitude = get_float((uint32_t)find_magnitude_bits(values));
+    if (!(magnitude >= MIN_MAGNITUDE && magnitude < INFINITY)) {
+        memset(unit, 0, 2 + level_bytes);
+        return;
+    }
+    int32_t levels[UNIT_LENGTH];
+    uint16_t scale;
+    if (bits == 8) {
+        /* Stochastic rounding, with noise that a value's own bits seed. */
+        scale = (uint16_t)((get_bits(magnitude / 127.0f) >> 16) + 1);
+        float factor = 1.0f / widen_bfloat16(scale);
+        FOR_EACH_VALUE {
+            int32_t noise = (int32_t)(mix_bits(get_bits(values[i]) + seed + (uint32_t)i) >> 18);
+            levels[i] = (int32_t)(values[i] * factor + (127.0f + (float)noise * 0x1p-14f));
+        }
+    } else {
+        /* The spacing is the best for a normal distribution, in standard deviations. */
+        const float center = (float)(1 << (bits - 1)), spacing = bits == 4 ? 0.335f : 0.996f;
+        float rounded[UNIT_LENGTH], reciprocal = 1.0f / magnitude;
+        FOR_EACH_VALUE values[i] *= reciprocal;
+        float squared_norm = compute_dot_product(values, values);
+        float factor = 8.0f / spacing / sqrtf(squared_norm);
+        FOR_EACH_VALUE {
+            int32_t level = (int32_t)(values[i] * factor + center);
+            levels[i] = Py_MIN(Py_MAX(level, 0), (1 << bits) - 1);
+            rounded[i] = (float)levels[i] + (0.5f - center);
+        }
+        /* This scale makes the error orthogonal to the values, so that it does not shrink them. */
+        scale = round_to_bfloat16(squared_norm / compute_dot_product(values, rounded) * magnitude);
+    }
+    unit[0] = (uint8_t)scale, unit[1] = (uint8_t)(scale >> 8);
+#pragma GCC unroll 1
+    for (int j = 0; j < level_bytes; j++) {
+        int32_t byte = 0;
+        for (int k = 0; k < 8 / bits; k++) byte |= levels[j + k * level_bytes] << k * bits;
+        unit[2 + j] = (uint8_t)byte;
+    }
+}
+
+INLINE void add_unit(const uint8_t *restrict unit, float *restrict total, int bits, bool is_first) {
+    const int level_bytes = UNIT_LENGTH * bits / 8;
+    const float offset = bits == 8 ? -127.0f : 0.5f - (float)(1 << (bits - 1));
+    float scale = widen_bfloat16((uint16_t)(unit[0] | unit[1] << 8));
+#pragma GCC unroll 4
+    for (int k = 0; k < 8 / bits; k++, total += level_bytes) {
+#pragma GCC unroll 1
+        for (int j = 0; j < level_bytes; j++) {
+            float value = ((float)(unit[2 + j] >> k * bits & ((1 << bits) - 1)) + offset) * scale;
+            total[j] = is_first ? value : total[j] + value;
+        }
+    }
+}
+
+/* Compiles `call` once for each width, so that its loops have constant bounds. */
+#define SPECIALIZE(call)                             \
+    do {                                             \
+        if (bits == 8) { enum { BITS = 8 }; call; }  \
+        else if (bits == 4) { enum { BITS = 4 }; call; } \
+        else { enum { BITS = 2 }; call; }            \
+    } while (0)
+
+VECTORIZED static float encode_array(const char *source, int format, Py_ssize_t length,
+                                     uint8_t *units, int bits, uint32_t seed) {
+    float signs[UNIT_LENGTH], values[UNIT_LENGTH], padded[UNIT_LENGTH] = {0};
+    int32_t largest = 0;
+    create_signs(seed, signs);
+    for (Py_ssize_t start = 0; start < length; start += UNIT_LENGTH, units += get_unit_bytes(bits)) {
+        const void *input = source + start * ITEM_BYTES[format];
+        if (length - start < UNIT_LENGTH)
+            input = memcpy(padded, input, (size_t)((length - start) * ITEM_BYTES[format]));
+        const uint16_t *halves = input;
+        if (format == FLOAT32) FOR_EACH_VALUE values[i] = ((const float *)input)[i];
+        else if (format == BFLOAT16) FOR_EACH_VALUE values[i] = widen_bfloat16(halves[i]);
+        else FOR_EACH_VALUE values[i] = widen_float16(halves[i]);
+        int32_t magnitude = find_magnitude_bits(values);
+        largest = Py_MAX(largest, magnitude);
+        if (bits < 8) {
+            FOR_EACH_VALUE values[i] *= signs[i] / UNIT_LENGTH;
+            transform_unit(values);
+        }
+        SPECIALIZE(encode_unit(values, units, BITS, mix_bits(seed) + (uint32_t)start));
+    }
+    return get_float((uint32_t)largest);
+}
+
+VECTORIZED static void decode_array(char *destination, int format, Py_ssize_t length,
+                                    const uint8_t *units, int bits, uint32_t seed) {
+    float signs[UNIT_LENGTH];
+    uint16_t halves[UNIT_LENGTH];
+    create_signs(seed, signs);
+    for (Py_ssize_t start = 0; start < length; start += UNIT_LENGTH, units += get_unit_bytes(bits)) {
+        float values[UNIT_LENGTH];
+        SPECIALIZE(add_unit(units, values, BITS, true));
+        if (bits < 8) {
+            transform_unit(values);
+            FOR_EACH_VALUE values[i] *= signs[i];
+        }
+        if (format == BFLOAT16) FOR_EACH_VALUE halves[i] = round_to_bfloat16(values[i]);
+        if (format == FLOAT16)
+            FOR_EACH_VALUE halves[i] = round_to_float16(Py_MIN(Py_MAX(values[i], -65504.f), 65504.f));
+        char *output = destination + start * ITEM_BYTES[format];
+        if (length - start < UNIT_LENGTH)
+            memcpy(output, format == FLOAT32 ? (void *)values : halves,
+                   (size_t)((length - start) * ITEM_BYTES[format]));
+        else if (format == FLOAT32) memcpy(output, values, sizeof values);
+        else memcpy(output, halves, sizeof halves);
+    }
+}
+
+/* The rotation is linear and equal for all operands, so the sum needs none. */
+VECTORIZED static void sum_arrays(const Operands *operands, uint8_t *output, Py_ssize_t byte_count,
+                                  int bits, int divisor) {
+    float factor = 1.0f / (float)divisor;
+    for (Py_ssize_t offset = 0; offset < byte_count; offset += get_unit_bytes(bits)) {
+        float total[UNIT_LENGTH];
+        SPECIALIZE(add_unit((uint8_t *)operands->views[0].buf + offset, total, BITS, true));
+        for (Py_ssize_t k = 1; k < operands->count; k++)
+            SPECIALIZE(add_unit((uint8_t *)operands->views[k].buf + offset, total, BITS, false));
+        FOR_EACH_VALUE total[i] *= factor;
+        SPECIALIZE(encode_unit(total, output + offset, BITS, 0));
+    }
+}
+
+static bool check_arguments(int bits, bool has_equal_lengths) {
+    if (has_equal_lengths && (bits == 2 || bits == 4 || bits == 8)) return true;
+    PyErr_SetString(PyExc_ValueError, "the arrays differ in length, or their format is unknown");
+    return false;
+}
+
+static PyObject *convert_values(PyObject *arguments, bool is_encoding) {
+    Py_buffer values, units;
+    int format, bits;
+    unsigned int seed;
+    float magnitude = 0.0f;
+    const char *types = is_encoding ? "y*iw*iI" : "w*iy*iI";
+    if (!PyArg_ParseTuple(arguments, types, &values, &format, &units, &bits, &seed)) return NULL;
+    Py_ssize_t length = (unsigned)format < FLOAT64 ? values.len / ITEM_BYTES[format] : 0;
+    Py_ssize_t unit_count = (length + UNIT_LENGTH - 1) / UNIT_LENGTH;
+    if (check_arguments(bits, units.len == unit_count * get_unit_bytes(bits))) {
+        PyThreadState *thread = release_gil(values.len);
+        if (is_encoding) magnitude = encode_array(values.buf, format, length, units.buf, bits, seed);
+        else decode_array(values.buf, format, length, units.buf, bits, seed);
+        restore_gil(thread);
+    }
+    PyBuffer_Release(&values);
+    PyBuffer_Release(&units);
+    if (PyErr_Occurred()) return NULL;
+    return is_encoding ? PyFloat_FromDouble(magnitude) : Py_NewRef(Py_None);
+}
+
+static PyObject *encode_values(PyObject *module, PyObject *arguments) {
+    return convert_values(arguments, true);
+}
+
+static PyObject *decode_values(PyObject *module, PyObject *arguments) {
+    return convert_values(arguments, false);
+}
+
+static PyObject *sum_operands(PyObject *module, PyObject *arguments) {
+    PyObject *list;
+    Py_buffer output;
+    Operands operands;
+    int bits, divisor;
+    if (!PyArg_ParseTuple(arguments, "O!w*ii", &PyList_Type, &list, &output, &bits, &divisor))
+        return NULL;
+    if (acquire_operands(list, &operands)) {
+        bool is_valid = output.len % get_unit_bytes(bits) == 0;
+        for (Py_ssize_t k = 0; k < operands.count; k++)
+            is_valid &= operands.formats[k] == bits && operands.views[k].len == output.len;
+        if (check_arguments(bits, is_valid)) {
+            PyThreadState *thread = release_gil(output.len * operands.count * 32 / bits);
+            if (operands.count == 1 && divisor == 1)
+                memcpy(output.buf, operands.views[0].buf, (size_t)output.len);
+            else sum_arrays(&operands, output.buf, output.len, bits, divisor);
+            restore_gil(thread);
+        }
+    }
+    release_operands(&operands);
+    PyBuffer_Release(&output);
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}
+
+static PyMethodDef METHODS[] = {
+    {"encode_values", encode_values, METH_VARARGS, NULL},
+    {"decode_values", decode_values, METH_VARARGS, NULL},
+    {"sum_operands", sum_operands, METH_VARARGS, NULL},
+    {NULL},
+};
+static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, "_quantization", NULL, 0, METHODS};
+
+PyMODINIT_FUNC PyInit__quantization(void) { return PyModuleDef_Init(&MODULE); }
