@@ -107,3 +107,59 @@ At 2,048 x 1, one run each, the first change alone took 10.1 s, 9.3 s of CPU and
   did, with the service at a raised priority.
 - Recording member histories at 2,048 x 1. They wrote 2 to 4 GB, and two of three runs lost groups
   during the restart; the load of the machine is a further possible cause. `--check none` omits them.
+
+## The service's tick
+
+Version 0.3.0 needed 18 ms of service CPU per round at 256 x 8, against 11 in 0.2.0. The guesses were
+work per message that grows with the job, and broadcasts encoded per group. Both were wrong. At
+1,024 x 8, a sampled profile had 27% in `advance`, which visited every group every 40 ms: 17% failure
+detection, and 6% departures, whose properties built tuples of enum members on each call.
+
+A job that only saves steps needs no advance, since an acknowledgement commits by itself. Its tick is now
+0.3 ms per group, at most 0.3 s, and the detector wakes at the first possible suspicion. Any suspect, hold
+or epoch change restores the short tick. With constant tuples, `advance` fell to 4%. The price: a late
+group is noticed up to one tick later, 77 ms at 256 groups and 0.3 s from 1,000. Indexes by deadline
+could save the last 4%, but every writer of a group's state would have to maintain them.
+
+Three alternating pairs, 0.3.0 and then the new code, with direct dispatch of heartbeats and
+acknowledgements and one write per receiver and batch. Those two were not timed alone. The host was
+contended in the first two pairs, whose 2,048 x 8 runs exceeded their time limit.
+
+| Shape | Service CPU per round, ms | p99, ms |
+|---|---|---|
+| 256 x 8, last two pairs | 18 to 17, 16 to 13 | 65 to 47, 38 to 30 |
+| 1,000 x 1 | 49 to 44, 40 to 38, 36 to 28 | 85 to 70, 70 to 57, 55 to 41 |
+| 2,048 x 1 | 114 to 82, 85 to 98, 82 to 70 | 185 to 112, 129 to 141, 105 to 96 |
+| 2,048 x 8, last pair | 238 to 138 | 398 to 267 |
+
+A bare uvloop barrier takes 64 ms with 2,048 connections. At 2,048 x 8 the member processes are 83% busy.
+They spend 56% in socket writes, reads and the event loop, and no function of the group or rank machine
+has over 3%. Native framing would save about 6% by that profile, and was not built.
+
+## Restart time
+
+Half of a restart at 1,000 groups is the interpreter's start, and half is reconnection.
+
+| Finding | Change |
+|---|---|
+| typer builds a pydantic validator per option of every command; `run` alone took 29 ms to import. | Only the requested command is loaded. |
+| Garbage collection took 0.10 of the 0.63 s of CPU between listening and the first commit. | A threshold of 100,000, and frozen imports. |
+| Groups retry every 40 to 150 ms. | The port opens before 0.1 s of imports, which hide that delay. |
+| Writes took 18% of that CPU, several per group in the batch that ends a recovery. | One write per receiver and batch. |
+
+The storm scenario went from 1.22 to 0.80 s on a quiet host; on a contended one its restart takes 1.1 s.
+What remains: 0.12 s for importing typer and pydantic, about 0.15 s of compilation without cached bytecode,
+handshakes (23% of the reconnection), and a linear search in `refute_claims` (4%).
+
+## Launcher traffic
+
+A unit test counted only status messages. A relay that counts packets found two more sources.
+
+| Mbit/s at 2,048 launchers | 256 x 8 | 2,048 x 1 |
+|---|---|---|
+| Each launcher of a rank 0 connects every 10 s to claim the exports; keepalive probes every 5 s | 1.44 | 2.28 |
+| The status names the exporter, and only lower groups claim; probes every 10 s | 0.70 | 0.39 |
+
+Groups of one rank have no rendezvous, so the second column is the gain of the claims alone. Claims on the
+subscription's connection would still have cost about 0.5 Mbit/s, and a backoff would have delayed the
+replacement of a lost exporter.
