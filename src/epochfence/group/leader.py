@@ -24,6 +24,7 @@ from epochfence.protocol.member_settings import MemberSettings
 from epochfence.protocol.rank_messages import Join, RankCommand, RankReply
 from epochfence.protocol.records import Address, HardState, ProgressRecord
 from epochfence.protocol.service_messages import (
+    Directive,
     FromService,
     Heartbeat,
     KeepAlive,
@@ -251,6 +252,8 @@ class Leader:
             answered.set()
             if type(message) is PackedProposal:
                 message = unpack_proposal(message)
+            elif type(message) is Directive and self._context.effects:
+                self._execute_effects()  # No command of an earlier attempt may follow it.
             if isinstance(message, ServiceInfo | RequestVote):
                 self._addresses_changed.set()
             elif self._history and not isinstance(message, Ping):
