@@ -9,7 +9,7 @@ from epochfence.testing.checker import messages
 
 SERVICE = -1
 """Stands for the service in a set of groups."""
-GROUP_TARGET = re.compile(r"(?:group-)?(\d+)")
+GROUP_TARGET = re.compile(r"(?:groups?-)?(\d+)")
 
 
 def get_group(process: messages.Start) -> int:
