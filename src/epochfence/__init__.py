@@ -14,7 +14,7 @@ from epochfence.errors import (
 )
 
 if TYPE_CHECKING:
-    from epochfence.member.replica import GROUP_SUM_KEY, Replica, SavedStep, Step
+    from epochfence.member.replica import GROUP_SUM_KEY, Replica, SavedStep, SparseGradient, Step
 
 __all__ = [
     "GROUP_SUM_KEY",
@@ -25,6 +25,7 @@ __all__ = [
     "ReplayMismatchError",
     "Replica",
     "SavedStep",
+    "SparseGradient",
     "Step",
     "StepRefusedError",
     "StorageError",

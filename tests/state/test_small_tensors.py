@@ -30,7 +30,7 @@ def create_mixed_arrays(seed):
 
 def create_update(buffer, gradients):
     buffer.check_names(gradients)
-    Submission().store_gradients(buffer, buffer.validate_gradients(gradients))
+    Submission().store_gradients(buffer, buffer.validate_gradients(gradients), step=1)
     update = buffer.create_update()
     for output, values in zip(update.segments, buffer.segments, strict=True):
         output[:] = values

@@ -8,6 +8,7 @@ from epochfence.healing.catalog import Catalog
 from epochfence.healing.download import DownloadCancelledError
 from epochfence.healing.fetcher import Fetcher, FetchScope
 from epochfence.healing.history import History
+from epochfence.healing.provisional import count_dense_bytes
 from epochfence.healing.spool import Spool
 from epochfence.state import Manifest, Update
 from epochfence.state.saved_copy import Staging
@@ -76,8 +77,8 @@ class UpdateFeed:
         return (
             self._is_base_complete
             and self._last_manifest is not None
-            and self._last_manifest.byte_count >= MIN_PREFETCH_BYTES
             and self.fetch_seconds >= MIN_PREFETCH_SECONDS
+            and count_dense_bytes(self._last_manifest) >= MIN_PREFETCH_BYTES
         )
 
     def _get_last_fetchable_step(self) -> int:

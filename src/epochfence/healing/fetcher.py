@@ -13,12 +13,13 @@ from epochfence.healing.download import Download, DownloadCancelledError
 from epochfence.healing.exchange import ConnectionPool, Exchange
 from epochfence.healing.messages import TransferTag
 from epochfence.healing.pacing import MIN_BATCH_BYTES, LinkEstimate, RateLimiter
-from epochfence.healing.provisional import create_provisional_manifest
+from epochfence.healing.provisional import count_dense_bytes, create_provisional_manifest
 from epochfence.protocol.records import Address
 from epochfence.state import Manifest, Update
 from epochfence.state.manifest import group_ranges
 from epochfence.state.memory import BufferPool, map_parallel
 from epochfence.state.saved_copy import Staging
+from epochfence.state.sparse import split_specs
 from epochfence.storage import DiskStore, files
 from epochfence.storage.stripe_file import StripeFile
 from epochfence.transport.credentials import Token
@@ -236,7 +237,8 @@ class Fetcher:
 
         `previous` is an earlier update. `find_checksum` returns None until `step` is saved.
         """
-        layout = create_provisional_manifest(step, previous.byte_count, previous.tensors)
+        dense_specs, _ = split_specs(previous.tensors)
+        layout = create_provisional_manifest(step, count_dense_bytes(previous), dense_specs)
         update = Update.from_manifest(layout, self.buffers)
         provisional = Staging(layout, update.chunks)
         publish(provisional)
@@ -264,7 +266,12 @@ class Fetcher:
                     download.adopt_requests(prefetch)
                     download.fetch_chunks(staging)
                 return update, staging
-        return self.fetch_update(checksum, step, scope, publish)
+
+        def reuse_chunks(staging: Staging) -> None:
+            staging.copy_matching_chunks(update.data)
+            publish(staging)
+
+        return self.fetch_update(checksum, step, scope, reuse_chunks)
 
     def close(self) -> None:
         self.transfer = None

@@ -39,7 +39,7 @@ class Healer:
         token: Token,
         rate_limit: float | None,
         environment: dict[str, str],
-        apply_update: Callable[[Update], None],
+        apply_update: Callable[[Update], object],
         run_on_trainer: Callable[[Callable[[], Any]], Future[Any]],
         reply: Callable[[RankReply], None],
         fail: Callable[[BaseException], None],
@@ -110,8 +110,8 @@ class Healer:
         held = self._server.catalog.find_update(checksum) or reduced
 
         def reuse_chunks(staging: Staging) -> None:
-            if held is not None and held.byte_count == staging.manifest.byte_count:
-                staging.copy_matching_chunks(held.chunks)
+            if held is not None:
+                staging.copy_matching_chunks(held.data)
             self._fetched = weakref.ref(staging)
 
         with self._open_fetcher(job_id, epoch, sources) as fetcher:

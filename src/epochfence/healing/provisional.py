@@ -2,6 +2,7 @@
 
 It has no digests and no checksum, so it is requested by step. Its chunks may come from an attempt
 that is aborted later, and count only once they match the manifest in the step's commit record.
+It has the dense tensors only, since the size of the sparse ones is not known in advance.
 """
 
 import weakref
@@ -11,6 +12,8 @@ from functools import cached_property
 
 from epochfence.state import ChunkSet, Manifest, Update, UpdateLink
 from epochfence.state.manifest import DIGEST_BYTES, TensorSpec, choose_chunk_bytes
+from epochfence.state.sparse import split_specs
+from epochfence.state.update import Packing
 
 FinishedSpans = Sequence[tuple[int, int, int, int]]
 """Segment index, first element, element count and checksum. The spans are disjoint."""
@@ -37,6 +40,11 @@ def create_provisional_manifest(
     return ProvisionalManifest(tensors, byte_count, chunk_bytes, digests, link)
 
 
+def count_dense_bytes(manifest: Manifest) -> int:
+    dense_specs, sparse_specs = split_specs(manifest.tensors)
+    return Packing(dense_specs).byte_count if sparse_specs else manifest.byte_count
+
+
 class ReductionOutput:
     """The output of a member's latest all-reduce. Does not keep it in memory."""
 
@@ -45,10 +53,15 @@ class ReductionOutput:
         self._update = weakref.ref(update)
         self._finished_spans = finished_spans
         self._element_count = sum(segment.size for segment in update.segments)
+        self._segment_count = len(update.segments)
         self._chunk_set: ChunkSet | None = None
 
+    def _list_spans(self) -> FinishedSpans:
+        """The bitmap of the sparse rows is not a segment of the update."""
+        return [span for span in self._finished_spans[:] if span[0] < self._segment_count]
+
     def is_running(self) -> bool:
-        finished_count = sum(span[2] for span in self._finished_spans[:])
+        finished_count = sum(span[2] for span in self._list_spans())
         return self._update() is not None and finished_count < self._element_count
 
     def find_finished_chunks(self) -> tuple[ChunkSet, dict[int, memoryview]] | None:
@@ -58,7 +71,7 @@ class ReductionOutput:
         chunk_set = self._chunk_set = self._chunk_set or update.create_chunk_set(self.manifest)
         chunk_bytes = self.manifest.chunk_bytes
         finished_bytes: Counter[int] = Counter()
-        for span in self._finished_spans[:]:
+        for span in self._list_spans():
             part = update.find_byte_range(*span[:3])
             for start in range(part.start - part.start % chunk_bytes, part.stop, chunk_bytes):
                 overlap_bytes = min(part.stop, start + chunk_bytes) - max(part.start, start)

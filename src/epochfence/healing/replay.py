@@ -19,7 +19,7 @@ def replay_batch(
     shard: Shard,
     feed: UpdateFeed,
     history: History,
-    apply_update: Callable[[Update], None],
+    apply_update: Callable[[Update], object],
 ) -> int:
     """Apply consecutive updates, verify the result and return their count.
 

@@ -47,7 +47,7 @@ class Learner:
     token: Token
     rate_limit: float | None
     environment: dict[str, str]
-    apply_update: Callable[[Update], None]
+    apply_update: Callable[[Update], object]
     run_on_trainer: Callable[[Callable[[], Any]], Future[Any]]
     reply: Callable[[RankReply], None]
     fail: Callable[[BaseException], None]

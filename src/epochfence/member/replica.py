@@ -8,8 +8,6 @@ from functools import partial
 from types import MappingProxyType, TracebackType
 from typing import Any, Self, Unpack
 
-import numpy as np
-
 from epochfence.errors import ConfigurationError, MemberReleased, StepRefusedError
 from epochfence.healing import describe_environment
 from epochfence.member.inputs import InputValue, MemberInputs
@@ -25,9 +23,10 @@ from epochfence.protocol.steps import SavedStep, Step
 from epochfence.rank.executor import RankExecutor
 from epochfence.rank.state_worker import Callbacks, State
 from epochfence.state.gradients import Gradients, describe_gradients
+from epochfence.state.sparse import SparseGradient, copy_gradient
 from epochfence.state.update import GROUP_SUM_KEY
 
-__all__ = ["GROUP_SUM_KEY", "Replica", "SavedStep", "Step"]
+__all__ = ["GROUP_SUM_KEY", "Replica", "SavedStep", "SparseGradient", "Step"]
 
 LAST_COMMIT_TIMEOUT_SECONDS = 10.0
 RELEASE_TIMEOUT_SECONDS = 90.0
@@ -262,7 +261,9 @@ class Replica:
             self._wait_for_outcome()
         except StepRefusedError:
             # Yielding the step again would give this rank one more step than its siblings.
-            self._refused_gradients = {name: np.array(value) for name, value in gradients.items()}
+            self._refused_gradients = {
+                name: copy_gradient(value) for name, value in gradients.items()
+            }
             raise
         self._refused_gradients = None
         if not executor.trainer.queue.is_discarded(command):

@@ -1,6 +1,6 @@
 """The work that a RankMachine requests, and the completions that its workers return.
 
-A `gradient`, `update` or `state` is a worker's own object. The machine only passes it on.
+A `gradient`, `rows`, `update` or `state` is a worker's own object. The machine only passes it on.
 """
 
 from typing import Any
@@ -26,7 +26,7 @@ class FetchLayout(Struct, frozen=True):
 
 
 class ReduceGradient(Struct, frozen=True):
-    """Completed by UpdateObtained or ReductionFailed."""
+    """Completed by UpdateObtained or ReductionFailed, or with sparse gradients by RowsSelected."""
 
     request_id: int
     step: int
@@ -38,6 +38,12 @@ class ReduceGradient(Struct, frozen=True):
 
     def find_contributors(self) -> frozenset[int]:
         return frozenset(get_batch_indexes(self.schedule, self.step))
+
+
+class ReduceRows(Struct, frozen=True):
+    """Continues a ReduceGradient, whose request UpdateObtained or ReductionFailed completes."""
+
+    rows: Any
 
 
 class ReleaseGradient(Struct, frozen=True):
@@ -113,7 +119,8 @@ class RestoreState(Struct, frozen=True):
 
 RankEffect = (
     SendReply | FetchLayout | ReduceGradient | DownloadUpdate | ComputeSummand | ApplyUpdate
-    | StoreUpdate | StoreCheckpoint | SaveState | RestoreState | ReleaseGradient | RankCommand
+    | StoreUpdate | StoreCheckpoint | SaveState | RestoreState | ReleaseGradient | ReduceRows
+    | RankCommand
 )  # fmt: skip
 """A command that needs no decision is its own effect."""
 
@@ -143,6 +150,12 @@ class GradientStored(Completion, frozen=True):
 class VerificationEnded(Completion, frozen=True):
     is_intact: bool
     modification: StateModified | None = None
+
+
+class RowsSelected(Completion, frozen=True):
+    """The dense gradients are reduced, and the union of the sparse ones' rows is known."""
+
+    rows: Any
 
 
 class UpdateObtained(Completion, frozen=True):

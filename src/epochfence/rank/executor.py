@@ -171,6 +171,8 @@ class RankExecutor:
                 self.trainer.put_item(effect)
             case work.ReduceGradient():
                 self._updates.start_reduce(effect)
+            case work.ReduceRows():
+                self._updates.reduce_rows(effect.rows)
             case work.ReleaseGradient():
                 self._updates.release_gradient(effect)
             case work.ComputeSummand():

@@ -18,7 +18,12 @@ from epochfence.rank.effects import Completion, RankEffect
 from epochfence.state.manifest import UpdateLink
 
 CompletionT = TypeVar("CompletionT", bound=Completion)
-_UPDATE_COMPLETIONS = (work.UpdateObtained, work.ReductionFailed, work.SummandComputed)
+_UPDATE_COMPLETIONS = (
+    work.RowsSelected,
+    work.UpdateObtained,
+    work.ReductionFailed,
+    work.SummandComputed,
+)
 _BACKGROUND_COMPLETIONS = frozenset((work.UpdateStored, work.SummandComputed))
 _APPLY_COMPLETIONS = (work.StateHashed, work.UpdateStored)
 
@@ -126,7 +131,7 @@ class RankMachine:
     def _enter_epoch(self, command: ranks.EnterEpoch) -> None:
         self.epoch, self.head = command, command.value
         self._effects.append(command)
-        self._supersede_requests(work.LayoutObtained)
+        self._supersede_requests(work.LayoutObtained, work.RowsSelected)
         if command.gradient_layout and not self._has_layout:
             self._effects.append(work.FetchLayout(command.epoch, command.gradient_layout))
             self._await_completion(work.LayoutObtained, command.epoch, self._adopt_layout)
@@ -213,6 +218,10 @@ class RankMachine:
         handler = self._start_summand if self._has_summand else self._hold_update
         self._await_completion(work.UpdateObtained, command.request_id, handler)
         self._await_completion(work.ReductionFailed, command.request_id, report_failure)
+        self._await_completion(work.RowsSelected, command.request_id, self._reduce_rows)
+
+    def _reduce_rows(self, selected: work.RowsSelected) -> None:
+        self._effects.append(work.ReduceRows(selected.rows))
 
     def _start_download(self, command: ranks.FetchUpdate) -> None:
         self._forget_update()

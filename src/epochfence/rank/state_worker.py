@@ -18,6 +18,8 @@ from epochfence.state import Manifest, Shard, Update, UpdateLink
 from epochfence.state.gradients import Gradients, describe_gradients
 from epochfence.state.guard import StateGuard
 from epochfence.state.memory import Array
+from epochfence.state.saved_copy import RowChanges
+from epochfence.state.sparse import ChangedRows
 
 State = MutableMapping[str, Array]
 
@@ -63,16 +65,18 @@ class StateWorker:
     def verify_state(self, request_id: int) -> None:
         self._complete(work.VerificationEnded(request_id, *self.guard.verify_state()))
 
-    def call_apply_update(self, update: Update, link: UpdateLink) -> None:
+    def call_apply_update(self, update: Update, link: UpdateLink) -> object:
         with self.guard.allow_writes():
-            self._callbacks.apply_update(self._state, update.create_apply_argument(link), link.step)
+            gradients = update.create_apply_argument(link)
+            result = self._callbacks.apply_update(self._state, gradients, link.step)
             self._shard.check_bindings()
+        return result
 
     def _apply_step(self, effect: work.ApplyUpdate) -> None:
         held: HeldUpdate = effect.update
         link, request_id = held.get_link(effect.link), effect.request_id
         start_time = time.monotonic()
-        self.call_apply_update(held.update, link)
+        result = self.call_apply_update(held.update, link)
         apply_seconds = time.monotonic() - start_time
         # Hashed later, they could include a write of the loop that no replay repeats.
         exposed_digests = self._shard.hash_exposed_chunks()
@@ -86,6 +90,9 @@ class StateWorker:
 
         def hash_state() -> None:
             manifest = self._shard.compute_manifest(exposed_digests)
+            if isinstance(result, ChangedRows):
+                changes = RowChanges(link.base_checksum, manifest.checksum, result.rows)
+                self._shard.record_row_changes(changes)
             self._complete(work.StateHashed(request_id, manifest.checksum, manifest, apply_seconds))
 
         # Started earlier, the write would take memory bandwidth from the critical path.

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from typing import Any
 
 import numpy as np
 
@@ -10,12 +11,15 @@ from epochfence.errors import ConfigurationError
 from epochfence.rank.outliers import MOMENT_COUNT, compute_moments
 from epochfence.state.gradients import GradientBuffer, Gradients
 from epochfence.state.memory import Array
+from epochfence.state.sparse import SparseGradient, copy_gradient
 
 
 @dataclass
 class GradientProgress(InputProgress):
     moments: Array = field(default_factory=lambda: np.zeros(MOMENT_COUNT))
     """The input of the last block."""
+    sparse: dict[str, SparseGradient] = field(default_factory=dict)
+    """The input of the second all-reduce."""
     magnitude: float = 0.0
     may_be_outlier: bool = False
 
@@ -32,7 +36,7 @@ class Submission:
         self.is_started = False
         self._names: set[str] = set()
         self._unhashed_names: list[str] = []
-        self.pending: dict[str, Array] = {}
+        self.pending: dict[str, Any] = {}
         """Copies of parts that came while the buffer held the previous step's gradient."""
 
     @property
@@ -50,9 +54,9 @@ class Submission:
 
     def defer_gradients(self, gradients: Gradients) -> None:
         self.names.update(gradients)
-        self.pending.update((name, np.array(value)) for name, value in gradients.items())
+        self.pending.update((name, copy_gradient(value)) for name, value in gradients.items())
 
-    def store_gradients(self, buffer: GradientBuffer, arrays: dict[str, Array], step: int) -> None:
+    def store_gradients(self, buffer: GradientBuffer, arrays: dict[str, Any], step: int) -> None:
         """Copy validated `arrays`, and offer them to the all-reduce."""
         self._unhashed_names.extend(arrays)
         self.is_started = True
@@ -62,4 +66,5 @@ class Submission:
         self.is_finite = stored is not None
         if stored and stored.ranges:
             self.progress.magnitude = max(self.progress.magnitude, stored.magnitude)
+            self.progress.sparse.update(stored.sparse)
             self.progress.add_ranges(stored.ranges)

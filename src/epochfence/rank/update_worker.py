@@ -4,6 +4,7 @@ import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 
@@ -14,11 +15,13 @@ from epochfence.healing.catalog import Catalog
 from epochfence.protocol.rank_messages import Compute, EnterEpoch
 from epochfence.rank import effects as work
 from epochfence.rank.outliers import MOMENT_COUNT, find_outlier
+from epochfence.rank.row_reduction import ROW_PHASE, RowReduction
 from epochfence.rank.submission import Submission
 from epochfence.rank.threads import RankThreads
 from epochfence.state import GradientBuffer, Manifest, Update, UpdateLink
 from epochfence.state.encodings import FLOAT64_ENCODING
 from epochfence.state.gradients import Gradients
+from epochfence.state.sparse_buffer import BITMAP_ENCODING
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,8 +60,8 @@ class UpdateWorker:
         self._describe_layout = describe_layout
         self._submission = (0, Submission())
         """That of the latest computation, with its request."""
-        self._output: Update | None = None
-        """Of the last all-reduce, finished or not."""
+        self._outputs: list[Update] = []
+        """Of each all-reduce of the last attempt, finished or not. Learners prefetch the first."""
         self._reduced_step: int | None = None
         self._download_cancelled = threading.Event()
         self._epoch_ended = threading.Event()
@@ -134,12 +137,10 @@ class UpdateWorker:
         gradients = self._gradients
         assert gradients is not None
         # Without a reference to the last update, the next one reuses its buffer.
-        self._output = None
+        self._outputs = []
         self._catalog.release_updates()
-        update = self._output = gradients.create_update(
-            effect.step, is_retry=effect.step == self._reduced_step
-        )
-        self._reduced_step = effect.step
+        update = gradients.create_update(effect.step, is_retry=effect.step == self._reduced_step)
+        self._outputs, self._reduced_step = [update], effect.step
         inputs, contributors = effect.gradient, effect.find_contributors()
         segments = [
             Segment(encoding, gradients.segments[index] if inputs else None, output, tensor_ends)
@@ -154,6 +155,11 @@ class UpdateWorker:
             inputs.update_moments()  # The gradient may have been released already.
         segments.append(Segment(FLOAT64_ENCODING, moments, means))
         update.segments.append(segments[-1].output)
+        bitmap = gradients.sparse.bitmap
+        union = np.empty_like(bitmap)
+        if gradients.sparse.slots:
+            assert len(segments) == gradients.bitmap_segment
+            segments.append(Segment(BITMAP_ENCODING, bitmap if inputs else None, union))
         future = self._collective.start_reduce(
             effect.step,
             effect.attempt,
@@ -164,27 +170,69 @@ class UpdateWorker:
         )
         spans = self._collective.finished_spans
         self._catalog.publish_reduction(effect.step, update, spans)
-        # The collective keeps the callback until the next start, so it must release the update.
-        outputs = [HeldUpdate(update, spans)]
 
-        def finish_reduce(_: Future[None]) -> None:
-            held = outputs.pop()
-            if future.cancelled():
-                return
-            if error := future.exception():
-                assert isinstance(error, CollectiveError)
-                self._complete(work.ReductionFailed(effect.request_id, error.peers, error.reason))
-            elif (magnitude := find_outlier(means, len(contributors))) is None:
-                self._complete(work.UpdateObtained(effect.request_id, held))
+        def finish_reduce() -> None:
+            if (magnitude := find_outlier(means, len(contributors))) is None:
+                if gradients.sparse.slots:
+                    self._threads.run_in_pool(select_rows)
+                else:
+                    self._complete(
+                        work.UpdateObtained(effect.request_id, HeldUpdate(update, spans))
+                    )
             elif moments[1] > magnitude / 2:  # The others wait for this group's rejection.
                 reason = f"the gradient's largest value is {magnitude:g}"
                 self._complete(work.ReductionFailed(effect.request_id, (), reason, is_outlier=True))
 
-        future.add_done_callback(finish_reduce)
+        def select_rows() -> None:
+            rows = RowReduction(effect, gradients, update, spans, union)
+            self._complete(work.RowsSelected(effect.request_id, rows))
+
+        self._await_reduction(future, effect.request_id, finish_reduce)
+
+    def reduce_rows(self, rows: RowReduction) -> None:
+        effect = rows.effect
+        self._outputs.append(rows.update)
+
+        def finish_reduce(spans: Sequence[ResultSpan]) -> None:
+            held = HeldUpdate(rows.update, rows.join_spans(spans))
+            self._complete(work.UpdateObtained(effect.request_id, held))
+
+        if not rows.segments:
+            finish_reduce(())
+            return
+        future = self._collective.start_reduce(
+            effect.step,
+            effect.attempt,
+            rows.segments,
+            effect.find_contributors(),
+            rows.layout_digest,
+            phase=ROW_PHASE,
+        )
+        on_success = partial(finish_reduce, self._collective.finished_spans)
+        self._await_reduction(future, effect.request_id, on_success)
+
+    def _await_reduction(
+        self, future: Future[None], request_id: int, on_success: Callable[[], None]
+    ) -> None:
+        # The collective keeps the callback until the next start, so it must release the update.
+        callbacks = [on_success]
+
+        def finish_future(_: Future[None]) -> None:
+            callback = callbacks.pop()
+            if future.cancelled():
+                return
+            if error := future.exception():
+                assert isinstance(error, CollectiveError)
+                self._complete(work.ReductionFailed(request_id, error.peers, error.reason))
+            else:
+                callback()
+
+        future.add_done_callback(finish_future)
 
     def start_download(self, effect: work.DownloadUpdate) -> None:
         self.cancel_update()
-        epoch, cancelled, reduced = self._epoch, self._download_cancelled, self._output
+        epoch, cancelled = self._epoch, self._download_cancelled
+        reduced = self._outputs[-1] if self._outputs else None
 
         def download_update() -> None:
             request = (effect.checksum, epoch.job_id, epoch.epoch, effect.sources)
@@ -200,7 +248,7 @@ class UpdateWorker:
 
     def release_memory(self) -> None:
         """A heal's updates take the memory of this rank's own gradient and update."""
-        self._output = None
+        self._outputs = []
         self._catalog.release_updates()
         if self._gradients is not None:
             self._threads.run_on_trainer(self._gradients.release_memory)

@@ -6,7 +6,7 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from functools import cache
 from itertools import groupby
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -25,9 +25,12 @@ from epochfence.state.quantization import (
     create_quantized_spec,
     parse_mean_dtype,
 )
+from epochfence.state.sparse import SPARSE_DTYPE, SparseGradient, split_specs
+from epochfence.state.sparse_buffer import SparseBuffer, validate_sparse_gradient
 from epochfence.state.update import Packing, Update
 
-Gradients = Mapping[str, Array]
+Gradients = Mapping[str, Any]
+"""Each value is an array or a SparseGradient."""
 BLOCK_BYTES = 4 << 20
 """A block is copied and then range-checked while it is in the cache."""
 MIN_PARALLEL_PIECE_BYTES = 256 << 10
@@ -54,6 +57,8 @@ class StoredGradients(NamedTuple):
     ranges: list[ElementRange]
     magnitude: float
     """The largest absolute value."""
+    sparse: dict[str, SparseGradient]
+    """Coalesced copies, which nothing overwrites."""
 
 
 @cache
@@ -84,13 +89,18 @@ def describe_gradients(
 
     It lists the submitted tensors, and then their means. The mean of a 16-bit gradient in
     `rounded_means` keeps that dtype. `compression` applies to the large tensors of `compressible`,
-    or to all large ones.
+    or to all large ones. Each sparse tensor follows with its shape, a submitted row and a mean row.
     """
     if not isinstance(gradients, Mapping) or not all(isinstance(key, str) for key in gradients):
         raise ConfigurationError("gradients must be a mapping from str to numpy.ndarray")
     submitted, means = [], []
+    sparse_specs: list[TensorSpec] = []
     for name in sorted(gradients):
-        array = np.asarray(gradients[name])
+        value = gradients[name]
+        sparse = (
+            validate_sparse_gradient(name, value) if isinstance(value, SparseGradient) else None
+        )
+        array = sparse.values if sparse else np.asarray(value)
         dtype, mean_dtype = _describe_dtype(array.dtype)
         if mean_dtype is None:
             raise ConfigurationError(
@@ -98,8 +108,14 @@ def describe_gradients(
             )
         if dtype in _HALF_DTYPES and name in rounded_means:
             mean_dtype = dtype
-        submitted.append(TensorSpec(name, dtype, array.shape, array.itemsize))
-        means.append(TensorSpec(name, mean_dtype, array.shape, np.dtype(mean_dtype).itemsize))
+        shape = sparse.shape[1:] if sparse else array.shape
+        spec = TensorSpec(name, dtype, shape, array.itemsize)
+        mean = TensorSpec(name, mean_dtype, shape, np.dtype(mean_dtype).itemsize)
+        if sparse:
+            sparse_specs += (TensorSpec(name, SPARSE_DTYPE, sparse.shape, 0), spec, mean)
+            continue
+        submitted.append(spec)
+        means.append(mean)
         if (
             compression
             and array.size > MAX_EXACT_ELEMENT_COUNT
@@ -107,7 +123,12 @@ def describe_gradients(
             and (compressible is None or name in compressible)
         ):
             means[-1] = create_quantized_spec(means[-1], compression)
-    return Manifest((*submitted, *means), 0, choose_chunk_bytes(0, is_update=True), b"")
+    specs = (*submitted, *means, *sparse_specs)
+    return Manifest(specs, 0, choose_chunk_bytes(0, is_update=True), b"")
+
+
+def _format_layout(is_sparse: bool, dtype: Dtype, shape: tuple[int, ...]) -> str:
+    return f"{'sparse ' * is_sparse}{dtype}{list(shape)}"
 
 
 def _get_packing_order(specs: tuple[TensorSpec, TensorSpec]) -> tuple[int, str, str]:
@@ -193,13 +214,14 @@ class GradientBuffer:
         layout = example if isinstance(example, Manifest) else describe_gradients(example)
         self.layout = ChunkSet(layout, {})
         self.layout_digest = layout.checksum
-        count = len(layout.tensors) // 2
-        pairs = sorted(
-            zip(layout.tensors[:count], layout.tensors[count:], strict=True), key=_get_packing_order
-        )
+        specs, sparse_specs = split_specs(layout.tensors)
+        self.sparse = SparseBuffer(sparse_specs, _get_encoding)
+        self._spare_bytes = 0
+        count = len(specs) // 2
+        pairs = sorted(zip(specs[:count], specs[count:], strict=True), key=_get_packing_order)
         self._packing = Packing(tuple(mean for _, mean in pairs), is_shared=True)
         self.byte_count = self._packing.byte_count
-        """Of an update."""
+        """Of an update, without its sparse tensors."""
         self.encodings: list[Encoding] = []
         self.tensor_ends: list[list[int]] = []
         """By segment, the index after each tensor's last element."""
@@ -214,6 +236,8 @@ class GradientBuffer:
                 self._slots[mean.name] = _Slot(elements, mean.shape, dtype, stored_dtype)
             self.encodings.append(encoding)
             self.tensor_ends.append(ends[1:])
+        self.bitmap_segment = len(self.encodings) + 1
+        """In the all-reduce, the bitmap of the sparse rows follows the withheld block."""
         self.release_memory()
 
     def release_memory(self) -> None:
@@ -222,7 +246,7 @@ class GradientBuffer:
         self._plans: dict[tuple[str, ...], _Plan] = {}
         self._last_plan: _Plan | None = None
         self._planned_tensor_count = 0
-        self._pool = BufferPool(max_free_count=1)
+        self._pool, self._sparse_pool = BufferPool(max_free_count=1), BufferPool(max_free_count=1)
 
     def _find_plan(self, names: Collection[str]) -> _Plan | None:
         """Keys that are the last plan's own objects need no hashing."""
@@ -232,28 +256,46 @@ class GradientBuffer:
         return self._plans.get(tuple(names))
 
     def check_names(self, names: Collection[str]) -> None:
-        if len(names) == len(self._slots) and self._find_plan(names):
-            return
-        if missing := self._slots.keys() - names:
+        missing = {name for name in self.sparse.slots if name not in names}
+        if len(names) != len(self._slots) or not self._find_plan(names):
+            missing |= self._slots.keys() - names
+        if missing:
             raise GradientLayoutError(f"gradient {min(missing)!r} is missing")
 
-    def validate_gradients(self, gradients: Gradients) -> dict[str, Array]:
-        """Return `gradients` as arrays. Raises ConfigurationError unless the layout has each."""
+    def _remove_sparse_gradients(self, gradients: dict[str, Any]) -> dict[str, Any]:
+        return {name: gradients.pop(name) for name in self.sparse.slots if name in gradients}
+
+    def _validate_gradient(self, name: str, value: Any) -> Array | SparseGradient:
+        if slot := self._slots.get(name):
+            expected = (False, slot.submitted_dtype, slot.shape)
+        elif sparse_slot := self.sparse.slots.get(name):
+            expected = (True, sparse_slot.submitted_dtype, sparse_slot.tensor.shape)
+        else:
+            raise GradientLayoutError(f"gradient {name!r} was not in the job's first submission")
+        gradient: Array | SparseGradient
+        if isinstance(value, SparseGradient):
+            gradient = validate_sparse_gradient(name, value)
+            actual = (True, gradient.values.dtype, gradient.shape)
+        else:
+            gradient = np.asarray(value)
+            actual = (False, gradient.dtype, gradient.shape)
+        if actual != expected:
+            raise GradientLayoutError(
+                f"gradient {name!r} is {_format_layout(*actual)}, but was "
+                f"{_format_layout(*expected)} in the job's first submission"
+            )
+        return gradient
+
+    def validate_gradients(self, gradients: Gradients) -> dict[str, Any]:
+        """Return `gradients` with arrays. Raises ConfigurationError unless the layout has each."""
         arrays = dict(gradients)
+        unchecked = self._remove_sparse_gradients(arrays)
         plan = self._find_plan(arrays)
-        if plan and _small_tensors.match_arrays(tuple(arrays.values()), plan.shapes, plan.dtypes):
-            return arrays
-        arrays = {name: np.asarray(value) for name, value in arrays.items()}
-        for name, array in arrays.items():
-            if (slot := self._slots.get(name)) is None:
-                raise GradientLayoutError(
-                    f"gradient {name!r} was not in the job's first submission"
-                )
-            if array.shape != slot.shape or array.dtype != slot.submitted_dtype:
-                raise GradientLayoutError(
-                    f"gradient {name!r} is {array.dtype}{list(array.shape)}, but was "
-                    f"{slot.submitted_dtype}{list(slot.shape)} in the job's first submission"
-                )
+        if not (
+            plan and _small_tensors.match_arrays(tuple(arrays.values()), plan.shapes, plan.dtypes)
+        ):
+            unchecked = arrays | unchecked
+        arrays.update((name, self._validate_gradient(name, v)) for name, v in unchecked.items())
         return arrays
 
     def _plan_blocks(self, names: tuple[str, ...]) -> list[_Block]:
@@ -318,6 +360,7 @@ class GradientBuffer:
             allocate_buffer(ends[-1] * encoding.input_dtype.itemsize).view(encoding.input_dtype)
             for encoding, ends in zip(self.encodings, self.tensor_ends, strict=True)
         ]
+        sparse = self._remove_sparse_gradients(arrays := dict(arrays)) if self.sparse.slots else {}
         blocks, values = self._ensure_plan(arrays).blocks, tuple(arrays.values())
 
         def store_block(block: _Block) -> float:
@@ -334,9 +377,12 @@ class GradientBuffer:
         magnitude = max(
             map_parallel(store_block, blocks, byte_count if is_parallel else 0), default=0.0
         )
-        if magnitude == math.inf:
-            return None
-        return StoredGradients([block.elements for block in blocks], magnitude)
+        ranges = [block.elements for block in blocks]
+        for name, gradient in sparse.items():
+            sparse[name], sparse_magnitude = self.sparse.store_gradient(name, gradient)
+            magnitude, bits = max(magnitude, sparse_magnitude), self.sparse.slots[name].bitmap_range
+            ranges.append(ElementRange(self.bitmap_segment, bits.start, bits.stop))
+        return None if magnitude == math.inf else StoredGradients(ranges, magnitude, sparse)
 
     def create_update(self, step: int = 0, *, is_retry: bool = False) -> Update:
         """Return an update with uninitialized segments of the same lengths."""
@@ -344,5 +390,20 @@ class GradientBuffer:
             (encoding.output_dtype, ends[-1])
             for encoding, ends in zip(self.encodings, self.tensor_ends, strict=True)
         ]
-        buffer = self._pool.acquire_buffer(self.byte_count, is_replacement=is_retry)
-        return Update(self._packing, buffer, step, segments)
+        spare_bytes = self._spare_bytes
+        buffer = self._pool.acquire_buffer(self.byte_count + spare_bytes, is_replacement=is_retry)
+        return Update(self._packing, buffer, step, segments, spare_bytes=spare_bytes)
+
+    def append_rows(
+        self, update: Update, bitmap: Array
+    ) -> tuple[Update, dict[str, SparseGradient]]:
+        """Return `update` with the rows of `bitmap`, and those rows, whose values are zero."""
+        indexes = self.sparse.decode_bitmap(bitmap)
+        specs = self.sparse.describe_rows(indexes)
+        update, means = update.append_sparse_tensors(specs, self._sparse_pool)
+        for name, mean in means.items():
+            mean.indexes[:] = indexes[name]
+        # Spare bytes avoid a copy of the dense tensors, which matters if they are the larger part.
+        sparse_bytes = update.byte_count - self.byte_count
+        self._spare_bytes = 2 * sparse_bytes if sparse_bytes < self.byte_count else 0
+        return update, means

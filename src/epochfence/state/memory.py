@@ -40,6 +40,11 @@ def _map_memory(byte_count: int) -> mmap.mmap:
     return mapping
 
 
+def _round_capacity(byte_count: int) -> int:
+    """Round up to four significant bits. Pages that are never written take no memory."""
+    return byte_count + -byte_count % (1 << max(0, byte_count.bit_length() - 4))
+
+
 def allocate_buffer(byte_count: int) -> Array:
     """Return zeroed bytes, on huge pages if `byte_count` is large."""
     if byte_count < MIN_MAPPED_BYTES:
@@ -48,7 +53,10 @@ def allocate_buffer(byte_count: int) -> Array:
 
 
 class BufferPool:
-    """Reuses a buffer once no array or memoryview references it, which avoids page faults."""
+    """Reuses a buffer once no array or memoryview references it, which avoids page faults.
+
+    It also serves a similar size, since updates with sparse gradients differ from step to step.
+    """
 
     def __init__(self, max_free_count: int) -> None:
         self._max_free_count = max_free_count
@@ -58,7 +66,7 @@ class BufferPool:
         """The free mappings and those in use."""
 
     def _create_mapping(self, byte_count: int) -> mmap.mmap:
-        mapping = _map_memory(byte_count)
+        mapping = _map_memory(_round_capacity(byte_count))
         self._mappings.add(mapping)
         return mapping
 
@@ -86,10 +94,10 @@ class BufferPool:
         except IndexError:
             self._replaced_count += is_replacement and bool(self._mappings)
             mapping = self._create_mapping(byte_count)
-        if len(mapping) != byte_count:
+        if not byte_count <= len(mapping) < 2 * byte_count:
             mapping = self._create_mapping(byte_count)
         # numpy makes `buffer` the base of every view that derives from it.
-        buffer = np.frombuffer(mapping, np.uint8)
+        buffer = np.frombuffer(mapping, np.uint8, byte_count)
         weakref.finalize(buffer, self._release_mapping, mapping)
         return buffer
 

@@ -124,16 +124,17 @@ class Staging(ChunkSet):
                 interrupt()
             self._condition.wait_for(lambda: not self._interrupts)
 
-    def copy_matching_chunks(self, candidates: list[memoryview]) -> None:
-        """Take the chunks of another object of this size that match the manifest."""
+    def copy_matching_chunks(self, data: memoryview) -> None:
+        """Take the chunks that match the manifest from `data`, the bytes of a similar object."""
+        candidates = split_chunks(data[: self.manifest.byte_count], self.manifest.chunk_bytes)
 
         def copy_chunk(index: int) -> None:
-            target = self.targets[index]
-            copy_memory(target, candidates[index])
-            if self.manifest.verify_chunk(index, target):
-                self.chunks[index] = target
+            if len(target := self.targets[index]) == len(candidates[index]):
+                copy_memory(target, candidates[index])
+                if self.manifest.verify_chunk(index, target):
+                    self.chunks[index] = target
 
-        map_parallel(copy_chunk, range(len(self.targets)), self.manifest.byte_count)
+        map_parallel(copy_chunk, range(len(candidates)), len(data))
 
     def discard_corrupt_chunks(self) -> int:
         """Verify `chunks` again, and return how many were discarded."""

@@ -5,7 +5,7 @@ first has no bytes and gives the full shape. See journal/sparse-gradients.md.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 import numpy as np
@@ -37,6 +37,16 @@ class SparseGradient:
         dense = np.zeros(self.shape, self.values.dtype)
         np.add.at(dense, self.indexes, self.values)
         return dense
+
+
+@dataclass(frozen=True, slots=True)
+class ChangedRows:
+    """A result of `apply_update`: of each state tensor in `rows`, it wrote those rows only.
+
+    It is not public, since a wrong one corrupts the saved copy. No checksum depends on it.
+    """
+
+    rows: Mapping[str, Array]
 
 
 def copy_gradient(gradient: Array | SparseGradient) -> Array | SparseGradient:

@@ -133,8 +133,10 @@ class SparseBuffer:
         encoding, elements = self.slots[name].encoding, None
         if stored is not None:
             rows = stored.values
-            if len(rows) < len(mean.values):
+            if not np.array_equal(stored.indexes, mean.indexes):
+                positions = np.searchsorted(mean.indexes, stored.indexes)
+                assert np.array_equal(mean.indexes[positions], stored.indexes), "a row was lost"
                 rows = np.zeros(mean.values.shape, rows.dtype)
-                rows[np.searchsorted(mean.indexes, stored.indexes)] = stored.values
+                rows[positions] = stored.values
             elements = rows.reshape(-1).view(encoding.input_dtype)
         return encoding, elements, mean.values.reshape(-1).view(encoding.output_dtype)

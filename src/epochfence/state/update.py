@@ -23,6 +23,7 @@ from epochfence.state.manifest import (
 )
 from epochfence.state.memory import Array, BufferPool, map_parallel
 from epochfence.state.quantization import UNIT_LENGTH, count_items, parse_mean_dtype
+from epochfence.state.sparse import SparseGradient, SparsePacking, Specs, split_specs
 
 GROUP_SUM_KEY = "epochfence.group_sum"
 DECODE_TASK_UNITS = 1 << 15
@@ -105,11 +106,21 @@ class Update:
     """The mean gradient of one step. `segments` must not change after `seal_chunks`."""
 
     def __init__(
-        self, packing: Packing, buffer: Array, step: int, segments: Sequence[tuple[Dtype, int]] = ()
+        self,
+        packing: Packing,
+        buffer: Array,
+        step: int,
+        segments: Sequence[tuple[Dtype, int]] = (),
+        sparse_specs: Specs = (),
+        spare_bytes: int = 0,
     ) -> None:
-        """`segments` has the dtype and the length of each output of an all-reduce."""
+        """`segments` has the dtype and the length of each output of an all-reduce.
+
+        The last `spare_bytes` of `buffer` are reserved for `append_sparse_tensors`.
+        """
         self._packing, self._step = packing, step
-        self._buffer = buffer
+        self._allocation, self._buffer = buffer, buffer[: len(buffer) - spare_bytes]
+        self._sparse = SparsePacking(sparse_specs, packing.byte_count)
         self._manifest: Manifest | None = None
         self._decoded: dict[str, Array] = {}
         self._offsets = [0, *accumulate(dtype.itemsize * length for dtype, length in segments)]
@@ -117,20 +128,38 @@ class Update:
             buffer[start : start + dtype.itemsize * length].view(dtype)
             for start, (dtype, length) in zip(self._offsets, segments, strict=False)
         ]
-        self.byte_count = len(buffer)
+        self.byte_count = len(self._buffer)
 
     @classmethod
     def from_manifest(cls, manifest: Manifest, pool: BufferPool) -> "Update":
         """Return a sealed update whose `chunks` the caller fills."""
         assert manifest.link is not None
         buffer = pool.acquire_buffer(manifest.byte_count)
-        update = cls(Packing(manifest.tensors), buffer, manifest.link.step)
+        dense_specs, sparse_specs = split_specs(manifest.tensors)
+        update = cls(Packing(dense_specs), buffer, manifest.link.step, (), sparse_specs)
         update._manifest = manifest
         return update
 
+    def append_sparse_tensors(
+        self, specs: Specs, pool: BufferPool
+    ) -> tuple["Update", dict[str, SparseGradient]]:
+        """Return this finished update followed by zeroed tensors, and writable views of those.
+
+        The two updates share memory if the spare bytes suffice.
+        """
+        buffer, byte_count = self._allocation, SparsePacking(specs, self.byte_count).end_offset
+        if len(buffer) < byte_count:
+            buffer = pool.acquire_buffer(byte_count)
+            buffer[: self.byte_count] = self._buffer
+        buffer[self.byte_count : byte_count] = 0
+        layouts = [(each.dtype, len(each)) for each in self.segments[: len(self._offsets) - 1]]
+        update = Update(self._packing, buffer, self._step, layouts, specs, len(buffer) - byte_count)
+        update.segments += self.segments[len(layouts) :]
+        return update, update._sparse.create_views(buffer)
+
     def replace_manifest(self, manifest: Manifest) -> None:
         """Adopt a manifest of the same tensors. The caller verifies `chunks` against it."""
-        assert manifest.tensors == self._packing.tensors
+        assert manifest.tensors == self._packing.tensors + self._sparse.specs
         self._manifest = manifest
 
     def find_byte_range(self, segment_index: int, start: int, count: int) -> range:
@@ -151,24 +180,35 @@ class Update:
         return self.manifest.link
 
     @cached_property
-    def _exact_tensors(self) -> dict[str, Array]:
+    def _read_only_buffer(self) -> Array:
         read_only = self._buffer.view()
         read_only.flags.writeable = False
-        return self._packing.create_views(read_only)
+        return read_only
 
-    def _add_decoded_tensors(self, exact: dict[str, Array]) -> dict[str, Array]:
-        decoded = self._decoded or self._packing.decode_tensors(self._buffer, self._step)
+    @cached_property
+    def _exact_tensors(self) -> dict[str, Array]:
+        return self._packing.create_views(self._read_only_buffer)
+
+    def _add_encoded_tensors(self, exact: dict[str, Array]) -> dict[str, Any]:
+        """Add the quantized tensors and the sparse ones."""
+        dense_bytes = self._buffer[: self._packing.byte_count]
+        decoded = self._decoded or self._packing.decode_tensors(dense_bytes, self._step)
         self._decoded = decoded
-        return dict(sorted((exact | decoded).items())) if decoded else exact
+        others = decoded | self._sparse.create_views(self._read_only_buffer)
+        return dict(sorted((exact | others).items())) if others else exact
 
     @property
-    def gradients(self) -> dict[str, Array]:
-        """Read-only arrays, in the order of their names."""
-        return self._add_decoded_tensors(self._exact_tensors)
+    def gradients(self) -> dict[str, Any]:
+        """Read-only arrays and sparse gradients, in the order of their names."""
+        return self._add_encoded_tensors(self._exact_tensors)
+
+    @property
+    def data(self) -> memoryview:
+        return self._buffer.data
 
     @cached_property
     def chunks(self) -> list[memoryview]:
-        return split_chunks(self._buffer.data, choose_chunk_bytes(self.byte_count, is_update=True))
+        return split_chunks(self.data, choose_chunk_bytes(self.byte_count, is_update=True))
 
     @cached_property
     def chunk_set(self) -> ChunkSet:
@@ -180,15 +220,16 @@ class Update:
 
         They do not keep the buffer from its pool, so a slow upload forces no second allocation.
         """
-        memory: Any = self._buffer if self._buffer.base is None else self._buffer.base
-        chunks = dict(enumerate(split_chunks(memoryview(memory), manifest.chunk_bytes)))
+        memory: Any = self._allocation if self._allocation.base is None else self._allocation.base
+        data = memoryview(memory)[: self.byte_count]
+        chunks = dict(enumerate(split_chunks(data, manifest.chunk_bytes)))
         weakref.finalize(self, chunks.clear)
         return ChunkSet(manifest, chunks)
 
-    def create_apply_argument(self, link: UpdateLink) -> dict[str, Array]:
+    def create_apply_argument(self, link: UpdateLink) -> dict[str, Any]:
         """Return the `gradients` argument of `apply_update`."""
         exact = self._packing.load_reusable_views(self._buffer) or dict(self._exact_tensors)
-        gradients = self._add_decoded_tensors(exact)
+        gradients = self._add_encoded_tensors(exact)
         self._decoded = {}  # The update is retained for learners, who need only its bytes.
         if link.group_sum is not None:
             gradients[GROUP_SUM_KEY] = np.array(link.group_sum)
@@ -211,6 +252,6 @@ class Update:
             )
         chunk_bytes = choose_chunk_bytes(self.byte_count, is_update=True)
         digests = compute_digests(self.chunks)
-        tensors = self._packing.tensors
+        tensors = self._packing.tensors + self._sparse.specs
         self._manifest = Manifest(tensors, self.byte_count, chunk_bytes, digests, link)
         return self._manifest

@@ -1,0 +1,43 @@
+"""The second all-reduce of an attempt with sparse gradients, which averages the union's rows."""
+
+from collections.abc import Mapping, Sequence
+
+from xxhash import xxh3_64_hexdigest
+
+from epochfence.collective.reduction import ResultSpan, Segment
+from epochfence.rank.effects import ReduceGradient
+from epochfence.state import GradientBuffer, Update
+from epochfence.state.memory import Array
+from epochfence.state.sparse import SparseGradient
+
+ROW_PHASE = 1
+
+
+class RowReduction:
+    def __init__(
+        self,
+        effect: ReduceGradient,
+        gradients: GradientBuffer,
+        dense_update: Update,
+        dense_spans: Sequence[ResultSpan],
+        union_bitmap: Array,
+    ) -> None:
+        """The last three arguments are the results of the first all-reduce of `effect`."""
+        self.effect = effect
+        # A member whose bitmap has changed since its receipt would add its rows to other ones.
+        self.layout_digest = f"{gradients.layout_digest} {xxh3_64_hexdigest(union_bitmap.data)}"
+        self.update, means = gradients.append_rows(dense_update, union_bitmap)
+        stored: Mapping[str, SparseGradient] = effect.gradient.sparse if effect.gradient else {}
+        self.segments = [
+            Segment(*gradients.sparse.create_segment(name, stored.get(name), mean))
+            for name, mean in means.items()
+            if mean.values.size
+        ]
+        self._first_index = len(self.update.segments)
+        self._dense_spans = [s for s in dense_spans if s.output_index < self._first_index]
+        self.update.segments += [segment.output for segment in self.segments]
+
+    def join_spans(self, row_spans: Sequence[ResultSpan]) -> list[ResultSpan]:
+        """Return the results of both all-reduces, with the indexes of `update.segments`."""
+        shifted = (s._replace(output_index=self._first_index + s.output_index) for s in row_spans)
+        return [*self._dense_spans, *shifted]
