@@ -10,6 +10,7 @@ from torch import nn
 from epochfence import GROUP_SUM_KEY
 from epochfence.state import GradientBuffer, Shard
 from epochfence.state.layout import Layout
+from epochfence.state.saved_copy import RowChanges
 from epochfence.torch.square_root import ExactSquareRoots
 from epochfence.torch.training_state import TrainingState
 
@@ -46,19 +47,28 @@ class LocalMember:
         contribution = self.state.collect_contribution()
         assert self.get_checksum() == checksum, "the state changed outside apply_update"
         buffer = GradientBuffer(contribution)
-        assert buffer.store_gradients(contribution), "the contribution is not finite"
+        stored = buffer.store_gradients(buffer.validate_gradients(contribution))
+        assert stored, "the contribution is not finite"
+        buffer.stored_rows = stored.sparse
         return buffer
 
     def apply_mean(self, *buffers: GradientBuffer) -> None:
         update = buffers[0].create_update()
         for index, segment in enumerate(update.segments):
             segment[...] = sum(buffer.segments[index] for buffer in buffers) / len(buffers)
-        content = [segment.tobytes() for segment in update.segments]
+        union = np.bitwise_or.reduce([buffer.sparse.bitmap for buffer in buffers])
+        update, means = buffers[0].append_rows(update, union)
+        for name, mean in means.items():
+            segments = [b.sparse.create_segment(name, b.stored_rows[name], mean) for b in buffers]
+            encodings, inputs, outputs = zip(*segments, strict=True)
+            encodings[0].sum_operands(inputs, outputs[0], len(buffers))
+        content, base_checksum = bytes(update.data), self.get_checksum()
         squared_norm = self.state.gradients.compute_squared_norm(update.gradients)
-        self.state.apply_update(
+        changed = self.state.apply_update(
             None, {**update.gradients, GROUP_SUM_KEY: np.array(squared_norm)}, 1
         )
-        assert [segment.tobytes() for segment in update.segments] == content, "the update changed"
+        assert update.data == content, "the update changed"
+        self.shard.record_row_changes(RowChanges(base_checksum, self.get_checksum(), changed.rows))
 
     def run_step(self, backward: Callable[[nn.Module], object]) -> None:
         self.apply_mean(self.compute_gradients(backward))

@@ -18,14 +18,14 @@ from epochfence.torch.determinism import is_thread_invariant
 from epochfence.torch.optimizer_probe import probe_state
 from epochfence.torch.training_state import TrainingState
 
-REFUSED_NAMES = {"LBFGS", "SparseAdam"}
+EXCLUDED_NAMES = {"LBFGS", "SparseAdam"}  # The first is refused, the second in test_sparse.py.
 OPTIMIZER_NAMES = sorted(
     name
     for name, value in vars(optim).items()
     if inspect.isclass(value) and issubclass(value, optim.Optimizer) and name != "Optimizer"
 )
 OPTIMIZER_CASES = [
-    *((name, {}) for name in OPTIMIZER_NAMES if name not in REFUSED_NAMES),
+    *((name, {}) for name in OPTIMIZER_NAMES if name not in EXCLUDED_NAMES),
     ("SGD", {"momentum": 0.9, "dampening": 0.5}),
     ("SGD", {"momentum": 0.9, "nesterov": True, "foreach": True}),
     ("SGD", {"momentum": 0.9, "weight_decay": 0.1, "nesterov": True}),
@@ -180,7 +180,6 @@ class AttributeOptimizer(optim.SGD):
     ("optimizer_type", "message"),
     [
         (optim.LBFGS, "LBFGS cannot be replayed: .* closure"),
-        (optim.SparseAdam, "SparseAdam cannot be replayed: .* sparse"),
         (AttributeOptimizer, "changes attribute 'step_count'"),
     ],
 )

@@ -16,7 +16,7 @@ from epochfence.torch.unsaved_state import is_user_hook
 
 _ELEMENTWISE_OPTIMIZERS = (
     *(optim.Adadelta, optim.Adagrad, optim.Adam, optim.Adamax, optim.AdamW, optim.ASGD),
-    *(optim.NAdam, optim.RAdam, optim.RMSprop, optim.Rprop, optim.SGD),
+    *(optim.NAdam, optim.RAdam, optim.RMSprop, optim.Rprop, optim.SGD, optim.SparseAdam),
 )
 
 
@@ -46,16 +46,17 @@ def has_step_hooks(optimizer: optim.Optimizer) -> bool:
     return any(is_user_hook(hook) for registry in registries for hook in registry.values())
 
 
-def keeps_gradients_unmodified(optimizer: optim.Optimizer) -> bool:
-    """Return whether a step is known neither to write nor to retain a gradient."""
+def has_original_step(optimizer: optim.Optimizer) -> bool:
+    """Return whether a step runs only the method of the optimizer's class."""
     step: Any = optimizer.step
     if getattr(step, "_wrapped_by_lr_sched", False):
         step = step.__wrapped__
-    return (
-        type(optimizer) in (optim.Adam, optim.AdamW)
-        and getattr(step, "__func__", step) is type(optimizer).step
-        and not has_step_hooks(optimizer)
-    )
+    return getattr(step, "__func__", step) is type(optimizer).step and not has_step_hooks(optimizer)
+
+
+def keeps_gradients_unmodified(optimizer: optim.Optimizer) -> bool:
+    """Return whether a step is known neither to write nor to retain a gradient."""
+    return type(optimizer) in (optim.Adam, optim.AdamW) and has_original_step(optimizer)
 
 
 def use_exact_square_roots(optimizer: optim.Optimizer) -> AbstractContextManager[object]:

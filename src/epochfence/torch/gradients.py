@@ -1,17 +1,19 @@
-"""Moves gradients between the parameters and the core's flat arrays."""
+"""Moves gradients between the parameters and the core's flat arrays and sparse rows."""
 
 import math
 import weakref
-from collections.abc import Mapping
+from collections.abc import Collection
 from itertools import accumulate
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 from torch import Tensor
 
 from epochfence.errors import ConfigurationError
+from epochfence.state.gradients import Gradients
 from epochfence.state.memory import Array, map_parallel
+from epochfence.torch.sparse import ROWS_PREFIX, SparseParameter
 from epochfence.torch.tensors import (
     count_shards,
     get_dense_strides,
@@ -24,6 +26,8 @@ from epochfence.torch.tensors import (
 )
 
 PRESENCE_KEY = "presence"
+DENSITY_KEY = "density"
+"""Per sparse parameter, whether its gradient was dense, as after a use outside its embedding."""
 MAX_PACKED_ELEMENT_COUNT = 1 << 14
 """Up to this size, an extra copy into a shared array is cheaper than an array of its own."""
 ALIGNMENT_ELEMENT_COUNT = 16
@@ -147,12 +151,25 @@ def _sum_squares(values: Array) -> float:
 
 
 class GradientBuckets:
-    def __init__(self, parameters: dict[str, Tensor], group_size: int) -> None:
+    def __init__(
+        self,
+        parameters: dict[str, Tensor],
+        group_size: int,
+        sparse_names: frozenset[str] = frozenset(),
+        masked_names: Collection[str] = (),
+    ) -> None:
+        """The gradients of `sparse_names` travel as rows, those of `masked_names` with a mask."""
         if not parameters:
             raise ConfigurationError("the optimizer has no parameter with requires_grad=True")
         self.parameters = parameters
         members: dict[object, dict[str, Tensor]] = {}
+        self._group_size, self._sparse_names = group_size, sparse_names
+        self._sparse: list[SparseParameter] = []
+        self._other_layouts: dict[frozenset[str], GradientBuckets] = {}
         for name, parameter in parameters.items():
+            if name in sparse_names:
+                self._sparse.append(SparseParameter(name, parameter, has_mask=name in masked_names))
+                continue
             is_packed = get_local_tensor(parameter).numel() <= MAX_PACKED_ELEMENT_COUNT
             key = (parameter.dtype, count_shards(parameter)) if is_packed else name
             members.setdefault(key, {})[name] = parameter
@@ -164,47 +181,82 @@ class GradientBuckets:
         self._parameters = [p for bucket in self.buckets for p in bucket.parameters]
 
     def list_bfloat16_keys(self) -> list[str]:
-        return [b.key for b in self.buckets if b.parameters[0].dtype == torch.bfloat16]
+        keys = [b.key for b in self.buckets if b.parameters[0].dtype == torch.bfloat16]
+        return keys + [each.key for each in self._sparse if each.parameter.dtype == torch.bfloat16]
+
+    def _find_layout(self, update: Gradients) -> "GradientBuckets":
+        """Return the buckets that packed `update`. Before 0.4.0, every gradient was dense."""
+        keys = (
+            [key for key in update if key.startswith(ROWS_PREFIX)] if DENSITY_KEY in update else []
+        )
+        names = frozenset(key.removeprefix(ROWS_PREFIX) for key in keys)
+        if names == self._sparse_names:
+            self._other_layouts = {}  # Their buffers may be as large as the tables.
+            return self
+        layout = self._other_layouts.get(names) or GradientBuckets(
+            self.parameters, self._group_size, names
+        )
+        self._other_layouts = {names: layout}
+        return layout
 
     @torch.no_grad()
-    def collect_gradients(self) -> dict[str, Array]:
+    def collect_gradients(self) -> dict[str, Any]:
         """The result is valid until `assign_gradients`. A gradient of None is sent as zero."""
-        arrays, presence = {}, []
+        arrays: dict[str, Any] = {}
+        presence = []
         reused_addresses: set[int] = set()
         for bucket in self.buckets:
             gradients = [_get_local_gradient(parameter) for parameter in bucket.parameters]
             arrays[bucket.key] = bucket.pack_gradients(gradients, reused_addresses)
             presence += [gradient is not None for gradient in gradients]
+        if self._sparse:
+            gradients = [each.parameter.grad for each in self._sparse]
+            presence += [gradient is not None for gradient in gradients]
+            is_dense = [gradient is not None and not gradient.is_sparse for gradient in gradients]
+            arrays[DENSITY_KEY] = np.array(is_dense, np.float32)
+            for each in self._sparse:
+                arrays |= each.pack_gradient()
         arrays[PRESENCE_KEY] = np.array(presence, np.float32)
         return arrays
 
     def assign_gradients(
-        self, update: Mapping[str, Array], scale: float, *, is_read_only: bool
-    ) -> None:
-        """Set `grad` of every parameter for which at least one contributor had a gradient."""
-        gradients = []
-        for bucket in self.buckets:
+        self, update: Gradients, scale: float, sparse_inputs: Collection[str], *, is_read_only: bool
+    ) -> dict[str, Array]:
+        """Set `grad` of every parameter for which at least one contributor had a gradient.
+
+        Only `sparse_inputs` may get a sparse one. Returns the row indexes of each that did.
+        """
+        layout, gradients, rows = self._find_layout(update), [], {}
+        for bucket in layout.buckets:
             gradients += bucket.unpack_gradients(
                 update[bucket.key], scale, is_read_only=is_read_only
             )
-        presence = update[PRESENCE_KEY].tolist()
-        for parameter, gradient, fraction in zip(
-            self._parameters, gradients, presence, strict=True
-        ):
-            parameter.grad = gradient if fraction else None
+        presence = iter(update[PRESENCE_KEY].tolist())
+        for parameter, gradient in zip(layout._parameters, gradients, strict=True):
+            parameter.grad = gradient if next(presence) else None
+        for index, (each, fraction) in enumerate(zip(layout._sparse, presence, strict=True)):
+            is_dense = bool(update[DENSITY_KEY][index]) or each.name not in sparse_inputs
+            each.parameter.grad = (
+                each.unpack_gradient(update, scale, is_dense=is_dense) if fraction else None
+            )
+            if not is_dense:
+                rows[each.name] = each.get_mean(update).indexes.copy()
+        return rows
 
     def release_submitted(self) -> None:
         """Free the gradients of a step that was not applied, before the next backward pass."""
         for bucket in self.buckets:
             bucket.release_submitted()
 
-    def compute_squared_norm(self, update: Mapping[str, Array]) -> float:
+    def compute_squared_norm(self, update: Gradients) -> float:
         """Return this rank's share of the squared norm. Safe on any thread."""
+        means = [(update[bucket.key], bucket.norm_weight) for bucket in self.buckets]
+        means += [(s.get_mean(update).values.ravel(), 1 / self._group_size) for s in self._sparse]
         tasks = []
-        for bucket in self.buckets:
-            values = update[bucket.key].view(update[bucket.key].real.dtype)
+        for mean, weight in means:
+            values = mean.view(mean.real.dtype)
             tasks += [
-                (values[start : start + NORM_TASK_ELEMENT_COUNT], bucket.norm_weight)
+                (values[start : start + NORM_TASK_ELEMENT_COUNT], weight)
                 for start in range(0, len(values), NORM_TASK_ELEMENT_COUNT)
             ]
         byte_count = sum(values.nbytes for values, _ in tasks)

@@ -39,22 +39,23 @@ def validate_optimizer(optimizer: Optimizer) -> None:
     closure = inspect.signature(type(optimizer).step).parameters.get("closure")
     if closure is not None and closure.default is inspect.Parameter.empty:
         raise create_refusal(optimizer, "its step evaluates the model through a closure")
-    if isinstance(optimizer, torch.optim.SparseAdam):
-        raise create_refusal(optimizer, "it needs sparse gradients, and updates are dense")
 
 
-def probe_state(optimizer: Optimizer, group: dict[str, Any], parameter: Tensor) -> dict[str, Any]:
+def probe_state(
+    optimizer: Optimizer, group: dict[str, Any], parameter: Tensor, *, is_sparse: bool = False
+) -> dict[str, Any]:
     """Return zeros in the layout that the state of `parameter` has after a step.
 
-    Neither `parameter` nor `optimizer` changes.
+    With `is_sparse`, the step has a sparse gradient. Neither `parameter` nor `optimizer` changes.
     """
     existing = optimizer.state.get(parameter, {})
     if not is_elementwise(optimizer) or is_distributed(parameter) or parameter.numel() < 2:
-        state = _run_trial_step(optimizer, group, parameter, existing)
+        state = _run_trial_step(optimizer, group, parameter, existing, is_sparse)
         return {k: v.zero_() if isinstance(v, Tensor) else v for k, v in state.items()}
     # A trial step at full size would take the time of a step, and six times the parameter's memory.
     small = parameter.new_ones(2)
-    state = _run_trial_step(optimizer, group, small, _resize_state(existing, parameter, small))
+    small_state = _resize_state(existing, parameter, small)
+    state = _run_trial_step(optimizer, group, small, small_state, is_sparse)
     return _resize_state(state, small, parameter)
 
 
@@ -69,10 +70,15 @@ def _resize_state(state: dict[str, Any], source: Tensor, target: Tensor) -> dict
 
 
 def _run_trial_step(
-    optimizer: Optimizer, group: dict[str, Any], parameter: Tensor, existing: dict[str, Any]
+    optimizer: Optimizer,
+    group: dict[str, Any],
+    parameter: Tensor,
+    existing: dict[str, Any],
+    is_sparse: bool,
 ) -> dict[str, Any]:
     trial_parameter = torch.ones_like(parameter).requires_grad_()
-    trial_parameter.grad = torch.ones_like(parameter)
+    gradient = torch.ones_like(parameter)
+    trial_parameter.grad = gradient.to_sparse(1) if is_sparse else gradient
     probe = object.__new__(type(optimizer))
     attributes: dict[str, Any] = {
         name: OrderedDict() if name.endswith("_hooks") else value
@@ -100,4 +106,7 @@ def _run_trial_step(
             reason = f"its step changes attribute {name!r}, which is not in state or param_groups"
             raise create_refusal(optimizer, reason)
     state: dict[str, Any] = probe.state[trial_parameter]
+    for key, value in state.items():
+        if isinstance(value, Tensor) and value.is_sparse:
+            raise create_refusal(optimizer, f"state {key!r} is a sparse tensor")
     return state

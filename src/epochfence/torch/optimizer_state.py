@@ -5,6 +5,7 @@ itself, in the parameter's first step with a gradient, and the entry then moves 
 initial values are exact, and a rollback removes entries that did not exist in the saved step.
 """
 
+from collections.abc import Collection
 from dataclasses import dataclass
 from itertools import chain, repeat
 from operator import is_, methodcaller
@@ -61,10 +62,18 @@ class _Entries:
 
 
 class OptimizerState:
-    def __init__(self, optimizer: Optimizer, parameters: dict[str, Tensor]) -> None:
+    def __init__(
+        self,
+        optimizer: Optimizer,
+        parameters: dict[str, Tensor],
+        sparse_names: Collection[str] = (),
+    ) -> None:
+        """The optimizer gets sparse gradients for the parameters `sparse_names`."""
         self._optimizer = optimizer
         self._slots: list[tuple[str, Tensor, dict[str, _Slot]]] = []
         self.arrays: dict[str, Array] = {}
+        self.row_array_names: dict[str, list[str]] = {name: [] for name in parameters}
+        """By parameter, the keys of `arrays` that have its shape."""
         group_by_id = {id(p): group for group in optimizer.param_groups for p in group["params"]}
         templates: dict[object, dict[str, Any]] = {}
         slot_count = 0
@@ -77,9 +86,10 @@ class OptimizerState:
                 parameter.stride(),
                 parameter.dtype,
                 placements,
+                is_sparse := name in sparse_names,
             )
             if is_first := signature not in templates:
-                templates[signature] = probe_state(optimizer, group, parameter)
+                templates[signature] = probe_state(optimizer, group, parameter, is_sparse=is_sparse)
             slots = {}
             for key, template in sorted(templates[signature].items()):
                 tensor = None
@@ -87,6 +97,8 @@ class OptimizerState:
                     validate_tensor(f"optimizer.{name}.{key}", template)
                     tensor = template if is_first else allocate_zeros(template, template.dtype)
                     self.arrays[f"optimizer.{name}.{key}"] = view_as_array(tensor)
+                    if tensor.shape == parameter.shape:
+                        self.row_array_names[name].append(f"optimizer.{name}.{key}")
                 elif type(template) not in _SCALAR_KINDS:
                     reason = f"state {key!r} is a {type(template).__name__}, not a tensor or number"
                     raise create_refusal(optimizer, reason)

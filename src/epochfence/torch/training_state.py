@@ -10,7 +10,9 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from epochfence.errors import ConfigurationError
+from epochfence.state.gradients import Gradients
 from epochfence.state.memory import Array
+from epochfence.state.sparse import ChangedRows
 from epochfence.state.update import GROUP_SUM_KEY
 from epochfence.torch.assignments import ASSIGNMENTS_KEY, read_scalars
 from epochfence.torch.buffers import ModelBuffers
@@ -26,8 +28,9 @@ from epochfence.torch.gradients import GradientBuckets
 from epochfence.torch.hyperparameters import Hyperparameters
 from epochfence.torch.optimizer_probe import validate_optimizer
 from epochfence.torch.optimizer_state import OptimizerState
-from epochfence.torch.parameters import ModelParameters, unwrap_model
+from epochfence.torch.parameters import MODEL_PREFIX, ModelParameters, unwrap_model
 from epochfence.torch.requires_grad import REQUIRES_GRAD_KEY, RequiresGradFlags
+from epochfence.torch.sparse_support import SparseSupport
 from epochfence.torch.unsaved_state import UnsavedStateGuard
 
 CLIPPING_EPSILON = 1e-6
@@ -54,9 +57,10 @@ class TrainingState:
         self._optimized_ids = _list_parameter_ids(optimizer)
         trainable = {name: p for name, p in optimized.items() if p.requires_grad}
         self._frozen = {name: p for name, p in optimized.items() if not p.requires_grad}
-        self.gradients = GradientBuckets(trainable, group_size)
+        sparse = self._sparse = SparseSupport(model, optimizer, trainable)
+        self.gradients = GradientBuckets(trainable, group_size, sparse.names, sparse.masked_names)
         self._hyperparameters = Hyperparameters(optimizer, scheduler)
-        self._optimizer_state = OptimizerState(optimizer, trainable)
+        self._optimizer_state = OptimizerState(optimizer, trainable, sparse.list_sparse_inputs())
         self._is_single_threaded = not is_thread_invariant(optimizer)
         self.arrays: dict[str, Array] = {
             **self.parameters.arrays,
@@ -127,7 +131,7 @@ class TrainingState:
                 "parameter later, add it first, create the Replica and then freeze it"
             )
 
-    def collect_contribution(self) -> dict[str, Array]:
+    def collect_contribution(self) -> dict[str, Any]:
         """Take the gradients from the parameters, and add the step's other changes."""
         self.check_unmodified()
         for name, parameter in self._unowned.items():
@@ -143,13 +147,15 @@ class TrainingState:
                     f"parameter {name!r} has a gradient, but had requires_grad=False when the "
                     "Replica was created; create the Replica first and freeze it afterwards"
                 )
+        for name in sorted(self._sparse.names):
+            self._sparse.check_gradient(name, self._optimized[name].grad)
         contribution = self.gradients.collect_gradients() | self.buffers.collect_changes()
         contribution[ASSIGNMENTS_KEY] = self._hyperparameters.collect_assignments()
         contribution[REQUIRES_GRAD_KEY] = self._flags.pack_flags()
         self.clear_gradients()
         return contribution
 
-    def apply_update(self, _: object, update: Mapping[str, Array], step_index: int) -> None:
+    def apply_update(self, _: object, update: Gradients, step_index: int) -> ChangedRows:
         self._hyperparameters.revert_assignments()
         self._hyperparameters.load_state()
         self._optimizer_state.load_state()
@@ -166,7 +172,13 @@ class TrainingState:
             self.gradient_norm = math.sqrt(update[GROUP_SUM_KEY])
             scale = min(1.0, self._max_grad_norm / (self.gradient_norm + CLIPPING_EPSILON))
         is_read_only = keeps_gradients_unmodified(self._optimizer)
-        self.gradients.assign_gradients(update, scale, is_read_only=is_read_only)
+        inputs = self._sparse.list_sparse_inputs()
+        rows = self.gradients.assign_gradients(update, scale, inputs, is_read_only=is_read_only)
+        changed_rows = {
+            array_name: indexes
+            for name, indexes in (rows if rows and self._sparse.is_row_wise() else {}).items()
+            for array_name in (MODEL_PREFIX + name, *self._optimizer_state.row_array_names[name])
+        }
         self.is_updating = True
         try:
             with isolate_update(step_index, is_single_threaded=self._is_single_threaded):
@@ -187,6 +199,7 @@ class TrainingState:
         self._optimizer_state.store_state()
         self._hyperparameters.store_state()
         self.parameters.record_versions()
+        return ChangedRows(changed_rows)
 
 
 def _list_parameter_ids(optimizer: Optimizer) -> list[list[int]]:
