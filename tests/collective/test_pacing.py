@@ -90,6 +90,15 @@ def test_meter_keeps_the_mean_until_an_operation_does_not_wait_for_the_link():
     assert meter.get_rate() is None
 
 
+def test_low_estimate_rises_during_the_next_operation():
+    meter = ReceiveMeter()
+    for samples in ([1, 2], [2, 1002]):
+        meter.end_operation(is_complete=False)
+        for now, received_bytes in enumerate(samples):
+            meter.add_sample(now, received_bytes)
+    assert meter.get_rate() == 500
+
+
 def test_abort_on_a_slow_link_omits_the_rest_of_a_frame():
     forwarded_sizes = []
 
@@ -120,12 +129,13 @@ def test_abort_on_a_slow_link_omits_the_rest_of_a_frame():
         assert sum(forwarded_sizes) < 1.5 * frame_bytes  # Each direction had started a frame.
 
 
-def test_link_repeats_a_dropped_syn_with_a_new_socket(monkeypatch):
+@pytest.mark.parametrize("backlog", [0, 9], ids=["dropped SYN", "no challenge"])
+def test_link_repeats_a_silent_handshake_with_a_new_socket(monkeypatch, backlog):
     attempts = []
     monkeypatch.setattr(sockets, "register_socket", lambda item: attempts.append(item) or item)
     with (
-        socket.create_server(("127.0.0.1", 0), backlog=0) as listener,
-        socket.create_connection(listener.getsockname()),  # The full queue drops further SYNs.
+        socket.create_server(("127.0.0.1", 0), backlog=backlog) as listener,
+        socket.create_connection(listener.getsockname()),  # It fills a backlog of 0.
     ):
         link = Link(1, Address(*listener.getsockname()), 1)
         link.start_connecting("token", socket.socket.close)

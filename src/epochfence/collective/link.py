@@ -17,8 +17,8 @@ from epochfence.transport.sockets import connect_blocking
 logger = logging.getLogger(__name__)
 MIN_RETRY_SECONDS = 0.01
 MAX_RETRY_SECONDS = 0.5
-FIRST_SYN_TIMEOUT_SECONDS = 0.1
-"""A full queue may drop a SYN, which TCP repeats only after 1 s."""
+FIRST_CHALLENGE_TIMEOUT_SECONDS = 0.1
+"""A full queue may drop a segment of the TCP handshake, which TCP repeats only after 1 s."""
 
 
 class Link:
@@ -42,7 +42,7 @@ class Link:
         """Retry in a new thread until the link is connected or removed."""
 
         def connect_with_backoff() -> None:
-            syn_timeout = FIRST_SYN_TIMEOUT_SECONDS
+            timeout = FIRST_CHALLENGE_TIMEOUT_SECONDS
             while True:
                 self._wakeup.wait(self.retry_seconds)
                 self._wakeup.clear()
@@ -52,12 +52,12 @@ class Link:
                 self.retry_seconds = min(MAX_RETRY_SECONDS, doubled)
                 try:
                     connected = connect_blocking(
-                        self.address, Channel.COLLECTIVE, token, syn_timeout=syn_timeout
+                        self.address, Channel.COLLECTIVE, token, challenge_timeout=timeout
                     )
                 except (OSError, RefusedError) as error:
                     logger.debug("cannot connect to group %d: %r", self.peer, error)
                     if isinstance(error, TimeoutError):
-                        syn_timeout *= 2
+                        timeout *= 2
                 else:
                     on_socket(connected)
                     return

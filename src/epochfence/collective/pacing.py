@@ -4,6 +4,7 @@ Unlimited flows overflow the link's queue, the slowest one holds up every block,
 attempt leaves seconds of data in the socket buffers. See journal/all-reduce-pacing.md.
 """
 
+import math
 from collections import deque
 from typing import NamedTuple
 
@@ -11,7 +12,6 @@ QUEUE_SECONDS = 0.05
 """The time that the link needs for the windows of all flows, beyond their round trips."""
 ROUND_TRIP_COUNT = 4
 """A flow within a row carries twice the average, and its rate must be able to double."""
-MIN_WINDOW_SEGMENT_COUNT = 2
 MIN_FRAGMENT_BYTES = 8 << 10
 MAX_FRAGMENT_BYTES = 1 << 20
 """Flows with a larger share of QUEUE_SECONDS are not limited."""
@@ -33,7 +33,7 @@ def compute_flow_limits(
     if queue_bytes > MAX_FRAGMENT_BYTES:
         return None
     window_bytes = queue_bytes + flow_rate * ROUND_TRIP_COUNT * round_trip_seconds
-    segment_count = max(MIN_WINDOW_SEGMENT_COUNT, int(window_bytes / segment_bytes))
+    segment_count = math.ceil(max(window_bytes, MIN_FRAGMENT_BYTES) / segment_bytes)
     return FlowLimits(
         segment_count * segment_bytes, max(queue_bytes, segment_bytes, MIN_FRAGMENT_BYTES)
     )
@@ -54,7 +54,11 @@ class ReceiveMeter:
 
     def get_rate(self) -> float | None:
         """Return bytes per second, or None unless the link limits the operations."""
-        return max(self._operation_rates, default=self._get_running_rate())
+        running_rate = self._get_running_rate()
+        if not self._operation_rates:
+            return running_rate
+        # The running rate is noisy, but corrects an estimate that is far too low.
+        return max(*self._operation_rates, (running_rate or 0) / 2)
 
     def add_sample(self, now: float, received_bytes: int | None) -> None:
         """`received_bytes` is a running total, or None if no frame is partly received."""

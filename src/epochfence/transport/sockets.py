@@ -203,13 +203,18 @@ def connect_blocking(
     channel: Channel,
     token: Token,
     timeout: float = HANDSHAKE_TIMEOUT_SECONDS,
-    syn_timeout: float = math.inf,
+    challenge_timeout: float = math.inf,
 ) -> socket.socket:
-    """Return an authenticated socket with `timeout` set. Raises OSError or RefusedError."""
+    """Return an authenticated socket with `timeout` set. Raises OSError or RefusedError.
+
+    `challenge_timeout` limits each wait before the server's first byte.
+    """
 
     async def connect_route(connection: socket.socket, route: Address, seconds: float) -> None:
-        connection.settimeout(min(seconds, timeout, syn_timeout))
+        connection.settimeout(min(seconds, timeout, challenge_timeout))
         connection.connect((route.host, route.port))
+        connection.settimeout(min(timeout, challenge_timeout))
+        connection.recv(1, socket.MSG_PEEK)
         connection.settimeout(timeout)
         await _authenticate_server(_exchange_blocking, connection, channel, token)
 
