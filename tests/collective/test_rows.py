@@ -36,3 +36,18 @@ def test_rows_are_balanced_and_every_frame_has_a_receiver(absent):
             sent.update((group, item.peer, *item[1:]) for item in stage.sends)
             received.update((item.peer, group, *item[1:]) for item in stage.receives)
     assert sent == received
+
+
+@pytest.mark.parametrize("length", [3, 61, 100_003])
+@pytest.mark.parametrize("groups", [range(17), range(29), {*range(30)} - {7}, range(3, 64)])
+def test_uneven_short_rows_send_no_more_than_a_ring(groups, length):
+    groups, sent, received = tuple(sorted(groups)), Counter(), Counter()
+    for group in groups:
+        stages = build_grid_plan(groups, group, set(groups), range(length), 2, True)
+        sends = [item for stage in stages for item in stage.sends]
+        assert {item.peer for item in sends} <= Tuning().find_neighbors(groups, group)
+        ring_count = 2 * length * (1 - 1 / len(groups))
+        assert sum(len(item.span) for item in sends) < 1.02 * ring_count + 2 * len(groups)
+        sent.update((group, *item) for item in sends)
+        received.update((i.peer, group, *i[1:]) for stage in stages for i in stage.receives)
+    assert sent == received
