@@ -4,6 +4,7 @@ from contextlib import suppress
 
 import pytest
 
+from epochfence.quorum.settings import QuorumSettings
 from epochfence.testing.cluster import Node
 
 PADDING_BYTES = 1 << 20
@@ -28,7 +29,8 @@ def test_disk_use_is_bounded(start_job):
     for _ in range(10):
         status = job.wait_for_more_steps(3 * CHECKPOINT_INTERVAL)
         for node in job.get_all_members():
-            assert len(list_stripe_sizes(node, "checkpoints")) <= 4
+            limit = 4 + QuorumSettings.retained_checkpoints
+            assert len(list_stripe_sizes(node, "checkpoints")) <= limit
             assert len(list_stripe_sizes(node, "updates")) <= 16 * CHECKPOINT_INTERVAL
     assert status.saved_step > 32 * CHECKPOINT_INTERVAL
 

@@ -349,11 +349,11 @@ class ScenarioRunner:
     def _run_sleep(self, seconds):
         self.world.run_until(self.world.now + float(seconds))
 
-    def _wait_until(self, find_mismatch):
+    def _wait_until(self, find_mismatch, poll_seconds=POLL_SECONDS):
         deadline = self.world.now + TIMEOUT_SECONDS
         while mismatch := find_mismatch():
             assert self.world.now < deadline, f"after {TIMEOUT_SECONDS:g} s, {mismatch}"
-            self._run_sleep(POLL_SECONDS)
+            self._run_sleep(poll_seconds)
 
     def _run_expect(self, service, *conditions):
         """`expect A groups=0,1 counters.epochs>1 'stall_reason~group 2'`: fields of the status."""
@@ -362,7 +362,10 @@ class ScenarioRunner:
 
     def _run_wait(self, service, *conditions):
         """Run until the conditions of `expect` hold."""
-        self._wait_until(lambda: self._find_mismatch(service, conditions))
+        # The step after an adopted one is computed already, and follows it within milliseconds.
+        is_transient = any(condition.startswith("saved_step=") for condition in conditions)
+        poll_seconds = POLL_SECONDS / (10 if is_transient else 1)
+        self._wait_until(lambda: self._find_mismatch(service, conditions), poll_seconds)
 
     def _run_wait_synced_epoch(self, group):
         """Run until the leader's disk has the start of its first epoch."""

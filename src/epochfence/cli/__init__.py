@@ -16,6 +16,8 @@ COMMAND_FUNCTIONS = {
     "status": "show_status",
     "drain": "drain_group",
     "batches": "manage_batches",
+    "resize": "resize_job",
+    "rollback": "roll_back_job",
     "recover": "recover_job",
     "export": "export_step",
     "demo": "run_demo",

@@ -22,6 +22,8 @@ _DESCRIPTIONS = {
     "reconfiguration_hold": "How long a voluntary epoch change waits for open transfers.",
     "batch_lookahead": "Unsaved steps for which a group keeps its batches across an epoch change.",
     "checkpoint_interval": "The most steps between checkpoints.",
+    "retained_checkpoints": "Checkpoints kept for `epochfence rollback`, with three copies each.",
+    "retention_interval": "The time between two retained checkpoints; shorter in a young job.",
 }
 
 

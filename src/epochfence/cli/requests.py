@@ -1,5 +1,8 @@
 """Sends an operator's request to the quorum service."""
 
+import sys
+import time
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -9,6 +12,11 @@ from epochfence.monitoring.text import escape_control_characters
 
 if TYPE_CHECKING:
     from epochfence.protocol.service_messages import CommandResult, ToService
+    from epochfence.protocol.status import Status
+
+RECOVERY_TIMEOUT_SECONDS = 10.0
+PROGRESS_SECONDS = 3.0
+RETRY_SECONDS = 0.2
 
 
 def send_request(
@@ -38,3 +46,50 @@ def execute_request(
     quorum: str, token_file: Path | None, request: "ToService", timeout: float
 ) -> str:
     return get_result_text(send_request(quorum, token_file, request, timeout))
+
+
+def fetch_recovered_status(quorum: str, token_file: Path | None) -> "Status":
+    """Wait briefly for a recovery, before which the job's configuration is not known."""
+    from epochfence.protocol.records import parse_addresses
+    from epochfence.transport.client import fetch_status
+    from epochfence.transport.handshake import load_token
+
+    deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+    service = (parse_addresses(quorum), load_token(token_file=token_file))
+    while (status := fetch_status(*service)).stall_kind in ("recovering", "standby"):
+        if time.monotonic() > deadline:
+            raise CommandError(
+                escape_control_characters(str(status.stall_reason)), ExitCode.REFUSED
+            )
+        time.sleep(RETRY_SECONDS)
+    return status
+
+
+def execute_operation(
+    quorum: str, token_file: Path | None, request: "ToService", timeout: float
+) -> str:
+    """Send an idempotent `request` to each new term until one answers, and print its progress."""
+    from epochfence.protocol.records import parse_addresses
+    from epochfence.protocol.service_messages import CommandResult
+    from epochfence.transport.client import connect_service, fetch_status
+    from epochfence.transport.handshake import load_token
+
+    deadline, progress = time.monotonic() + timeout, None
+    service = (parse_addresses(quorum), load_token(token_file=token_file))
+    while time.monotonic() < deadline:
+        with suppress(OSError), closing(connect_service(*service)) as client:
+            client.send_message(request)
+            while (remaining_seconds := deadline - time.monotonic()) > 0:
+                with suppress(TimeoutError):
+                    result = client.receive_message(min(remaining_seconds, PROGRESS_SECONDS))
+                    if isinstance(result, CommandResult) and not result.is_retryable:
+                        return get_result_text(result)
+                    break
+                if (text := fetch_status(*service).operation) not in (None, progress):
+                    progress = text
+                    print(escape_control_characters(str(text)), file=sys.stderr)
+        time.sleep(RETRY_SECONDS)
+    raise TimeoutError(
+        f"no saved step confirmed the {request} within --timeout={timeout:g} s; "
+        "`epochfence status` shows whether it has taken effect"
+    )

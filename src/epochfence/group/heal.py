@@ -18,6 +18,7 @@ class HealDriver:
     def __init__(self, context: GroupContext, restores_initial_state: bool) -> None:
         self._context = context
         self._opening: OpenTransfer | None = None
+        self._fork_epoch = 0
         self._warmup_request: Warmup | None = None
         """The service's request that came with the newest target."""
         self._warmup: Gather[ranks.Computed] | None = None
@@ -42,9 +43,10 @@ class HealDriver:
         )
         self._context.broadcast_command(command)
 
-    def limit_target(self, saved_step: int) -> None:
-        """Keep the ranks from passing `saved_step` after they have been reported to hold it."""
-        if self._newest_target and self._newest_target.step > max(0, saved_step):
+    def limit_target(self, saved_step: int, fork_epoch: int) -> None:
+        """Keep the ranks from passing `saved_step` or following an abandoned history."""
+        target = self._newest_target
+        if target and (target.step > max(0, saved_step) or fork_epoch != self._fork_epoch):
             self._stop_ranks(restores_initial_state=False)
 
     @property
@@ -61,7 +63,7 @@ class HealDriver:
         self._reported = None
 
     def open_transfer(self, message: OpenTransfer) -> None:
-        self._opening, self._is_started = message, False
+        self._opening, self._is_started, self._fork_epoch = message, False, message.fork_epoch
         self._newest_target, self._warmup_request = message.target, message.warmup
         self._is_target_saved = message.checkpoint is not None
 

@@ -8,6 +8,7 @@ import math
 
 from msgspec.structs import replace
 
+from epochfence.group.checkpoints import GroupCheckpoints
 from epochfence.group.context import (
     CloseSession,
     Gather,
@@ -29,7 +30,7 @@ from epochfence.protocol.records import (
     EpochRecord,
     HardState,
     ProgressRecord,
-    find_stripe,
+    RestorePoints,
 )
 from epochfence.protocol.service_messages import FromService, Leave, Ping, Refusal
 
@@ -69,8 +70,7 @@ class GroupMachine:
         self._is_broken = False
         """The role belongs to an earlier incarnation."""
         self._leave: Leave | None = None
-        self._checkpoint: tuple[int | None, int, Gather[messages.CheckpointWritten]] | None = None
-        """The session that requested the running write, its id there, and the ranks' replies."""
+        self._checkpoints = GroupCheckpoints(self.context)
         self._probes: Gather[messages.LinksProbed] | None = None
         self._digests: dict[int, dict[str, str]] = {}
 
@@ -196,13 +196,8 @@ class GroupMachine:
                 if isinstance(role, HealDriver):
                     role.abort_transfers(message.transfer_ids)
                 context.broadcast_command(message)
-            case messages.WriteCheckpoint():
-                stripe = find_stripe(message.holders, context.group)
-                assert stripe is not None
-                # Checkpoint ids repeat in another term, while a write may outlast its term.
-                self._checkpoint = (context.session, message.checkpoint_id, context.create_gather())
-                write = ranks.WriteStripe(self._checkpoint[2].request_id, message.snapshot, stripe)
-                context.broadcast_command(write)
+            case messages.WriteCheckpoint() | messages.CopyCheckpoint() | RestorePoints():
+                self._checkpoints.handle_request(message)
             case messages.Retain() | messages.DescribeState() | messages.PrepareSource():
                 context.broadcast_command(message)
             case messages.Stop():
@@ -272,9 +267,15 @@ class GroupMachine:
             self._break_group(f"does not hold saved step {head.value.step}")
             return
         self.service.record_admission()
-        first_epoch = membership.first_epoch or epoch.number
+        is_continued = membership.has_participated_in(epoch.job, context.group)
+        first_epoch = (membership.first_epoch if is_continued else 0) or epoch.number
         context.persist_record(
-            replace(self._record_epoch(epoch), has_participated=True, first_epoch=first_epoch)
+            replace(
+                self._record_epoch(epoch),
+                has_participated=True,
+                first_epoch=first_epoch,
+                member_epoch=epoch.number,
+            )
         )
         if isinstance(role, StepDriver):
             role.handle_directive(directive, epoch)
@@ -296,7 +297,7 @@ class GroupMachine:
             self.role, self._is_broken = HealDriver(self.context, is_restoring), False
             self.context.finish_at(saved_step)
         elif message.saved_step is not None:
-            self.role.limit_target(message.saved_step)
+            self.role.limit_target(message.saved_step, message.fork_epoch)
         self._synchronize_session()
 
     def handle_rank_message(self, rank: int, reply: ranks.RankReply, now: float) -> None:
@@ -333,15 +334,12 @@ class GroupMachine:
             case Leave():
                 self._handle_leave(reply)
             case messages.StorageFailed():
-                self._checkpoint = None
+                self._checkpoints.cancel_write()
                 context.send_message(reply)
                 if self.role:
                     self.role.handle_reply(rank, reply)
-            case messages.CheckpointWritten() if self._checkpoint:
-                session, checkpoint_id, gather = self._checkpoint
-                is_complete = gather.add_reply(rank, reply.checkpoint_id, reply)
-                if is_complete and session == context.session:
-                    context.send_message(messages.CheckpointWritten(checkpoint_id))
+            case messages.CheckpointWritten() | messages.StripeCopied():
+                self._checkpoints.handle_reply(rank, reply)
             case messages.LinksProbed() if probes := self._probes:
                 if probes.add_reply(rank, probes.request_id, reply):
                     failed = {group for each in probes.get_replies() for group in each.unreachable}

@@ -182,7 +182,8 @@ class ServiceSession:
             membership = replace(membership, epoch=None)
         transfer = role.transfer if isinstance(role, HealDriver) else None
         if transfer and is_broken:
-            transfer = replace(transfer, state="aborted", reason="the learner lost a rank")
+            reason = "; ".join(filter(None, (transfer.reason, "the learner lost a rank")))
+            transfer = replace(transfer, state="aborted", reason=reason)
         return messages.Report(
             membership,
             context.progress,

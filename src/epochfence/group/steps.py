@@ -121,7 +121,7 @@ class StepDriver:
             peers = {group: addresses[rank] for group, addresses in self._directory.items()}
             layout = layouts[rank] if layouts else ""
             command = ranks.EnterEpoch(
-                epoch.job.job_id, epoch.number, peers, epoch.schedule, head, layout
+                epoch.job.job_id, epoch.number, peers, epoch.schedule, head, layout, epoch.job.fork
             )
             self._context.send_command(rank, command)
 

@@ -41,6 +41,7 @@ STALL_ADVICE: dict[StallKind, str] = {
         "The model or the data produces NaN or infinity in every group. Check the loss, the "
         "learning rate and the input, then restart the members with the fix."
     ),
+    "rolling_back": "Wait. Training resumes once min_replicas groups have loaded the checkpoint.",
     "bad_batches": (
         "Too many batches fail for the data alone to be at fault. `epochfence batches` lists them. "
         "Restart the members with a fixed program, then requeue the batches."

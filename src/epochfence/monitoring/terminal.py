@@ -31,6 +31,7 @@ GROUP_SYMBOLS: dict[GroupState, tuple[str, str]] = {
     "starting": (".", "cyan"),
     "ready": ("r", "cyan"),
     "draining": ("d", "magenta"),
+    "surplus": ("u", "magenta"),
     "finished": ("-", "dim"),
     "spare": ("s", "green"),
     "training": ("#", "green"),

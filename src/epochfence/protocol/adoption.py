@@ -100,7 +100,7 @@ def refute_claims(
                 claims.append(claim)
         elif is_live:
             is_certain = True
-        elif not claim.is_first_step and last_order[1] < step - 1:
+        elif not claim.is_first_step and last_order[:2] < (claim.epoch, step - 1):
             # The group acknowledged the previous step, so this disk is old.
             claims.append(claim)
     if is_certain and len(adopted.claims) == 1:

@@ -2,10 +2,10 @@
 
 from collections import deque
 from collections.abc import Collection, Sequence
-from itertools import chain, count, product
+from itertools import chain, product
 
 from epochfence.protocol.records import FailedBatch, Schedule
-from epochfence.protocol.schedule import get_batch_indexes, get_remaining_pool
+from epochfence.protocol.schedule import advance_index, get_batch_indexes, get_remaining_pool
 
 MAX_SUSPECT_ROW_COUNT = 64
 BATCH_DISTANCE_PER_HANG = 8
@@ -24,7 +24,12 @@ class _Assignment:
         self.rows = [get_batch_indexes(previous, step) for step in range(first_step, end_step)]
         returned, self._next_index = get_remaining_pool(previous, end_step)
         self.unassigned = set(returned)
-        self._contributors = contributors
+        self._previous, self._contributors = previous, contributors
+
+    def _issue_batch(self) -> int:
+        index = self._next_index
+        self._next_index = advance_index(self._previous, index, 1)
+        return index
 
     def return_batches(self, row_index: int, groups: Collection[int]) -> set[int]:
         row = self.rows[row_index]
@@ -38,8 +43,7 @@ class _Assignment:
         self.rows[row_index][group] = batch_index
 
     def _assign_new_batch(self, row_index: int, group: int) -> None:
-        self.rows[row_index][group] = self._next_index
-        self._next_index += 1
+        self.rows[row_index][group] = self._issue_batch()
 
     def assign_to_first_row(self, batch_index: int, avoided_group: int | None) -> None:
         """Displaces another batch if the row is full."""
@@ -62,8 +66,7 @@ class _Assignment:
 
     def fill_first_row_with_new_batches(self, distance: int) -> None:
         """The first `distance` new batches are left for later rows."""
-        self.unassigned.update(range(self._next_index, self._next_index + distance))
-        self._next_index += distance
+        self.unassigned.update(self._issue_batch() for _ in range(distance))
         for group in sorted(set(self._contributors).difference(self.rows[0])):
             self._assign_new_batch(0, group)
 
@@ -81,14 +84,14 @@ class _Assignment:
 
         The lowest batch goes to the empty entry with index `rotation`.
         """
-        remaining, fresh_indexes = iter(sorted(self.unassigned - failed)), count(self._next_index)
-        pool = chain(remaining, fresh_indexes)
+        remaining = iter(sorted(self.unassigned - failed))
+        pool = chain(remaining, iter(self._issue_batch, None))
         entries = product(self.rows[first_row_index:], self._contributors)
         empty_entries = deque((row, group) for row, group in entries if group not in row)
         empty_entries.rotate(-rotation)
         for row, group in empty_entries:
             row[group] = next(pool)
-        return (*remaining, *sorted(self.unassigned & failed)), next(fresh_indexes)
+        return (*remaining, *sorted(self.unassigned & failed)), self._next_index
 
 
 def _select_contributors(
@@ -187,5 +190,11 @@ def plan_schedule(
     pool = assignment.fill_rows(0 if is_first_row_open else 1, failed, rotation)
     rows = tuple(assignment.rows)
     return Schedule(
-        first_step, rows, tuple(contributors), *pool, tuple(suspects.values()), quarantined
+        first_step,
+        rows,
+        tuple(contributors),
+        *pool,
+        tuple(suspects.values()),
+        quarantined,
+        previous.skipped,
     )

@@ -8,6 +8,7 @@ the leader ignores replies to commands that it has superseded.
 from epochfence.protocol.inputs import Declaration, ReplacementNotice
 from epochfence.protocol.records import (
     Address,
+    Fork,
     HealProgress,
     Message,
     Record,
@@ -37,6 +38,7 @@ from epochfence.protocol.service_messages import (
     StateModified,
     Stop,
     StorageFailed,
+    StripeCopied,
     TensorDigests,
     TransferFailed,
 )
@@ -55,6 +57,7 @@ class EnterEpoch(Message, frozen=True):
     value: StepValue
     gradient_layout: str = ""
     """A rank that has not computed fetches this layout from `peers`, to take part in a Reduce."""
+    fork: Fork | None = None
 
 
 class Compute(Message, frozen=True):
@@ -151,6 +154,16 @@ class WriteStripe(Message, frozen=True):
     checkpoint_id: int
     snapshot: Snapshot
     stripe: Stripe
+
+
+class CopyStripe(Message, frozen=True):
+    """Makes `stripe` of a retained checkpoint durable on this disk. Answered with StripeCopied."""
+
+    request_id: int
+    snapshot: Snapshot
+    stripe: Stripe
+    sources: dict[int, Address]
+    """In addition to the epoch's peers."""
 
 
 class Finish(Message, frozen=True):
@@ -262,11 +275,12 @@ class RankPosition(Message, frozen=True):
 RankCommand = (
     EnterEpoch | Compute | Reduce | FetchUpdate | CancelReduce | Apply | StoreStep | CommitStep
     | Rollback | Heal | Follow | AbortTransfers | WriteStripe | Retain | DescribeState | Finish
-    | ScheduleRevision | ProbeLinks | LogWarning
+    | CopyStripe | ScheduleRevision | ProbeLinks | LogWarning
     | LogStack | PrepareSource | Release | Refusal | Ping | ReplacementNotice
 )  # fmt: skip
 RankReply = (
     Join | RankHeartbeat | KeepAlive | SetFinalStep | Computed | Reduced | ReduceError | Applied
     | RankPosition | StorageFailed | CheckpointWritten | TensorDigests | TransferFailed | Leave
     | Declaration | Stop | LinksProbed | ProcessExited | StateVerified | GradientMismatch
+    | StripeCopied
 )  # fmt: skip

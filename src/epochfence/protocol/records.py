@@ -77,8 +77,24 @@ class JobOrigin(Record, frozen=True):
     batch_position: str = "0"
 
 
+class Fork(Record, frozen=True):
+    """A rollback: epoch `epoch` continues from saved step `step` of the parent's history."""
+
+    epoch: int
+    step: int
+    parent_epoch: int
+    """The `epoch` of the parent's own fork, or 0."""
+    parent_step: int
+    """The last step that the parent may have saved."""
+
+
+def format_job_id(job_id: str, fork_epoch: int) -> str:
+    return f"{job_id}-r{fork_epoch}" if fork_epoch else job_id
+
+
 class JobRecord(Record, frozen=True):
     job_id: str
+    """Shared by all forks. Connections and disks check this one, and users see `full_id`."""
     group_count: int
     min_replicas: int
     layouts: tuple[str, ...]
@@ -88,6 +104,35 @@ class JobRecord(Record, frozen=True):
     inputs: dict[str, str] = msgspec.field(default_factory=dict)
     """Values that must be equal on all members, such as the batch size."""
     origin: JobOrigin = JobOrigin()
+    resize_epoch: int = 0
+    """The first epoch with this `group_count` and `min_replicas`, or 0."""
+    additions: tuple[tuple[int, int], ...] = ()
+    """The first index that each growth has added, and its epoch. Both ascend."""
+    fork: Fork | None = None
+
+    @property
+    def fork_epoch(self) -> int:
+        return self.fork.epoch if self.fork else 0
+
+    @property
+    def full_id(self) -> str:
+        return format_job_id(self.job_id, self.fork_epoch)
+
+    @property
+    def parent_id(self) -> str | None:
+        return format_job_id(self.job_id, self.fork.parent_epoch) if self.fork else None
+
+    @property
+    def history_key(self) -> tuple[str, int, int]:
+        """Records with equal keys have one sequence of saved steps."""
+        return (self.job_id, self.generation, self.fork_epoch)
+
+    def has_same_size(self, other: "JobRecord") -> bool:
+        return (self.group_count, self.min_replicas, self.resize_epoch) == (
+            other.group_count,
+            other.min_replicas,
+            other.resize_epoch,
+        )
 
 
 class Snapshot(Record, frozen=True):
@@ -163,6 +208,30 @@ class Schedule(Record, frozen=True):
     """Batches that have failed and are scheduled again."""
     quarantined: tuple[FailedBatch, ...] = ()
     """Batches below `next_index` that are in no step."""
+    skipped: tuple[tuple[int, int], ...] = ()
+    """The ascending, disjoint, half-open ranges of batches that rollbacks have left out."""
+
+
+class RestorePoint(Record, frozen=True):
+    """A checkpoint that is retained for a rollback."""
+
+    commit: CommitRecord
+    schedule: Schedule
+    """Has the batches that the steps up to `commit` have not consumed."""
+    holders: tuple[int, ...]
+    time: float
+    """Unix time."""
+
+    @property
+    def step(self) -> int:
+        return self.commit.value.step
+
+
+class RestorePoints(Message, frozen=True):
+    history_key: tuple[str, int, int] = ("", 0, 0)
+    version: tuple[Term, int] = (Term(), 0)
+    points: tuple[RestorePoint, ...] = ()
+    """In ascending order of steps."""
 
 
 class Claim(Record, frozen=True):
@@ -199,6 +268,8 @@ class EpochRecord(Message, frozen=True):
     base_commit: CommitRecord | None = None
     adopted: AdoptedStep | None = msgspec.field(default=None, name="carried")
     """Step 0, a step that an earlier term may have saved, or an update that a survivor holds."""
+    restore_points: tuple[RestorePoint, ...] = ()
+    """Those that the first epoch with a new `history_key` inherits."""
 
     @property
     def order(self) -> tuple[int, Term, int]:
@@ -283,6 +354,14 @@ class HardState(Message, frozen=True, tag="MembershipMemory"):
     """A service has named a standby, to which a group may have made a promise."""
     revision: ScheduleRevision | None = None
     """The newest one of `epoch`."""
+    member_epoch: int = 0
+    """The newest epoch that the group has entered."""
+    restore_points: RestorePoints = RestorePoints()
+
+    def has_participated_in(self, job: JobRecord, group: int) -> bool:
+        """Return False also for a disk from before a resize last added the index `group`."""
+        added_in = max((epoch for first, epoch in job.additions if first <= group), default=0)
+        return self.has_participated and self.member_epoch >= added_in
 
 
 class ProgressRecord(Message, frozen=True, tag="ProgressMemory"):

@@ -2,11 +2,13 @@
 
 The first steps of a schedule are explicit rows, inherited from the previous epoch so that
 computed and prefetched batches stay valid. Later steps assign the pool, which is `returned`
-followed by all integers from `next_index`, to `contributors` in order.
+followed by all integers from `next_index` that are not `skipped`, to `contributors` in order.
 """
 
 from bisect import bisect_left
 from itertools import chain, count, pairwise
+
+from msgspec.structs import replace
 
 from epochfence.protocol.records import FailedBatch, Record, Schedule
 
@@ -45,11 +47,19 @@ def create_initial_schedule(position: BatchPosition) -> Schedule:
     return Schedule(returned=pending, next_index=position.batch_count + len(pending))
 
 
+def advance_index(schedule: Schedule, index: int, offset: int = 0) -> int:
+    """Return entry `offset` of the indexes from `index` on that are not skipped."""
+    for start, stop in schedule.skipped:
+        if index < stop and start <= index + offset:
+            index, offset = stop, offset - max(0, start - index)
+    return index + offset
+
+
 def _get_pool_entry(schedule: Schedule, offset: int) -> int:
     returned_count = len(schedule.returned)
     if offset < returned_count:
         return schedule.returned[offset]
-    return schedule.next_index + offset - returned_count
+    return advance_index(schedule, schedule.next_index, offset - returned_count)
 
 
 def _get_pool_offset(schedule: Schedule, step: int) -> int:
@@ -59,7 +69,9 @@ def _get_pool_offset(schedule: Schedule, step: int) -> int:
 def get_remaining_pool(schedule: Schedule, step: int) -> tuple[tuple[int, ...], int]:
     """Return the `returned` and `next_index` that the steps before `step` leave."""
     offset = _get_pool_offset(schedule, step)
-    return schedule.returned[offset:], schedule.next_index + max(0, offset - len(schedule.returned))
+    return schedule.returned[offset:], _get_pool_entry(
+        schedule, max(offset, len(schedule.returned))
+    )
 
 
 def _find_row(schedule: Schedule, step: int) -> dict[int, int] | None:
@@ -98,7 +110,9 @@ def count_contributors(schedule: Schedule, step: int) -> int:
 def count_batches_before(schedule: Schedule, step: int) -> int:
     """Return how many batches the steps before `step` >= `first_step` have consumed."""
     unused_rows = schedule.rows[max(0, step - schedule.first_step) :]
-    issued_count = schedule.next_index - len(schedule.returned) + _get_pool_offset(schedule, step)
+    returned, end_index = get_remaining_pool(schedule, step)
+    skipped_count = sum(stop - start for start, stop in schedule.skipped if stop <= end_index)
+    issued_count = end_index - len(returned) - skipped_count
     return issued_count - sum(map(len, unused_rows)) - len(schedule.quarantined)
 
 
@@ -110,8 +124,8 @@ def find_suspect(schedule: Schedule, batch_index: int | None) -> FailedBatch | N
     return next((batch for batch in schedule.suspects if batch.batch_index == batch_index), None)
 
 
-def find_pending_batches(schedule: Schedule, step: int) -> tuple[int, ...]:
-    """Return the batches that the steps before `step` >= `first_step` have passed over."""
+def find_batch_position(schedule: Schedule, step: int) -> BatchPosition:
+    """Return the position before `step` >= `first_step`. Skipped batches count as consumed."""
     returned, end_index = get_remaining_pool(schedule, step)
     unused_rows = schedule.rows[max(0, step - schedule.first_step) :]
     unused = sorted(
@@ -121,13 +135,45 @@ def find_pending_batches(schedule: Schedule, step: int) -> tuple[int, ...]:
             *(row.values() for row in unused_rows),
         )
     )
-    while unused and unused[-1] == end_index - 1:
-        end_index = unused.pop()
-    return tuple(unused)
+    skipped_starts = {stop: start for start, stop in schedule.skipped}
+    while end_index in skipped_starts or (unused and unused[-1] == end_index - 1):
+        end_index = skipped_starts[end_index] if end_index in skipped_starts else unused.pop()
+    return BatchPosition(end_index - len(unused), tuple(unused))
+
+
+def find_pending_batches(schedule: Schedule, step: int) -> tuple[int, ...]:
+    """Return the batches that the steps before `step` >= `first_step` have passed over."""
+    return find_batch_position(schedule, step).pending_batch_indexes
+
+
+def truncate_schedule(schedule: Schedule, step: int) -> Schedule:
+    """Return a schedule without contributors that has the batches left before `step`."""
+    position = find_batch_position(schedule, step)
+    end_index = position.batch_count + len(position.pending_batch_indexes)
+    quarantined = tuple(batch for batch in schedule.quarantined if batch.batch_index < end_index)
+    returned = set(position.pending_batch_indexes).difference(list_quarantined_batches(schedule))
+    return Schedule(
+        step, (), (), tuple(sorted(returned)), end_index, (), quarantined, schedule.skipped
+    )
+
+
+def skip_batches(truncated: Schedule, start: int, stop: int) -> Schedule:
+    """Leave out the unconsumed batches from `start` to `stop`, which is excluded."""
+    ranges = [*truncated.skipped, (max(start, truncated.next_index), stop)]
+    ranges += ((index, index + 1) for index in truncated.returned if start <= index < stop)
+    merged: list[tuple[int, int]] = []
+    for first, end in sorted(each for each in ranges if each[0] < each[1]):
+        if merged and first <= merged[-1][1]:
+            merged[-1] = (merged[-1][0], max(merged[-1][1], end))
+        else:
+            merged.append((first, end))
+    returned = tuple(index for index in truncated.returned if not start <= index < stop)
+    return replace(truncated, returned=returned, skipped=tuple(merged))
 
 
 def select_warmup_batch(schedule: Schedule, step: int) -> int:
     """Return a batch that a step before `step` has consumed, or else one that has not failed."""
     failed = (batch.batch_index for batch in (*schedule.suspects, *schedule.quarantined))
     excluded = {*find_pending_batches(schedule, step), *failed}
-    return next(index for index in count() if index not in excluded)
+    indexes = (advance_index(schedule, 0, offset) for offset in count())
+    return next(index for index in indexes if index not in excluded)

@@ -18,6 +18,7 @@ from epochfence.protocol.records import (
     HealProgress,
     Message,
     ProgressRecord,
+    RestorePoints,
     ScheduleRevision,
     Snapshot,
     StepValue,
@@ -194,6 +195,13 @@ class CheckpointWritten(Message, frozen=True):
     checkpoint_id: int
 
 
+class StripeCopied(Message, frozen=True):
+    request_id: int
+    error: str = ""
+    is_data_missing: bool = False
+    """Every source has answered that it lacks a chunk."""
+
+
 class GradientLayouts(Message, frozen=True):
     """The digest of each rank's gradient names, shapes and dtypes, once it has computed."""
 
@@ -352,6 +360,7 @@ class Exclude(Message, frozen=True):
     """No group holds a whole initial state, so each rank returns to its own."""
     saved_step: int | None = None
     """The service's saved step. After a recovery it may be one below an earlier term's."""
+    fork_epoch: int = 0
 
 
 class Warmup(Message, frozen=True):
@@ -375,6 +384,7 @@ class OpenTransfer(Message, frozen=True):
     warmup: Warmup | None = None
     gradient_layouts: tuple[str, ...] = ()
     """By rank. Empty before the job's first gradient."""
+    fork_epoch: int = 0
 
 
 class Follow(Message, frozen=True):
@@ -395,6 +405,16 @@ class WriteCheckpoint(Message, frozen=True):
     checkpoint_id: int
     snapshot: Snapshot
     holders: tuple[int, ...]
+
+
+class CopyCheckpoint(Message, frozen=True):
+    """Has a member fetch its stripe of a retained checkpoint. Answered with StripeCopied."""
+
+    request_id: int
+    snapshot: Snapshot
+    holders: tuple[int, ...]
+    sources: Directory
+    """Those outside the epoch."""
 
 
 class Retain(Message, frozen=True):
@@ -476,6 +496,29 @@ class RequeueBatches(Message, frozen=True):
     """None for the whole quarantine."""
 
 
+class Resize(Message, frozen=True):
+    """Answered after the first step in the new configuration. Closing the connection cancels it."""
+
+    group_count: int
+    min_replicas: int
+
+    def __str__(self) -> str:
+        return f"resize to {self.group_count} groups with min_replicas={self.min_replicas}"
+
+
+class RollBackJob(Message, frozen=True):
+    """Answered after the fork's first step."""
+
+    job_id: str
+    """The full id of the parent, so that a repeated command has no second effect."""
+    step: int
+    skipped_batches: tuple[int, int] = (0, 0)
+    """A half-open range."""
+
+    def __str__(self) -> str:
+        return f"rollback to step {self.step}"
+
+
 class CommandResult(Message, frozen=True):
     is_successful: bool
     text: str
@@ -483,6 +526,7 @@ class CommandResult(Message, frozen=True):
     """A Drain was refused because its `launcher_id` did not start the group."""
     risk: str | None = None
     """What a forced Recover may abandon, or None if there is nothing to force."""
+    is_retryable: bool = False
 
 
 class SnapshotGrant(Message, frozen=True):
@@ -495,6 +539,7 @@ class SnapshotGrant(Message, frozen=True):
     """The unconsumed batches below the highest consumed one, in ascending order."""
     inputs: dict[str, str] | None = None
     quarantined_batch_indexes: tuple[int, ...] = ()
+    fork_epoch: int = 0
 
 
 ToService = (
@@ -505,7 +550,7 @@ ToService = (
     | Subscribe | Drain
     | ProcessExited | Recover | ClaimExports
     | RequestSnapshot | UpdateAbsent | LinksProbed | Declaration
-    | RequeueBatches | StateModified
+    | Resize | RollBackJob | StripeCopied | RequeueBatches | StateModified
     | GradientMismatch | ReportConfirmed
     | Stop
 )  # fmt: skip
@@ -514,5 +559,5 @@ FromService = (
     | Welcome | Redirect | Refusal | Ping | Propose | Directive | Exclude | OpenTransfer | Follow
     | AbortTransfers | WriteCheckpoint | Retain | DescribeState | Release | Status | LauncherStatus
     | ConfirmReport | CommandResult | SnapshotGrant | PrepareSource | ProbeLinks | LogWarning
-    | Stop | PackedProposal
+    | Stop | PackedProposal | RestorePoints | CopyCheckpoint
 )  # fmt: skip

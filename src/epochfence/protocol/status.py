@@ -8,13 +8,14 @@ from epochfence.protocol.records import FailedBatch, HealProgress, Message, Reco
 
 GroupState = Literal[
     "absent", "starting", "training", "spare", "silent", "healing", "ready", "backoff", "hung",
-    "late", "draining", "finished",
+    "late", "draining", "finished", "surplus",
 ]  # fmt: skip
 StallKind = Literal[
     "recovering", "below_minimum", "missing_data", "unconfirmed_epoch", "checksum_mismatch",
-    "non_finite_gradients", "no_storage", "blocked", "bad_batches", "standby",
+    "non_finite_gradients", "no_storage", "blocked", "bad_batches", "standby", "rolling_back",
 ]  # fmt: skip
 DRAIN_CAUSE = "was drained"
+RESIZE_CAUSE = "was removed by a resize"
 
 
 class GroupStatus(Record, frozen=True):
@@ -49,6 +50,13 @@ class EpochStatus(Record, frozen=True):
     group_count: int
     cause: str
     age_seconds: float
+
+
+class CheckpointStatus(Record, frozen=True):
+    step: int
+    time: str
+    """ISO 8601."""
+    batch_position: str
 
 
 class Status(Message, frozen=True, omit_defaults=False):
@@ -89,6 +97,14 @@ class Status(Message, frozen=True, omit_defaults=False):
     """A run has ended on the last step of the service's log, and no group of a new one runs."""
     exporting_group: int | None = None
     """The group whose launcher writes the periodic exports."""
+    retained_checkpoints: tuple[CheckpointStatus, ...] = ()
+    """The possible targets of a rollback, oldest first."""
+    parent_job_id: str | None = None
+    """The job from which a rollback has forked this one."""
+    skipped_batches: tuple[tuple[int, int], ...] = ()
+    """The half-open ranges that rollbacks have left out."""
+    operation: str | None = None
+    """The running resize or rollback, and what it waits for."""
     suggestions: tuple[str, ...] = ()
     """Settings that would make the job faster."""
 

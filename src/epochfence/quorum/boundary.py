@@ -2,8 +2,14 @@
 
 from epochfence.protocol.records import STRIPE_COPY_COUNT
 from epochfence.quorum import departures
-from epochfence.quorum.membership import get_ready_learners, is_admissible, select_holders
+from epochfence.quorum.membership import (
+    get_ready_learners,
+    is_admissible,
+    is_resize_ready,
+    select_holders,
+)
 from epochfence.quorum.removal import require_epoch_change
+from epochfence.quorum.resizing import can_resize
 from epochfence.quorum.state import Group, JobState
 from epochfence.quorum.state.epoch_change import Hold
 from epochfence.quorum.state.group import get_backoff
@@ -82,7 +88,12 @@ def plan_hold(state: JobState) -> Hold | None:
             if seconds is not None and not _is_next_boundary_cheaper(state, group, members):
                 estimates[group] = seconds
     is_leaving = state.run_end.is_stop_pending or any(group.departure.is_drain for group in members)
-    if state.change.causes or not (estimates or is_leaving or _needs_other_holders(state, members)):
+    is_resizing = can_resize(state, [*members, *estimates])
+    if not is_resizing:
+        estimates = {g: s for g, s in estimates.items() if g.id < state.settings.group_count}
+    if state.change.causes or not (
+        estimates or is_resizing or is_leaving or _needs_other_holders(state, members)
+    ):
         state.change.cancel_due_change()
         return None
     due_since = state.change.mark_due(state.now)
@@ -124,7 +135,8 @@ def resolve_hold(state: JobState) -> None:
         if _needs_other_holders(state, members):
             require_epoch_change(state, "the holders changed")
         # An admission adds no cause: if the learner dies first, the epoch goes on.
-        if state.change.causes or get_ready_learners(state):
+        if state.change.causes or get_ready_learners(state) or is_resize_ready(state):
             return
     state.change.set_hold(None)
+    state.change.drop_proposal()
     state.send_message(state.get_members(), state.create_directive())

@@ -2,6 +2,7 @@
 
 from epochfence.protocol.records import STRIPE_COPY_COUNT, Snapshot, order_holders
 from epochfence.protocol.service_messages import Retain, WriteCheckpoint
+from epochfence.quorum import restore_points
 from epochfence.quorum.removal import suspend_storage
 from epochfence.quorum.state import Counter, Group, JobState
 
@@ -82,9 +83,11 @@ def start_checkpoint(state: JobState) -> bool:
     snapshot = state.commit.value.snapshot
     if state.checkpoints.write:
         return state.checkpoints.write.snapshot == snapshot
-    if state.checkpoints.complete == snapshot and not state.checkpoints.needs_repair:
+    if state.history.rollback or (
+        state.checkpoints.complete == snapshot and not state.checkpoints.needs_repair
+    ):
         return True
-    candidates = get_head_holders(state)
+    candidates = [g for g in get_head_holders(state) if g.id < state.settings.group_count]
     writers = [group for group in candidates if state.now >= group.disk.retry_at]
     if not writers and any(group.departure.has_started for group in candidates):
         writers = candidates  # Their memory is about to be lost, and a disk may work again.
@@ -95,12 +98,15 @@ def start_checkpoint(state: JobState) -> bool:
     holders = order_holders(group.id for group in writers)
     is_intact = set(holders) == set(state.epoch.holders)
     checkpoint_id = state.checkpoints.start_write(snapshot, holders, state.now, is_intact=is_intact)
+    state.restore_points.set_candidate(restore_points.describe_head(state, holders))
     state.send_message(writers, WriteCheckpoint(checkpoint_id, snapshot, holders))
     return True
 
 
 def end_write(state: JobState, group: Group, *, is_written: bool) -> None:
     write = state.checkpoints.write
+    if not is_written:
+        state.restore_points.distrust_disk(group.id)
     if not is_written and state.epoch and group.id in state.epoch.holders:
         state.checkpoints.request_repair()  # The disk may have lost earlier stripes too.
     if write is None or group.id not in write.pending:
@@ -112,6 +118,7 @@ def end_write(state: JobState, group: Group, *, is_written: bool) -> None:
         state.checkpoints.finish_write()
         if write.is_intact:
             state.count_events(Counter.CHECKPOINTS)
+            restore_points.add_point(state, state.restore_points.candidate)
         state.request_advance()
 
 
@@ -178,12 +185,15 @@ def select_snapshot(state: JobState, learner: Group) -> Snapshot:
 
 def update_retention(state: JobState, members: list[Group], synced: Snapshot) -> None:
     """Permit deletions. Every member has synced a commit record that names `synced`."""
-    needs_space = _has_failed_holder(state)
+    state.checkpoints.record_synced_checkpoint(synced)
+    if needs_space := _has_failed_holder(state):
+        restore_points.drop_points(state, "the job needs the space of a failed disk")
     if state.now - state.recovery.completed_at < RETENTION_DELAY_SECONDS and not needs_space:
         return  # Learners of an earlier term may not have reported their snapshots yet.
     heals = [group.heal.snapshot for group in state.groups if group.heal.snapshot]
     leased = [lease.snapshot for lease in state.readers.leases.values() if lease]
     snapshots = [synced, state.checkpoints.complete, state.checkpoints.newest, *heals, *leased]
+    snapshots += (point.commit.checkpoint for point in state.restore_points.points)
     steps = tuple(sorted({snapshot.step for snapshot in snapshots if snapshot}))
 
     interval = _get_checkpoint_interval(state)

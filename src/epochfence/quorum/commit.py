@@ -15,7 +15,7 @@ from epochfence.protocol.service_messages import (
     StateModified,
     TensorDigests,
 )
-from epochfence.quorum import checkpoints
+from epochfence.quorum import checkpoints, restore_points
 from epochfence.quorum.boundary import plan_hold
 from epochfence.quorum.detector import remove_link_cover
 from epochfence.quorum.removal import (
@@ -80,6 +80,7 @@ def try_commit(state: JobState) -> None:
         or len(state.attempt.tally.results) > 1
         or state.change.proposal is not None
         or state.history.unresolved_proposals
+        or state.history.rollback
         or state.job != state.epoch.job
     ):
         return
@@ -118,7 +119,9 @@ def _commit_step(state: JobState, value: StepValue) -> None:
     state.send_message(members, state.create_directive())
     if learners := [group for group in state.groups if group.heal.transfer]:
         state.send_message(learners, Follow(value, plan_warmup(state)))
-    if previous is not None:
+    if previous is None:
+        restore_points.add_point(state, restore_points.describe_head(state, state.epoch.holders))
+    else:
         checkpoints.update_retention(state, members, previous.checkpoint)
     if state.change.hold or state.change.causes:
         state.request_advance()

@@ -40,7 +40,7 @@ def handle_drain(state: JobState, connection: int, command: Drain) -> None:
     group = state.groups[command.group] if 0 <= command.group < len(state.groups) else None
     remaining = [g for g in state.get_members() if g is not group and not g.departure.is_drain]
     if group is None:
-        failure = f"group {command.group} is outside 0..{len(state.groups) - 1}"
+        failure = f"group {command.group} is outside 0..{state.settings.group_count - 1}"
     elif not group.has_reported:
         failure = f"group {group.id} is not connected"
     elif (
@@ -76,9 +76,10 @@ def answer_drains(state: JobState, group: Group, result: CommandResult) -> None:
 
 def release_group(state: JobState, group: Group) -> None:
     group.release_processes()
-    position = f"at saved step {state.saved_step}" if state.commit else "before step 0"
+    commit = state.history.logged_commit
+    position = f"at saved step {commit.value.step}" if commit else "before step 0"
     text = f"group {group.id} {group.removal_cause} {position}"
-    state.send_message([group], Release(text, state.commit))
+    state.send_message([group], Release(text, commit))
     answer_drains(state, group, CommandResult(True, text))
 
 
@@ -87,7 +88,7 @@ def store_head(state: JobState) -> bool:
 
     Returns False while the write is running.
     """
-    if state.commit is None:
+    if state.commit is None or state.history.rollback:
         return True
     head = state.commit.value.snapshot
     if state.checkpoints.write is None and state.checkpoints.complete != head:
@@ -116,7 +117,7 @@ def is_boundary_unreachable(state: JobState) -> bool:
 
 
 def _mark_final_commit(state: JobState) -> None:
-    if state.commit and not state.commit.is_final:
+    if state.commit and not (state.commit.is_final or state.history.rollback):
         is_stopped = state.run_end.stop.is_requested
         state.history.amend_commit(replace(state.commit, is_final=True, is_stopped=is_stopped))
         state.append_record(state.commit)
@@ -148,7 +149,7 @@ def advance_departures(state: JobState) -> None:
         bool(state.readers.leases)
         or any(
             g.is_learner and state.is_responsive(g) and not (g.is_hung or state.is_at_head(g))
-            for g in state.groups
+            for g in state.configured_groups
         )
     )
     for group in leaving:

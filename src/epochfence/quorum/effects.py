@@ -38,6 +38,7 @@ class Notice:
 
     text: str
     group: int | None = None
+    is_warning: bool = False
 
 
 @dataclass(frozen=True, slots=True)

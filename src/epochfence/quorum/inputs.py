@@ -31,7 +31,7 @@ class _Ballot:
     def __init__(self, state: JobState) -> None:
         assert state.job is not None
         self._recorded = state.job.inputs
-        self._group_count = len(state.groups)
+        self._group_count = state.settings.group_count
         self._formed_count = sum(group.has_reported for group in state.groups)
         self._votes: dict[str, Counter[str]] = {}
         names_in_use = set()

@@ -23,9 +23,11 @@ from epochfence.quorum import (
     inputs,
     layouts,
     membership,
+    operations,
     quarantine,
     recovery,
     rejections,
+    restore_points,
     sessions,
     status,
     stopping,
@@ -61,8 +63,14 @@ class QuorumMachine:
     """Call `advance` at `wake_at`, and execute `take_effects` after every call."""
 
     def __init__(
-        self, settings: QuorumSettings, log: Iterable[LogRecord], service_id: int, now: float
+        self,
+        settings: QuorumSettings,
+        log: Iterable[LogRecord],
+        service_id: int,
+        now: float,
+        clock_offset: float = 0.0,
     ) -> None:
+        self._clock_offset = clock_offset
         self._sessions: dict[int, Group] = {}
         self._parked: ParkedRanks = {}
         self._orphans = OrphanDetector()
@@ -77,7 +85,7 @@ class QuorumMachine:
     ) -> None:
         counters = [lower.counter, *(r.term.counter for r in log if isinstance(r, TermRecord))]
         term = Term(max(counters) + 1, lower.service_id)
-        self.state = state = JobState(settings, term, log, now)
+        self.state = state = JobState(settings, term, log, now, self._clock_offset)
         state.append_record(TermRecord(state.term))
         transfers.restore_transfers(state, (r for r in log if isinstance(r, TransferRecord)))
 
@@ -87,7 +95,7 @@ class QuorumMachine:
         records = [
             state.epoch,
             state.history.logged_revision,
-            state.commit,
+            state.history.logged_commit,
             *(group.heal.transfer for group in state.groups),
         ]
         return list(filter(None, records))
@@ -95,12 +103,14 @@ class QuorumMachine:
     def _raise_term(self, observed: Term) -> None:
         old = self.state
         lower = Term(observed.counter, old.term.service_id)
-        self._start_term(old.settings, self.get_current_records(), lower, old.now)
+        self._start_term(old.options, self.get_current_records(), lower, old.now)
         self.state.inherit_from(old)
-        drains = [
+        commands = [
             connection for group in old.groups for connection in group.departure.drain_connections
         ]
-        for connection in [*self._sessions, *old.readers.leases, *drains]:
+        if old.operation and old.operation.connection is not None:
+            commands.append(old.operation.connection)
+        for connection in [*self._sessions, *old.readers.leases, *commands]:
             self.state.add_effect(Close(connection))
         self._sessions.clear()
 
@@ -153,10 +163,12 @@ class QuorumMachine:
             initial_state.choose_initial_state(state)
             membership.review_adopted_step(state)
             stopping.advance_stop(state)
+            operations.advance_operation(state)
             boundary.resolve_hold(state)
             membership.advance_membership(state)
             commit.try_commit(state)
             checkpoints.advance_checkpoints(state)
+            restore_points.advance_repairs(state)
             transfers.advance_transfers(state)
             departures.advance_departures(state)
         self._orphans.release_orphans(state, self._parked)
@@ -191,6 +203,7 @@ class QuorumMachine:
         state.readers.end_lease(connection)
         group = self._sessions.pop(connection, None)
         if group is None:
+            operations.handle_disconnect(state, connection)
             for parked in self._parked.values():
                 parked.pop(connection, None)
         elif group.session.connection == connection and group.session.hello:
@@ -255,7 +268,10 @@ class QuorumMachine:
             case messages.ProposalSynced():
                 if state.change.proposal and state.change.proposal.record.number == message.epoch:
                     state.change.proposal.record_sync(group.id)
-                    if len(state.change.proposal.confirmers) >= state.settings.min_replicas:
+                    if (
+                        len(state.change.proposal.confirmers)
+                        >= state.change.proposal.record.job.min_replicas
+                    ):
                         state.request_advance()
             case messages.Position():
                 if group.role is Role.LATE:
@@ -291,6 +307,8 @@ class QuorumMachine:
                 write = state.checkpoints.write
                 if write and write.checkpoint_id == message.checkpoint_id:
                     checkpoints.end_write(state, group, is_written=True)
+            case messages.StripeCopied():
+                restore_points.handle_copied_stripe(state, group, message)
             case messages.StorageFailed():
                 self._handle_storage_failure(state, group, message.reason)
             case messages.TransferFailed():
@@ -346,12 +364,18 @@ class QuorumMachine:
                 state.change.delay_until(state.now + NO_STORAGE_RETRY_SECONDS)
             require_epoch_change(state, cause)
 
-    @staticmethod
     def _handle_transfer_failure(
-        state: JobState, group: Group, message: messages.TransferFailed
+        self, state: JobState, group: Group, message: messages.TransferFailed
     ) -> None:
         transfers.handle_failure(state, group, message)
-        if 0 <= group.session.final_step <= state.saved_step and not checkpoints.get_head_holders(
+        if (
+            state.history.rollback
+            and group.heal.failed_snapshot
+            and not checkpoints.get_head_holders(state)
+        ):
+            operations.fail_operation(state, f"its checkpoint cannot be loaded: {message.reason}")
+            self._raise_term(state.term)  # The recovery returns to the parent's last step.
+        elif 0 <= group.session.final_step <= state.saved_step and not checkpoints.get_head_holders(
             state
         ):
             departures.start_leaving(state, group, "arrived after the job had finished")
@@ -386,6 +410,8 @@ class QuorumMachine:
                     self.handle_death(group.id, message.process_id, state.now)
             case messages.Drain():
                 departures.handle_drain(state, connection, message)
+            case messages.Resize() | messages.RollBackJob():
+                operations.handle_command(state, connection, message)
             case messages.RequeueBatches():
                 state.send_reply(connection, quarantine.handle_requeue(state, message))
             case messages.Recover():
@@ -412,6 +438,7 @@ class QuorumMachine:
                 return
             self._raise_term(hello.term)
             state = self.state
+        state.add_groups(hello.group + 1)
         group = state.groups[hello.group]
         self._orphans.record_hello(hello, state.now)
         if hello.rank > 0:

@@ -1,6 +1,5 @@
 """Epoch changes: choose the groups, have the proposal synced, then start the epoch."""
 
-import dataclasses
 from collections.abc import Collection
 
 from msgspec.structs import replace
@@ -9,6 +8,8 @@ from epochfence.protocol.planning import plan_schedule
 from epochfence.protocol.records import (
     STRIPE_COPY_COUNT,
     EpochRecord,
+    Fork,
+    JobRecord,
     Schedule,
     order_holders,
 )
@@ -16,11 +17,16 @@ from epochfence.protocol.schedule import (
     create_initial_schedule,
     parse_batch_position,
 )
-from epochfence.protocol.service_messages import Directive, Propose
-from epochfence.quorum import adoption, quarantine, transfers
-from epochfence.quorum.removal import require_epoch_change
+from epochfence.protocol.service_messages import Directive, Propose, Resize
+from epochfence.protocol.status import RESIZE_CAUSE
+from epochfence.quorum import adoption, quarantine, restore_points, transfers
+from epochfence.quorum.quorums import find_missing_confirmation
+from epochfence.quorum.removal import require_epoch_change, send_exclusion
+from epochfence.quorum.resizing import can_resize, resize_job
 from epochfence.quorum.state import Counter, Group, JobState, format_groups
 from epochfence.quorum.state.epoch_change import Proposal
+from epochfence.quorum.state.group import Role
+from epochfence.quorum.state.operation import OperationPhase
 from epochfence.quorum.warmup import find_gradient_layouts, must_warm_up
 
 LOSS_QUIET_SECONDS = 0.1
@@ -33,7 +39,7 @@ MAX_LISTED_CAUSES = 8
 
 def is_admissible(state: JobState, group: Group) -> bool:
     """Return whether a learner may be admitted once it is at the head."""
-    if must_warm_up(state, group):
+    if group.id >= state.group_limit or must_warm_up(state, group):
         return False
     return (
         group.is_learner
@@ -50,21 +56,34 @@ def _is_ready(state: JobState, group: Group) -> bool:
     return state.is_at_head(group) and is_admissible(state, group)
 
 
-def get_ready_learners(state: JobState) -> list[Group]:
-    ready = [group for group in state.groups if _is_ready(state, group)]
+def get_ready_learners(state: JobState, group_count: int | None = None) -> list[Group]:
+    groups = state.groups[: group_count or state.settings.group_count]
+    ready = [group for group in groups if _is_ready(state, group)]
     eligible = [group for group in ready if group.failures.is_eligible(state.now)]
     return ready if len(eligible) < len(ready) and transfers.is_below_minimum(state) else eligible
 
 
-def get_required_holder_count(state: JobState) -> int:
-    return min(STRIPE_COPY_COUNT, state.settings.min_replicas)
+def is_resize_ready(state: JobState) -> bool:
+    """An adopted step is saved first if possible, since groups that leave may hold its update."""
+    if state.requested_resize is None:
+        return False
+    members = state.get_members()
+    if state.adopted and len(members + get_ready_learners(state)) >= state.settings.min_replicas:
+        return False
+    return can_resize(state, members + get_ready_learners(state, state.group_limit))
 
 
-def select_holders(state: JobState, groups: list[Group]) -> tuple[int, ...]:
+def get_required_holder_count(state: JobState, job: JobRecord | None = None) -> int:
+    return min(STRIPE_COPY_COUNT, (job or state.settings).min_replicas)
+
+
+def select_holders(
+    state: JobState, groups: list[Group], job: JobRecord | None = None
+) -> tuple[int, ...]:
     """Return the groups with a working disk, or as many as the minimum job would have."""
     by_retry_time = sorted(groups, key=lambda group: max(group.disk.retry_at, state.now))
     working_count = sum(state.now >= group.disk.retry_at for group in groups)
-    chosen = by_retry_time[: max(working_count, get_required_holder_count(state))]
+    chosen = by_retry_time[: max(working_count, get_required_holder_count(state, job))]
     return order_holders(group.id for group in chosen)
 
 
@@ -110,7 +129,10 @@ def _get_previous_schedule(state: JobState) -> Schedule:
 
 
 def plan_next_schedule(
-    state: JobState, group_ids: tuple[int, ...], admitted: Collection[int] = ()
+    state: JobState,
+    group_ids: tuple[int, ...],
+    admitted: Collection[int] = (),
+    job: JobRecord | None = None,
 ) -> Schedule:
     first_step = max(1, state.saved_step + 1)
     is_adopted = state.commit is not None and state.adopted is not None
@@ -120,8 +142,8 @@ def plan_next_schedule(
         first_step,
         group_ids,
         lookahead=state.settings.batch_lookahead,
-        min_contributors=state.settings.min_replicas,
-        contributor_limit=state.settings.contributors,
+        min_contributors=(job or state.settings).min_replicas,
+        contributor_limit=state.options.contributors,
         admitted=admitted,
         rejected=state.attempt.rejected_groups,
         is_first_row_fixed=is_adopted,
@@ -129,25 +151,36 @@ def plan_next_schedule(
     )
 
 
-def _create_record(state: JobState, groups: list[Group], admitted: list[int]) -> EpochRecord:
+def _create_record(state: JobState, groups: list[Group], resize: Resize | None) -> EpochRecord:
     assert state.job is not None
-    group_ids = tuple(sorted(group.id for group in groups))
-    schedule = plan_next_schedule(state, group_ids, admitted)
+    job, number = state.job, state.history.allocate_epoch_number()
     causes = list(dict.fromkeys(state.change.causes))
+    if resize:
+        job, causes = resize_job(job, resize, number), [str(resize), *causes]
+    if rollback := state.history.rollback:
+        job = replace(
+            job, fork=Fork(number, state.saved_step, job.fork_epoch, rollback.parent_step)
+        )
+    is_new_history = state.epoch is not None and job.history_key != state.epoch.job.history_key
+    points = state.restore_points.points if is_new_history else ()
+    group_ids = tuple(sorted(group.id for group in groups))
+    admitted = [group.id for group in groups if not group.is_member]
+    schedule = plan_next_schedule(state, group_ids, admitted, job)
     if len(causes) > MAX_LISTED_CAUSES:
         causes[MAX_LISTED_CAUSES:] = [f"{len(causes) - MAX_LISTED_CAUSES} more causes"]
     if admitted:
         causes.append(f"admitted {format_groups(admitted)}")
     return EpochRecord(
-        state.job,
-        state.history.allocate_epoch_number(),
+        job,
+        number,
         state.term,
         group_ids,
-        select_holders(state, groups),
+        select_holders(state, groups, job),
         schedule,
         "; ".join(causes),
         state.commit,
         state.adopted,
+        tuple(point for point in points if point.step <= state.saved_step),
     )
 
 
@@ -155,10 +188,12 @@ def _propose_epoch(state: JobState) -> None:
     hold = state.change.hold
     if not (state.change.causes or (hold and hold.is_voluntary_change and hold.is_resolved)):
         return
-    members, learners = state.get_members(), get_ready_learners(state)
-    groups = members + learners
+    resize = state.requested_resize if is_resize_ready(state) else None
+    size = resize or state.settings
+    members = [group for group in state.get_members() if group.id < size.group_count]
+    groups = members + get_ready_learners(state, size.group_count)
     if (
-        len(groups) < state.settings.min_replicas
+        len(groups) < size.min_replicas
         or state.head is None
         or all(group.session.final_step <= state.saved_step for group in groups)
         or not all(group.has_reported for group in members)
@@ -166,31 +201,8 @@ def _propose_epoch(state: JobState) -> None:
         or not adoption.choose_adopted_step(state, members)
     ):
         return
-    record = _create_record(state, groups, [group.id for group in learners])
+    record = _create_record(state, groups, resize)
     state.change.propose_epoch(record, state.now)
-
-
-def find_missing_confirmation(state: JobState, proposal: Proposal) -> str | None:
-    """Return why the proposal cannot start yet, or None if every later recovery will see it."""
-    assert state.job is not None
-    min_replicas, confirmers = state.settings.min_replicas, proposal.confirmers
-    if len(confirmers) < min_replicas:
-        return f"{len(confirmers)} groups have synced it, min_replicas={min_replicas}"
-    if state.recovery.is_forced or state.epoch is None or len(confirmers) == len(state.groups):
-        return None
-    # A group with an empty disk may have forgotten a promise to a service at another address.
-    reports = state.recovery.reports
-    has_single_address = all(report.has_single_service_address for report in reports.values())
-    voters = {g for g in confirmers if has_single_address or reports[g].membership.has_participated}
-    if len(voters) < min_replicas <= len(state.groups) - len(voters):
-        absent = format_groups(set(range(len(state.groups))) - confirmers)
-        return f"only {len(voters)} groups that remember the job synced it; waiting for {absent}"
-    for previous in (state.epoch, *state.history.unresolved_proposals):
-        if voters.isdisjoint(previous.groups):
-            return (
-                f"one of {format_groups(previous.groups)} of epoch {previous.number} must sync it"
-            )
-    return None
 
 
 def _needs_ineligible_groups(state: JobState, proposal: Proposal) -> bool:
@@ -200,10 +212,10 @@ def _needs_ineligible_groups(state: JobState, proposal: Proposal) -> bool:
     """
     if not proposal.ineligible:
         return False
-    extended = dataclasses.replace(proposal, confirmers=proposal.confirmers | proposal.ineligible)
+    job, confirmers = proposal.record.job, proposal.confirmers
     return not proposal.ineligible.isdisjoint(proposal.record.groups) or (
-        find_missing_confirmation(state, proposal) is not None
-        and find_missing_confirmation(state, extended) is None
+        find_missing_confirmation(state, job, confirmers) is not None
+        and find_missing_confirmation(state, job, confirmers | proposal.ineligible) is None
     )
 
 
@@ -247,8 +259,19 @@ def _start_epoch(state: JobState, record: EpochRecord) -> None:
             state.checkpoints.request_repair()
         state.count_events(Counter.ABORTED_ATTEMPTS, state.change.hold is None)
     quarantine.announce_quarantine(state, record.schedule)
+    is_operation = record.number in (record.job.resize_epoch, record.job.fork_epoch)
+    if state.operation and is_operation:
+        state.operation.enter_phase(OperationPhase.STARTED)
     state.start_epoch(record)
     state.append_record(record)
+    state.checkpoints.record_holders(record.holders)
+    restore_points.start_epoch(state, record)
+    for group in state.groups[record.job.group_count :]:
+        if group.is_member:
+            group.leave_epoch(RESIZE_CAUSE, state.commit, Role.OUTSIDE)
+            send_exclusion(state, group)
+        if record.job.resize_epoch == record.number:
+            group.record_cause(RESIZE_CAUSE)
     state.add_notice(f"epoch {record.number} has {len(groups)} groups: {record.cause}")
     state.count_events(Counter.EPOCHS)
     for group in admitted:
@@ -270,5 +293,5 @@ def advance_membership(state: JobState) -> None:
         _propose_epoch(state)
     if proposal := state.change.proposal:
         _send_proposal(state, proposal)
-        if find_missing_confirmation(state, proposal) is None:
+        if find_missing_confirmation(state, proposal.record.job, proposal.confirmers) is None:
             _start_epoch(state, proposal.record)

@@ -21,15 +21,11 @@ from epochfence.protocol.records import (
     find_newest_revision,
 )
 from epochfence.protocol.service_messages import ConfirmReport, Report
-from epochfence.quorum import transfers
+from epochfence.quorum import restore_points, transfers
+from epochfence.quorum.quorums import find_missing_reports
 from epochfence.quorum.state import JobState, format_groups
 
 NO_JOB_REASON = "no reporting group remembers a job, and a standby never creates one"
-
-
-def _get_job_id(report: Report) -> str | None:
-    epoch = report.membership.epoch
-    return epoch.job.job_id if epoch else None
 
 
 def _get_all_reports(state: JobState) -> list[Report]:
@@ -40,16 +36,16 @@ def knows_epoch(report: Report, epoch: EpochRecord) -> bool:
     return report.membership.epoch is not None and report.membership.epoch.order == epoch.order
 
 
-def _is_same_generation(known: EpochRecord | None, job: JobRecord) -> bool:
-    if known is None:
-        return False
-    return (known.job.job_id, known.job.generation) == (job.job_id, job.generation)
+def _is_same_history(known: EpochRecord | None, job: JobRecord) -> bool:
+    return known is not None and known.job.history_key == job.history_key
 
 
 def _is_in_history(commit: CommitRecord, known: EpochRecord | None, epoch: EpochRecord) -> bool:
     """Return whether `epoch` allows for `commit`, from a disk whose newest epoch is `known`."""
-    if known is None or not _is_same_generation(known, epoch.job):
+    if known is None or not _is_same_history(known, epoch.job):
         return False
+    if commit.epoch < epoch.job.fork_epoch:
+        return commit == epoch.base_commit
     if known.order == epoch.order and commit.epoch == epoch.number:
         return True
     if epoch.adopted and commit.value.step == epoch.adopted.value.step:
@@ -131,33 +127,11 @@ def _find_missing_proof(
             f"no reporting group remembers a job, and a new job starts only once every group "
             f"has reported; waiting for {format_groups(absent)}{advice}"
         )
-    job = epoch.job
-    if (job.group_count, job.min_replicas) != (settings.group_count, settings.min_replicas):
-        return (
-            f"job {job.job_id} has groups={job.group_count} and min_replicas={job.min_replicas}, "
-            f"but the service has groups={settings.group_count} and "
-            f"min_replicas={settings.min_replicas}; restart it with --groups {job.group_count} "
-            f"--min-replicas {job.min_replicas}"
-        )
-    accounted = {
-        group
-        for group, report in state.recovery.reports.items()
-        if group in groups
-        and report.membership.has_participated
-        # A standby's log is empty or old, so one old disk could complete a false proof.
-        and (report.was_member or not state.recovery.is_automatic)
-        and _get_job_id(report) == job.job_id
-    }
-    is_minority_unaccounted = job.group_count - len(accounted) < job.min_replicas
-    commit = find_newest_commit(state, epoch) if proposals else None
-    startable = [proposal for proposal in proposals if not _is_obsolete(proposal, job, commit)]
-    is_epoch_accounted = all(accounted.issuperset(e.groups) for e in (epoch, *startable))
-    if is_minority_unaccounted or is_epoch_accounted or not absent:
-        return None
-    return (
-        f"a history newer than epoch {epoch.number} may exist: {len(accounted)} of "
-        f"{job.group_count} groups remember the job; waiting for {format_groups(absent)}"
-    )
+    has_saved_step = find_newest_commit(state, epoch) is not None
+    for record in (epoch, *proposals):
+        if missing := find_missing_reports(state, record, groups, has_saved_step=has_saved_step):
+            return f"a history newer than epoch {epoch.number} may exist: {missing}"
+    return None
 
 
 def _create_job(state: JobState, proposals: list[EpochRecord]) -> JobRecord:
@@ -175,11 +149,24 @@ def _create_job(state: JobState, proposals: list[EpochRecord]) -> JobRecord:
     return JobRecord(job_id, state.settings.group_count, state.settings.min_replicas, layouts)
 
 
+def _adopt_size(state: JobState, job: JobRecord) -> None:
+    state.adopt_size(job)
+    options = state.options
+    if (job.group_count, job.min_replicas) != (options.group_count, options.min_replicas):
+        state.add_notice(
+            f"job {job.full_id} continues with its recorded groups={job.group_count} and "
+            f"min_replicas={job.min_replicas}, not with this service's --groups "
+            f"{options.group_count} --min-replicas {options.min_replicas}; "
+            "`epochfence resize` changes them",
+            is_warning=True,
+        )
+
+
 def _adopt_history(state: JobState, epoch: EpochRecord, newer: list[EpochRecord]) -> None:
     reports = {
         group: report
         for group, report in state.recovery.reports.items()
-        if _is_same_generation(report.membership.epoch, epoch.job)
+        if _is_same_history(report.membership.epoch, epoch.job)
     }
     commit = find_newest_commit(state, epoch)
     if epoch != state.epoch:
@@ -193,6 +180,9 @@ def _adopt_history(state: JobState, epoch: EpochRecord, newer: list[EpochRecord]
         state.append_record(commit)
     state.history.recover_epoch(epoch, commit, newer, state.now)
     state.checkpoints.adopt_checkpoint(commit.checkpoint if commit else None, needs_repair=True)
+    state.checkpoints.record_holders(epoch.holders)
+    restore_points.recover_points(state, epoch, _get_all_reports(state))
+    _adopt_size(state, epoch.job)
     records = (report.progress for report in reports.values())
     state.history.adopt_step(find_adopted_step(epoch, state.saved_step, records, revision))
     for group_id, report in reports.items():
@@ -200,13 +190,13 @@ def _adopt_history(state: JobState, epoch: EpochRecord, newer: list[EpochRecord]
         if knows_epoch(report, epoch) and report.attempt is not None:
             state.attempt.start_attempt(max(state.attempt.number, report.attempt))
     for group_id in epoch.groups:
-        if group_id < len(state.groups):
-            state.groups[group_id].resume_membership()
+        state.groups[group_id].resume_membership()
 
 
 def apply_evidence(state: JobState, group: int, report: Report) -> None:
     """Drop the claims on the adopted step that `report` contradicts."""
-    if state.adopted is None or not report.membership.has_participated:
+    assert state.job is not None
+    if state.adopted is None or not report.membership.has_participated_in(state.job, group):
         return
     live_attempt = None if report.attempt is None else (report.epoch_number, report.attempt)
     adopted = refute_claims(
@@ -250,12 +240,11 @@ def start_generation(state: JobState) -> None:
     """Make the next epoch newer than any history that a forced recovery has not seen."""
     if state.epoch is None:
         return
-    job = replace(
-        state.epoch.job,
-        group_count=state.settings.group_count,
-        min_replicas=state.settings.min_replicas,
-        generation=state.epoch.job.generation + 1,
-    )
+    job = replace(state.epoch.job, generation=state.epoch.job.generation + 1)
+    if not job.resize_epoch:  # After a resize, the options are usually stale.
+        options = state.options
+        job = replace(job, group_count=options.group_count, min_replicas=options.min_replicas)
+    state.adopt_size(job)
     state.history.configure_job(job)
     state.change.drop_proposal()
     state.change.add_cause("forced recovery")
@@ -275,6 +264,9 @@ def try_recover(state: JobState) -> bool:
         if epoch is None or (proposal.job.job_id == epoch.job.job_id)
     }
     newer = [p for p in proposals.values() if epoch is None or p.order > epoch.order]
+    if epoch and newer:
+        commit = find_newest_commit(state, epoch)
+        newer = [proposal for proposal in newer if not _is_obsolete(proposal, epoch.job, commit)]
     has_proof = False
     for groups in confirmations:
         missing_proof = _find_missing_proof(state, epoch, newer, groups)
@@ -310,7 +302,15 @@ def _is_obsolete(proposal: EpochRecord, job: JobRecord, commit: CommitRecord | N
     """Return whether an older epoch has saved a step that `proposal` would have saved."""
     head = proposal.adopted or proposal.base_commit
     saved_step = commit.value.step if commit else NO_STEP
-    return proposal.job == job and saved_step > (head.value.step if head else NO_STEP)
+    key, step = proposal.job.history_key, head.value.step if head else NO_STEP
+    if (fork := proposal.job.fork) and fork.epoch == proposal.number:
+        key, step = (key[0], key[1], fork.parent_epoch), fork.parent_step
+    return key == job.history_key and saved_step > step
+
+
+def _get_logged_step(state: JobState) -> int:
+    commit = state.history.logged_commit
+    return commit.value.step if commit else NO_STEP
 
 
 def find_newer_history(state: JobState, report: Report) -> str | None:
@@ -328,13 +328,17 @@ def find_newer_history(state: JobState, report: Report) -> str | None:
         return f"epoch {known.number}"
     if epoch is None:
         return None
-    if commit and commit.value.step > state.saved_step and _is_in_history(commit, known, epoch):
+    if (
+        commit
+        and commit.value.step > _get_logged_step(state)
+        and _is_in_history(commit, known, epoch)
+    ):
         return f"saved step {commit.value.step}"
     if has_newer_revision(state, report):
         return f"a newer schedule of epoch {epoch.number}"
     for proposal in filter(is_newer, report.membership.proposals):
         is_known = proposal in state.history.unresolved_proposals
-        if not (is_known or _is_obsolete(proposal, job, state.commit)):
+        if not (is_known or _is_obsolete(proposal, job, state.history.logged_commit)):
             return f"a proposal of epoch {proposal.number}"
     return None
 
@@ -343,14 +347,16 @@ def find_conflict(state: JobState, group: int, report: Report) -> str | None:
     """Return why a heal would overwrite saved steps of `group` that the job's history lacks."""
     assert state.job is not None
     known, commit = report.membership.epoch, report.progress.commit
+    if commit and commit.epoch < state.job.fork_epoch:
+        commit = None  # A rollback has kept or abandoned it.
     step = commit.value.step if commit else NO_STEP
-    is_ahead = report.epoch_number > state.epoch_number or step > state.saved_step
+    is_ahead = report.epoch_number > state.epoch_number or step > _get_logged_step(state)
     # The operator has abandoned the steps of earlier generations.
     is_diverged = (
         commit is not None
         and state.epoch is not None
         and not knows_epoch(report, state.epoch)
-        and _is_same_generation(known, state.job)
+        and _is_same_history(known, state.job)
         and known is not None
         and commit.epoch == known.number
         and not _is_in_history(commit, known, state.epoch)

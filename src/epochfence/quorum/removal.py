@@ -22,8 +22,12 @@ def send_exclusion(state: JobState, group: Group) -> None:
         )
         state.add_notice(text)
         state.send_message([group], LogWarning(text))
-    commit = group.last_commit or state.commit
-    state.send_message([group], Exclude(cause, commit, group.is_hung, saved_step=state.saved_step))
+    commit = group.last_commit or state.history.logged_commit
+    fork_epoch = state.job.fork_epoch if state.job else 0
+    message = Exclude(
+        cause, commit, group.is_hung, saved_step=state.saved_step, fork_epoch=fork_epoch
+    )
+    state.send_message([group], message)
 
 
 def remove_member(

@@ -59,7 +59,12 @@ class QuorumServer:
             address = Address(standby.address.host, self.address.port)
             standby = StandbySettings(address, standby.quorum)
         self._machine = ServiceMachine(
-            settings, self._log.initial_records, service_id, time.monotonic(), standby
+            settings,
+            self._log.initial_records,
+            service_id,
+            time.monotonic(),
+            standby,
+            time.time() - time.monotonic(),
         )
         self._connections: dict[int, Connection[ToService]] = {}
         self.channel_handlers: dict[int, Callable[[socket.socket], Awaitable[None]]] = {}
@@ -235,7 +240,8 @@ class QuorumServer:
         epoch, step = (state.epoch_number, state.saved_step) if state else (0, NO_STEP)
         fields = {"epoch": epoch, "step": step, "cause": notice.text}
         prefix = "" if notice.group is None else f"group {notice.group}: "
-        logger.info("%s%s", prefix, notice.text, extra={**fields, "group": notice.group})
+        level = logging.WARNING if notice.is_warning else logging.INFO
+        logger.log(level, "%s%s", prefix, notice.text, extra={**fields, "group": notice.group})
 
     async def _query_peer(self, query: QueryPeer) -> None:
         info = None

@@ -48,14 +48,15 @@ class ServiceMachine:
         service_id: int,
         now: float,
         standby: StandbySettings | None = None,
+        clock_offset: float = 0.0,
     ) -> None:
-        self._service_id = service_id
+        self._service_id, self._clock_offset = service_id, clock_offset
         self._now = self._review_at = self._viable_at = self._eligible_at = now
         self._peers = Peers(standby.address, standby.quorum) if standby else Peers(None, ())
         self._role: QuorumMachine | Election = (
             Election(settings, list(log))
             if standby
-            else QuorumMachine(settings, log, service_id, now)
+            else QuorumMachine(settings, log, service_id, now, clock_offset)
         )
         self.job_id: str | None = None
         """Known once this process has recovered a started job, or met a service that has."""
@@ -102,7 +103,7 @@ class ServiceMachine:
             standbys = tuple(str(a) for a in addresses if a != self._peers.own_address)
             return replace(role.get_status(), standbys=standbys) if standbys else role.get_status()
         return replace(
-            create_status(JobState(role.get_settings(), Term(), (), self._now)),
+            create_status(role.create_state((), self._now)),
             job_id=self.job_id,
             stall_kind="standby",
             stall_reason=f"this service is a standby: {role.reason}",
@@ -122,7 +123,7 @@ class ServiceMachine:
             state is not None,
             self._is_working,
             (*referrals, *self._peers.get_live_addresses()),
-            dataclasses.asdict(state.settings) if state else {},
+            dataclasses.asdict(state.options) if state else {},
         )
 
     def _is_foreign(self, job_id: str | None) -> bool:
@@ -138,7 +139,7 @@ class ServiceMachine:
     def _take_over(self, election: Election, *, is_automatic: bool) -> None:
         log = [*election.log, TermRecord(election.get_highest_term())]
         self._role = machine = QuorumMachine(
-            election.get_settings(), log, self._service_id, self._now
+            election.options, log, self._service_id, self._now, self._clock_offset
         )
         if is_automatic:
             machine.state.recovery.mark_automatic()
@@ -153,7 +154,7 @@ class ServiceMachine:
         self._effects.append(Notice(f"continuing as a standby: {reason}"))
         log = [TermRecord(machine.state.term), *machine.get_current_records()]
         may_create_job = self._peers.own_address is None
-        self._role = Election(machine.state.settings, log, may_create_job=may_create_job)
+        self._role = Election(machine.state.options, log, may_create_job=may_create_job)
         self._eligible_at = self._now + FENCED_DELAY_SECONDS
 
     def _must_yield(self, state: JobState, hello: Hello) -> bool:

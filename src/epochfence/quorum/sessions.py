@@ -4,6 +4,7 @@ from itertools import zip_longest
 
 from msgspec.structs import replace
 
+from epochfence.protocol.records import MAX_GROUP_COUNT
 from epochfence.protocol.service_messages import (
     CommandResult,
     Hello,
@@ -46,8 +47,12 @@ def _check_job_id(state: JobState, group: int, job_id: str | None) -> str | None
 
 def check_hello(state: JobState, hello: Hello) -> str | None:
     """Return why `hello` can never belong to this job."""
-    if not 0 <= hello.group < len(state.groups):
-        return f"group={hello.group} is outside 0..{len(state.groups) - 1}"
+    # A group that belongs to a job may know a larger configuration than this service.
+    limit = state.waiting_group_limit if state.is_recovered else len(state.groups)
+    limit = max([limit, *(p.job.group_count for p in state.history.unresolved_proposals)])
+    if not 0 <= hello.group < (MAX_GROUP_COUNT if hello.job_id else limit):
+        advice = "; to add groups, run `epochfence resize` first" if state.epoch else ""
+        return f"group={hello.group} is outside 0..{limit - 1}{advice}"
     if not 0 <= hello.rank < hello.group_size:
         return f"rank={hello.rank} is outside 0..group_size-1 with group_size={hello.group_size}"
     if state.job and hello.group_size != len(state.job.layouts):
@@ -143,12 +148,20 @@ def expand_report(state: JobState, group: Group, report: Report) -> Report:
     revision = report.membership.revision and intern_value(report.membership.revision)
     return replace(
         report,
-        membership=replace(report.membership, epoch=epoch, proposals=proposals, revision=revision),
+        membership=replace(
+            report.membership,
+            epoch=epoch,
+            proposals=proposals,
+            revision=revision,
+            restore_points=intern_value(report.membership.restore_points),
+        ),
         transfer=transfer and replace(transfer, sources=intern_value(transfer.sources)),
     )
 
 
 def handle_report(state: JobState, group: Group, report: Report) -> None:
+    for record in filter(None, (report.membership.epoch, *report.membership.proposals)):
+        state.add_groups(record.job.group_count)
     group.record_report(report, state.now)
     state.recovery.add_report(group.id, report)
     state.readers.record_new_source()
@@ -175,12 +188,18 @@ def synchronize_group(state: JobState, group: Group) -> None:
         refuse_connection(state, group.session.connection, Refusal(reason))
         close_session(state, group)
         return
-    if state.change.proposal and not report.membership.has_participated:
+    assert state.job is not None
+    jobs = (state.job, *(record.job for record in state.history.unresolved_proposals))
+    if state.change.proposal and not all(
+        report.membership.has_participated_in(job, group.id) for job in jobs
+    ):
         state.change.proposal.disqualify_group(group.id)
     state.history.reserve_epoch_numbers(report.membership.proposals, report.rank_epoch_number)
     recovery.apply_evidence(state, group.id, report)
     recovery.review_initial_state(state)
     state.checkpoints.record_sizes(shard_bytes=report.shard_bytes)
+    if report.membership.restore_points != state.restore_points.record:
+        state.send_message([group], state.restore_points.record)
     is_in_epoch = state.epoch is not None and recovery.knows_epoch(report, state.epoch)
     if not is_in_epoch and _has_missed_epoch_start(state, group, report):
         assert state.epoch is not None

@@ -29,6 +29,10 @@ class QuorumSettings:
     """Unsaved steps for which a continuing group keeps its batches across an epoch change."""
     checkpoint_interval: int = 256
     """The most steps between checkpoints."""
+    retained_checkpoints: int = 4
+    """The checkpoints that are kept for rollbacks."""
+    retention_interval: float = 1800.0
+    """The seconds between two retained checkpoints of a job that is several times as old."""
 
     def __post_init__(self) -> None:
         integer_ranges = {
@@ -37,11 +41,12 @@ class QuorumSettings:
             "contributors": (self.contributors, 1, self.group_count),
             "batch_lookahead": (self.batch_lookahead, 2, 1024),
             "checkpoint_interval": (self.checkpoint_interval, 1, 1 << 20),
+            "retained_checkpoints": (self.retained_checkpoints, 0, 64),
         }
         for name, (value, minimum, maximum) in integer_ranges.items():
             if value is not None and not minimum <= value <= maximum:
                 raise ConfigurationError(f"{name}={value} is outside {minimum}..{maximum}")
-        for name in ("heartbeat_timeout", "progress_timeout", "link_timeout"):
+        for name in ("heartbeat_timeout", "progress_timeout", "link_timeout", "retention_interval"):
             if not 0 < getattr(self, name) < math.inf:
                 raise ConfigurationError(f"{name}={getattr(self, name)} is not a positive number")
         if not 0 <= self.reconfiguration_hold < math.inf:

@@ -6,7 +6,6 @@ sets of groups cannot both pass that test, so a stable partition causes at most 
 Votes bind nobody: safety comes from the recovery with which the new term begins.
 """
 
-import dataclasses
 import math
 from collections import Counter
 from collections.abc import Sequence
@@ -16,10 +15,10 @@ from msgspec.structs import replace
 
 from epochfence.protocol.records import EpochRecord, LogRecord, Term
 from epochfence.protocol.service_messages import Hello, Redirect, Report
-from epochfence.quorum import membership, recovery, sessions
+from epochfence.quorum import recovery, sessions
+from epochfence.quorum.quorums import find_missing_confirmation
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.quorum.state import JobState, format_groups
-from epochfence.quorum.state.epoch_change import Proposal
 
 VOTE_LIFETIME_SECONDS = 2.0
 """Twice the longest interval between two votes of a group."""
@@ -35,13 +34,12 @@ def find_obstacle(state: JobState) -> str | None:
     commit_times = state.history.commit_times
     if commit_times and state.now - commit_times[-1] < state.settings.heartbeat_timeout / 4:
         return None  # Every group of the epoch has just been reached.
-    reached = {group.id for group in state.groups if state.is_responsive(group)}
+    reached = state.get_responsive_ids()
     if len(reached) < state.settings.min_replicas:
         return f"{len(reached)} groups are below min_replicas={state.settings.min_replicas}"
     if state.epoch is None:
         return None
-    proposal = Proposal(state.epoch, state.now, confirmers=reached)
-    missing = membership.find_missing_confirmation(state, proposal)
+    missing = find_missing_confirmation(state, state.epoch.job, reached)
     return missing and f"no epoch could start: {missing}"
 
 
@@ -59,7 +57,7 @@ class Election:
         self.log, self._may_create_job = log, may_create_job
         self.reason = NO_VOTES_REASON
         """Why the standby does not take over."""
-        self._settings = settings
+        self.options = settings
         self._logged_epoch = next((r for r in reversed(log) if isinstance(r, EpochRecord)), None)
         self._known_epoch = self._logged_epoch
         """The record that votes may omit, since it is as large as the job."""
@@ -70,7 +68,7 @@ class Election:
         self._viable_since: float | None = None
 
     def adopt_settings(self, settings: QuorumSettings) -> None:
-        self._settings = settings
+        self.options = settings
 
     def request_vote(self, connection: int, hello: Hello, now: float) -> EpochRecord | None:
         """Expect a vote on `connection`, and return the record that it may omit."""
@@ -118,28 +116,23 @@ class Election:
         """False for a service that was started to create the job, and was fenced first."""
         return not self._may_create_job or self.find_newest_epoch() is not None
 
-    def get_settings(self) -> QuorumSettings:
+    def create_state(self, log: Sequence[LogRecord], now: float) -> JobState:
         """The group count and the minimum are those that the groups remember."""
-        settings, epoch = self._settings, self.find_newest_epoch()
-        if epoch is None:
-            return settings
-        return dataclasses.replace(
-            settings,
-            group_count=epoch.job.group_count,
-            min_replicas=epoch.job.min_replicas,
-            contributors=settings.contributors
-            and min(settings.contributors, epoch.job.group_count),
-        )
+        state = JobState(self.options, Term(), log, now)
+        if epoch := self.find_newest_epoch():
+            state.adopt_size(epoch.job)
+        return state
 
     def _rehearse_recovery(
         self, votes: list[_Vote], now: float, *, is_automatic: bool = True
     ) -> str | None:
         """Return why a service that reached only the groups of `votes` would not be working."""
-        state = JobState(self.get_settings(), Term(), self.log, now)
+        state = self.create_state(self.log, now)
         if is_automatic and self.is_automatic:
             state.recovery.mark_automatic()
         for connection, vote in enumerate(votes):
             if sessions.check_hello(state, vote.hello) is None:
+                state.add_groups(vote.hello.group + 1)
                 group = state.groups[vote.hello.group]
                 group.session.open(connection, vote.hello, None, now)
                 sessions.handle_report(state, group, vote.report)

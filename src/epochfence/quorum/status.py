@@ -1,8 +1,15 @@
 """The status and the stall reason, derived from the service's state."""
 
-from epochfence.protocol.records import HealProgress
-from epochfence.protocol.schedule import count_batches_before, count_contributors
+from datetime import UTC, datetime
+
+from epochfence.protocol.records import HealProgress, RestorePoint
+from epochfence.protocol.schedule import (
+    count_batches_before,
+    count_contributors,
+    find_batch_position,
+)
 from epochfence.protocol.status import (
+    CheckpointStatus,
     EpochStatus,
     GroupState,
     GroupStatus,
@@ -15,6 +22,8 @@ from epochfence.quorum.checkpoints import get_head_holders
 from epochfence.quorum.compression import suggest_compression
 from epochfence.quorum.initial_state import find_awaited_groups
 from epochfence.quorum.quarantine import describe_blocking_batch
+from epochfence.quorum.quorums import find_missing_confirmation
+from epochfence.quorum.resizing import find_missing_resize_quorum
 from epochfence.quorum.state import Group, JobState, format_groups
 from epochfence.quorum.state.group import Role
 
@@ -24,7 +33,9 @@ OVERDUE_STEP_COUNT = 3
 
 def _is_finished(state: JobState) -> bool:
     final_steps = [
-        g.session.final_step for g in state.groups if g.has_reported or g.departure.has_ended
+        g.session.final_step
+        for g in state.configured_groups
+        if g.has_reported or g.departure.has_ended
     ]
     return state.commit is not None and 0 <= max(final_steps, default=-1) <= state.saved_step
 
@@ -37,8 +48,8 @@ def _has_run_ended(state: JobState) -> bool:
 def _describe_shortage(state: JobState, healthy: set[int]) -> tuple[StallKind, str]:
     if awaited := find_awaited_groups(state):
         return "below_minimum", f"step 0 waits for the initial state of {format_groups(awaited)}"
-    learners = [g for g in state.groups if g.is_learner and g.id not in healthy]
-    absent = set(range(len(state.groups))) - healthy - {group.id for group in learners}
+    learners = [g for g in state.configured_groups if g.is_learner and g.id not in healthy]
+    absent = set(range(state.settings.group_count)) - healthy - {group.id for group in learners}
     suffix = f"; waiting for {format_groups(absent)}" if absent else ""
     has_holder = get_head_holders(state) or any(group.has_reported for group in state.get_members())
     # In a cold start, the first groups miss the stripes of those that are still starting.
@@ -68,7 +79,8 @@ def _is_step_overdue(state: JobState, members: list[Group]) -> bool:
 def _get_known_saved_step(state: JobState) -> int | None:
     """Return None while a later step than the service's last commit may be saved."""
     is_uncertain = state.adopted and not state.history.commit_times
-    return state.saved_step if state.commit and state.is_recovered and not is_uncertain else None
+    commit = state.history.logged_commit
+    return commit.value.step if commit and state.is_recovered and not is_uncertain else None
 
 
 def find_stall(state: JobState) -> tuple[StallKind, str] | None:
@@ -82,12 +94,14 @@ def find_stall(state: JobState) -> tuple[StallKind, str] | None:
     members = state.get_members()
     healthy = {g.id for g in members if state.is_responsive(g)}
     healthy.update(group.id for group in membership.get_ready_learners(state))
+    if state.history.rollback and len(state.get_responsive_ids()) >= state.settings.min_replicas:
+        return "rolling_back", f"the groups load the checkpoint of step {state.saved_step}"
     if len(healthy) < state.settings.min_replicas:
         return _describe_shortage(state, healthy)
     if (
         proposal := state.change.proposal
     ) and state.now - proposal.proposed_at > REPORT_DELAY_SECONDS:
-        missing = membership.find_missing_confirmation(state, proposal)
+        missing = find_missing_confirmation(state, proposal.record.job, proposal.confirmers)
         return "unconfirmed_epoch", f"epoch {proposal.record.number} cannot start: {missing}"
     if state.attempt.stall:
         return state.attempt.stall
@@ -116,6 +130,7 @@ def _get_group_state(state: JobState, group: Group, contributors: set[int]) -> G
         (not group.has_reported and not group.is_member, "starting"),
         (not state.is_responsive(group), "silent"),
         (group.departure.is_drain, "draining"),
+        (group.id >= state.group_limit, "surplus"),
         (group.is_member and group.id in contributors, "training"),
         (group.is_member, "spare"),
         (group.role is Role.LATE, "late"),
@@ -149,6 +164,21 @@ def _create_transfer_status(group: Group, step_seconds: float | None) -> Transfe
     )
 
 
+def _describe_operation(state: JobState) -> str | None:
+    if (resize := state.requested_resize) is None:
+        return str(state.operation.command) if state.operation else None
+    absent = set(range(resize.group_count)) - state.get_responsive_ids()
+    if resize.group_count - len(absent) < resize.min_replicas:
+        return f"{resize}: waiting for {format_groups(absent)}"
+    return f"{resize}: {find_missing_resize_quorum(state, resize) or 'waiting for a step boundary'}"
+
+
+def _create_checkpoint_status(point: RestorePoint) -> CheckpointStatus:
+    time = datetime.fromtimestamp(point.time, UTC).isoformat(timespec="seconds")
+    position = find_batch_position(point.schedule, point.step + 1)
+    return CheckpointStatus(point.step, time, str(position))
+
+
 def create_status(state: JobState) -> Status:
     epoch = state.epoch
     stall = find_stall(state)
@@ -157,7 +187,7 @@ def create_status(state: JobState) -> Status:
     contributors = set(state.schedule.contributors if epoch else ())
     job = state.job or (epoch.job if epoch else None)
     return Status(
-        job_id=job.job_id if job else None,
+        job_id=job.full_id if job else None,
         term=state.term.counter,
         epoch=state.epoch_number,
         saved_step=_get_known_saved_step(state),
@@ -192,6 +222,7 @@ def create_status(state: JobState) -> Status:
                 group.steps.sync_seconds,
             )
             for group in state.groups
+            if group.id < state.group_limit or group.session.connection is not None
         ),
         recent_epochs=tuple(
             EpochStatus(e.number, e.schedule.first_step, len(e.groups), e.cause, state.now - time)
@@ -200,5 +231,9 @@ def create_status(state: JobState) -> Status:
         quarantined_batches=state.schedule.quarantined if epoch else (),
         exporting_group=state.readers.get_exporting_group(state.now),
         suggestions=suggest_compression(state, step_seconds),
+        retained_checkpoints=tuple(map(_create_checkpoint_status, state.restore_points.points)),
+        parent_job_id=job.parent_id if job else None,
+        skipped_batches=state.schedule.skipped if epoch else (),
+        operation=_describe_operation(state),
         counters={counter.value: count for counter, count in state.counters.items()},
     )

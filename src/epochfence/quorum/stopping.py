@@ -84,9 +84,10 @@ def _announce_stop(state: JobState) -> None:
 
 def advance_stop(state: JobState) -> None:
     ended, min_replicas = state.run_end.stop.ended_groups, state.settings.min_replicas
-    if len(state.groups) - len(ended) < min_replicas:
+    if ended and sum(group.id not in ended for group in state.configured_groups) < min_replicas:
         _request_stop(state, f"{format_groups(ended)} left, and min_replicas={min_replicas}")
-    if state.run_end.is_stop_pending and state.commit and state.change.proposal is None:
+    is_changing = state.change.proposal or state.history.rollback
+    if state.run_end.is_stop_pending and state.commit and not is_changing:
         is_held = state.change.hold is not None and not (state.change.causes or state.adopted)
         # An earlier term may have saved an adopted step that has claims.
         is_last_step_known = not (state.adopted and state.adopted.claims)

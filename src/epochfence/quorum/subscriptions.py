@@ -3,7 +3,13 @@
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from epochfence.protocol.status import DRAIN_CAUSE, LauncherStatus, Status, get_refresh_seconds
+from epochfence.protocol.status import (
+    DRAIN_CAUSE,
+    RESIZE_CAUSE,
+    LauncherStatus,
+    Status,
+    get_refresh_seconds,
+)
 
 CHECK_SECONDS = 0.25
 MAX_UNSETTLED_REFRESH_SECONDS = 2.0
@@ -30,6 +36,8 @@ class Subscriptions:
             return
         self._status = status
         self._states = {group.group: group.state for group in status.group_details}
+        causes = (DRAIN_CAUSE, RESIZE_CAUSE)
+        self._drained = {group.group for group in status.group_details if group.detail in causes}
         self._all_states = frozenset(self._states.values())
         self._progress = {transfer.group: transfer.progress for transfer in status.transfers}
         self._job_key = (
@@ -65,7 +73,7 @@ class Subscriptions:
             status.stall_kind,
             status.is_finished,
             status.standbys,
-            tuple(g for g in states if status.group_details[g].detail == DRAIN_CAUSE),
+            tuple(g for g in states if g in self._drained),
             has_run_ended=status.has_run_ended,
             exporting_group=status.exporting_group,
         )

@@ -6,8 +6,7 @@ from msgspec.structs import replace
 
 from epochfence.protocol.records import NO_STEP, Snapshot, TransferRecord
 from epochfence.protocol.schedule import (
-    count_batches_before,
-    find_pending_batches,
+    find_batch_position,
     list_quarantined_batches,
 )
 from epochfence.protocol.service_messages import (
@@ -26,6 +25,7 @@ MAX_ANNOUNCEMENTS_PER_ADVANCE = 16
 """Each has the addresses of all groups, and stays in memory until the advance has ended."""
 RETRY_SECONDS = 0.1
 LEASE_SECONDS = 60.0
+ROLLBACK_REASON = "loads a restore point"
 SILENCE_TIMEOUTS = 4
 """Heartbeat timeouts before an abort. A copy delays the learner's heartbeats and blocks no step."""
 
@@ -47,10 +47,11 @@ def restore_transfers(state: JobState, records: Iterable[TransferRecord]) -> Non
     for transfer in {record.transfer_id: record for record in records}.values():
         if transfer.state != "open":
             state.recovery.evidence.record_transfer_end(transfer.transfer_id)
-        elif transfer.group < len(state.groups):
-            state.groups[transfer.group].heal.restore_transfer(transfer, state.now)
+        elif transfer.reason == ROLLBACK_REASON:
+            _log_abort(state, transfer, "the service restarted during the rollback")
         else:
-            _log_abort(state, transfer, f"the service has only {len(state.groups)} groups")
+            state.add_groups(transfer.group + 1)
+            state.groups[transfer.group].heal.restore_transfer(transfer, state.now)
 
 
 def abort_transfers(state: JobState, groups: Iterable[Group], reason: str) -> None:
@@ -96,7 +97,16 @@ def end_reported_transfer(state: JobState, group: Group, reported: TransferRecor
         _log_abort(state, reported, reported.reason or "the service restarted without its record")
 
 
-def _is_available(state: JobState, snapshot: Snapshot) -> bool:
+def _is_available(state: JobState, transfer: TransferRecord) -> bool:
+    """Return whether the job's log continues the snapshot of `transfer`."""
+    assert state.job is not None
+    snapshot = transfer.snapshot
+    if (
+        transfer.epoch < state.job.fork_epoch
+        or ROLLBACK_REASON in transfer.reason
+        or state.history.rollback
+    ):
+        return False
     # A recovery may have only adopted the step that an earlier term had saved.
     if state.head is None or snapshot.step > state.head.step:
         return False
@@ -114,7 +124,7 @@ def resume_transfer(state: JobState, group: Group, reported: TransferRecord | No
     heal.record_report()
     if reported is None:
         return
-    if heal.snapshot is None and _is_available(state, reported.snapshot):
+    if heal.snapshot is None and _is_available(state, reported):
         heal.retain_snapshot(reported.snapshot)
         heal.renew_lease(state.now)
         is_current = reported.state == "open" and reported.epoch == state.epoch_number
@@ -152,6 +162,7 @@ def _open_transfer(state: JobState, group: Group, snapshot: Snapshot) -> None:
         group.id,
         snapshot,
         state.recovery.evidence.interner.intern_value(sources),
+        reason=ROLLBACK_REASON if state.history.rollback else "",
     )
     group.heal.open_transfer(transfer, state.now)
     state.append_record(transfer)
@@ -175,6 +186,7 @@ def _announce_transfer(state: JobState, group: Group) -> None:
         environment,
         plan_warmup(state),
         state.declarations.gradient_layouts,
+        fork_epoch=state.job.fork_epoch,
     )
     state.send_message([group], message)
 
@@ -214,7 +226,7 @@ def advance_transfers(state: JobState) -> None:
     if state.head is None:
         return
     due_learners = []
-    for group in state.groups:
+    for group in state.groups[: state.group_limit]:
         if group.is_member:
             continue
         heal = group.heal
@@ -239,22 +251,24 @@ def advance_transfers(state: JobState) -> None:
 
 def renew_leases(state: JobState) -> None:
     """Grant each export connection its snapshot in the current epoch."""
-    if not (state.commit and state.epoch and state.job):
+    if not (state.commit and state.epoch and state.job) or state.history.rollback:
         return
     for connection, lease in state.readers.leases.items():
         if lease is None:
             if not checkpoints.start_checkpoint(state) and checkpoints.get_head_holders(state):
                 continue
-            schedule, next_step = state.schedule, state.saved_step + 1
+            schedule = state.schedule
+            position = find_batch_position(schedule, state.saved_step + 1)
             lease = SnapshotGrant(
                 state.job.job_id,
                 state.epoch_number,
                 state.commit.value.snapshot,
-                count_batches_before(schedule, next_step),
+                position.batch_count,
                 sources={},
                 quarantined_batch_indexes=list_quarantined_batches(schedule),
-                pending_batch_indexes=find_pending_batches(schedule, next_step),
+                pending_batch_indexes=position.pending_batch_indexes,
                 inputs=state.epoch.job.inputs,
+                fork_epoch=state.job.fork_epoch,
             )
             state.readers.grant_lease(connection, lease)
         sources = state.get_directory(group for group in state.groups if group.has_reported)

@@ -197,6 +197,8 @@ class LightweightMember:
                 self._transfer_id = None
             case work.StoreCheckpoint():
                 self._complete(work.CheckpointStored(effect.request_id))
+            case ranks.CopyStripe():
+                self.send_reply(messages.StripeCopied(effect.request_id))
             case ranks.Finish():
                 self.send_reply(messages.Leave(can_step=False))
             case messages.Release() if not self._ended.done():

@@ -22,8 +22,7 @@ from epochfence.protocol.records import (
     find_newest_revision,
 )
 from epochfence.protocol.schedule import (
-    count_batches_before,
-    find_pending_batches,
+    find_batch_position,
     list_quarantined_batches,
 )
 from epochfence.storage import DiskStore, RecordFile, files
@@ -45,12 +44,13 @@ class StoppedJob:
         """The disks keep only the last schedule, so earlier steps have no position."""
         schedule, next_step = self.schedule, snapshot.step + 1
         is_scheduled = next_step >= schedule.first_step
+        position = find_batch_position(schedule, next_step) if is_scheduled else None
         return ExportInfo(
             self.epoch.job.job_id,
             snapshot.step,
             snapshot.checksums,
-            count_batches_before(schedule, next_step) if is_scheduled else None,
-            find_pending_batches(schedule, next_step) if is_scheduled else None,
+            position.batch_count if position else None,
+            position.pending_batch_indexes if position else None,
             self.epoch.job.inputs,
             list_quarantined_batches(schedule),
         )
@@ -85,6 +85,7 @@ def _find_head(
     `memories` holds each group's id, the first epoch on its disk, and its progress.
     """
     commits = [m.commit for group, _, m in memories if m.commit and group in epoch.groups]
+    commits = [commit for commit in commits if commit.epoch >= epoch.job.fork_epoch]
     commits += [epoch.base_commit] if epoch.base_commit else []
     commits += [revision.base_commit] if revision else []
     commit = max(commits, key=lambda c: (c.value.step, c.checkpoint.step), default=None)

@@ -84,6 +84,11 @@ class EpochChange:
     def clear_batch_faults(self) -> None:
         self.batch_faults = {}
 
+    def discard_step(self) -> None:
+        """Forget what concerns the first unsaved step, which a rollback abandons."""
+        self.batch_faults, self.requeued_batches = {}, set()
+        self.earliest_at, self.hold, self.arrivals = -math.inf, None, Debounce()
+
     def requeue_batches(self, batch_indexes: set[int]) -> None:
         self.requeued_batches |= batch_indexes
 

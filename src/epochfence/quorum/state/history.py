@@ -5,6 +5,7 @@ import statistics
 from collections import deque
 from collections.abc import Iterable
 from itertools import pairwise
+from typing import NamedTuple
 
 from epochfence.protocol.records import (
     AdoptedStep,
@@ -12,11 +13,18 @@ from epochfence.protocol.records import (
     EpochRecord,
     JobRecord,
     LogRecord,
+    Schedule,
     ScheduleRevision,
     find_newest_revision,
 )
 
 HISTORY_LENGTH = 32
+
+
+class PendingRollback(NamedTuple):
+    schedule: Schedule
+    parent_commit: CommitRecord
+    parent_step: int
 
 
 class JobHistory:
@@ -29,6 +37,8 @@ class JobHistory:
         self.logged_revision: ScheduleRevision | None = None
         """The newest one under which a step was saved."""
         self.adopted: AdoptedStep | None = None
+        self.rollback: PendingRollback | None = None
+        """Until the fork's epoch starts. `commit` is then that of the restore point."""
         self.unresolved_proposals: list[EpochRecord] = []
         """Proposals of earlier terms that may have become epochs."""
         self.epoch_started_at = -math.inf
@@ -44,6 +54,18 @@ class JobHistory:
                 self.logged_revision = record
         if self.epoch:
             self.revision = find_newest_revision(self.epoch, [self.logged_revision])
+            if self.commit and self.commit.epoch < self.epoch.job.fork_epoch:
+                self.commit = self.epoch.base_commit
+
+    @property
+    def logged_commit(self) -> CommitRecord | None:
+        return self.rollback.parent_commit if self.rollback else self.commit
+
+    def begin_rollback(self, commit: CommitRecord, schedule: Schedule) -> None:
+        assert self.commit is not None
+        parent_step = (self.adopted or self.commit).value.step
+        self.rollback = PendingRollback(schedule, self.commit, parent_step)
+        self.commit, self.adopted = commit, None
 
     def get_step_seconds(self) -> float | None:
         intervals = [later - earlier for earlier, later in pairwise(self.commit_times)]
@@ -64,7 +86,7 @@ class JobHistory:
 
     def start_epoch(self, epoch: EpochRecord, now: float) -> None:
         self.epoch, self.epoch_started_at, self.unresolved_proposals = epoch, now, []
-        self.revision = None
+        self.job, self.revision, self.rollback = epoch.job, None, None
         self.recent_epochs.append((epoch, now))
 
     def recover_epoch(

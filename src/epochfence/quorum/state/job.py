@@ -1,5 +1,6 @@
 """The components of the service's state, its clock and its outputs."""
 
+import dataclasses
 from collections.abc import Iterable
 from enum import StrEnum, auto
 
@@ -18,6 +19,7 @@ from epochfence.protocol.records import (
 from epochfence.protocol.service_messages import (
     Directive,
     FromService,
+    Resize,
 )
 from epochfence.quorum.effects import Append, Close, Effect, Notice, Send
 from epochfence.quorum.settings import QuorumSettings
@@ -26,7 +28,9 @@ from epochfence.quorum.state.declarations import DeclarationTable
 from epochfence.quorum.state.epoch_change import Adoption, EpochChange
 from epochfence.quorum.state.group import Group
 from epochfence.quorum.state.history import JobHistory
+from epochfence.quorum.state.operation import JobOperation, OperationPhase
 from epochfence.quorum.state.recovery import Recovery
+from epochfence.quorum.state.restore_points import RestorePointTable
 from epochfence.quorum.state.run import RunEnd, RunStart
 from epochfence.quorum.state.storage import Checkpoints, Readers
 from epochfence.quorum.state.suspicion import Suspicion
@@ -54,9 +58,17 @@ class Counter(StrEnum):
 
 class JobState:
     def __init__(
-        self, settings: QuorumSettings, term: Term, log: Iterable[LogRecord], now: float
+        self,
+        settings: QuorumSettings,
+        term: Term,
+        log: Iterable[LogRecord],
+        now: float,
+        clock_offset: float = 0.0,
     ) -> None:
+        """`clock_offset` converts `now` to Unix time."""
+        self.options, self.clock_offset = settings, clock_offset
         self.settings = settings
+        """`options`, with the group count and the minimum of the newest known epoch."""
         self.term = term
         self.now = self.started_at = self.wake_at = self._advanced_at = now
         self.effects: list[Effect] = []
@@ -73,6 +85,56 @@ class JobState:
         self.declarations = DeclarationTable()
         self.run_start = RunStart()
         self.run_end = RunEnd()
+        self.restore_points = RestorePointTable()
+        self.operation: JobOperation | None = None
+        if self.epoch:
+            self.adopt_size(self.epoch.job)
+
+    def add_groups(self, group_count: int) -> None:
+        """`groups` covers every configuration that this term has seen, and never shrinks."""
+        self.groups += map(Group, range(len(self.groups), group_count))
+
+    def adopt_size(self, job: JobRecord) -> None:
+        contributors = self.options.contributors
+        self.settings = dataclasses.replace(
+            self.options,
+            group_count=job.group_count,
+            min_replicas=job.min_replicas,
+            contributors=contributors and min(contributors, job.group_count),
+        )
+        self.add_groups(job.group_count)
+
+    def set_operation(self, operation: JobOperation | None) -> None:
+        self.operation = operation
+        self.add_groups(self.group_limit)
+
+    @property
+    def requested_resize(self) -> Resize | None:
+        operation = self.operation
+        is_requested = operation is not None and operation.phase is OperationPhase.REQUESTED
+        return (
+            operation.command
+            if operation and is_requested and isinstance(operation.command, Resize)
+            else None
+        )
+
+    @property
+    def configured_groups(self) -> list[Group]:
+        return self.groups[: self.settings.group_count]
+
+    @property
+    def group_limit(self) -> int:
+        """The groups below this index may heal."""
+        resize = self.requested_resize
+        return max(self.settings.group_count, resize.group_count if resize else 0)
+
+    @property
+    def waiting_group_limit(self) -> int:
+        """The groups below this index may wait for a resize that adds them."""
+        return max(self.group_limit, self.options.group_count)
+
+    def get_responsive_ids(self) -> set[int]:
+        return {group.id for group in self.groups if self.is_responsive(group)}
 
     def inherit_from(self, previous: "JobState") -> None:
         """Continue an earlier term of this process."""
@@ -82,7 +144,8 @@ class JobState:
 
     def start_epoch(self, epoch: EpochRecord) -> None:
         self.history.start_epoch(epoch, self.now)
-        self.recovery.start_epoch(epoch.groups)
+        self.adopt_size(epoch.job)
+        self.recovery.start_epoch(epoch)
         self.attempt.start_epoch()
         self.suspicion.record_unreachable_links((), self.now)
         self.change = EpochChange()
@@ -121,7 +184,7 @@ class JobState:
     @property
     def schedule(self) -> Schedule:
         """That of the epoch's newest revision, or else of its record."""
-        source = self.history.revision or self.history.epoch
+        source = self.history.rollback or self.history.revision or self.history.epoch
         assert source is not None
         return source.schedule
 
@@ -211,6 +274,7 @@ class JobState:
         )
 
     def append_record(self, record: LogRecord) -> None:
+        assert not (self.history.rollback and type(record) is CommitRecord)
         if type(record) is CommitRecord and (
             revision := self.history.take_unlogged_revision(record)
         ):
@@ -232,8 +296,10 @@ class JobState:
         if is_last:
             self.effects.append(Close(connection))
 
-    def add_notice(self, text: str, group: Group | None = None) -> None:
-        self.effects.append(Notice(text, group.id if group else None))
+    def add_notice(
+        self, text: str, group: Group | None = None, *, is_warning: bool = False
+    ) -> None:
+        self.effects.append(Notice(text, group.id if group else None, is_warning))
 
 
 def format_groups(group_ids: Iterable[int]) -> str:

@@ -4,6 +4,7 @@ from enum import Enum, auto
 
 from msgspec.structs import replace
 
+from epochfence.protocol.records import EpochRecord
 from epochfence.protocol.service_messages import Report
 from epochfence.quorum.state.evidence import RecoveryEvidence
 
@@ -73,9 +74,11 @@ class Recovery:
     def mark_complete(self, now: float) -> None:
         self.phase, self.completed_at = _COMPLETE_TRANSITIONS[self.phase], now
 
-    def start_epoch(self, groups: tuple[int, ...]) -> None:
+    def start_epoch(self, epoch: EpochRecord) -> None:
         self.phase = RecoveryPhase.COMPLETE
-        for group in groups:
+        for group in epoch.groups:
             report = self.reports[group]
-            membership = replace(report.membership, has_participated=True)
+            membership = replace(
+                report.membership, has_participated=True, member_epoch=epoch.number
+            )
             self.reports[group] = replace(report, membership=membership)

@@ -42,6 +42,11 @@ class Checkpoints:
         """The longest `apply_update` call of the newest acknowledged step."""
         self._applied_step = NO_STEP
         self._write_count = 0
+        self._epoch_holder_limit = math.inf
+        self._confined_step = NO_STEP
+        """That of the first checkpoint below `_complete_holder_limit`."""
+        self._complete_holder_limit = self.synced_holder_limit = math.inf
+        """Above every holder of the checkpoint that all members' commit records name."""
 
     def record_sizes(self, *, shard_bytes: int = 0, update_bytes: int = 0) -> None:
         self.shard_bytes = shard_bytes or self.shard_bytes
@@ -54,6 +59,7 @@ class Checkpoints:
     def adopt_checkpoint(self, snapshot: Snapshot | None, *, needs_repair: bool) -> None:
         self.complete = self.newest = snapshot
         self.needs_repair = needs_repair
+        self._complete_holder_limit = self.synced_holder_limit = math.inf
 
     def request_repair(self) -> None:
         self.needs_repair = True
@@ -73,7 +79,20 @@ class Checkpoints:
     def finish_write(self) -> None:
         if self.write and self.write.is_intact:
             self.complete = self.write.snapshot
+            if not self.needs_repair and self._epoch_holder_limit < self._complete_holder_limit:
+                self._confined_step = self.complete.step
+                self._complete_holder_limit = self._epoch_holder_limit
         self.write = None
+
+    def record_holders(self, holders: tuple[int, ...]) -> None:
+        """The updates after each checkpoint are stored on `holders` from now on."""
+        self._epoch_holder_limit = max(holders) + 1
+        self._complete_holder_limit = max(self._complete_holder_limit, self._epoch_holder_limit)
+        self.synced_holder_limit = max(self.synced_holder_limit, self._complete_holder_limit)
+
+    def record_synced_checkpoint(self, snapshot: Snapshot) -> None:
+        if snapshot.step >= self._confined_step:
+            self.synced_holder_limit = self._complete_holder_limit
 
     def record_retention(self, retention: Retain) -> None:
         self.retention = retention

@@ -16,7 +16,7 @@ from epochfence.rank.trainer_queue import TrainerQueue
 from epochfence.testing.simulator import data_model
 from epochfence.testing.simulator.invariants import InvariantError
 from epochfence.testing.simulator.leader import LeaderShell
-from epochfence.testing.simulator.peers import HealModel, ReduceModel
+from epochfence.testing.simulator.peers import HealModel, ReduceModel, copy_stripe
 from epochfence.testing.simulator.world import Endpoint, Process, connect_processes
 
 if TYPE_CHECKING:
@@ -174,6 +174,8 @@ class MemberProcess(Process):
                 self._healer.handle_command(effect)
             case messages.Follow() | messages.AbortTransfers():
                 self._healer.handle_command(effect)
+            case ranks.CopyStripe():
+                self.schedule_action(self.world.draw_delay(), partial(copy_stripe, self, effect))
             case messages.Retain():
                 self.disk.retain_objects(effect.checkpoint_steps, effect.log_floor)
             case messages.ProbeLinks():

@@ -6,7 +6,12 @@ from typing import TYPE_CHECKING
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol.records import Address, HealProgress, Snapshot, StepValue
 from epochfence.protocol.schedule import get_batch_indexes
-from epochfence.protocol.service_messages import AbortTransfers, Follow, TransferFailed
+from epochfence.protocol.service_messages import (
+    AbortTransfers,
+    Follow,
+    StripeCopied,
+    TransferFailed,
+)
 from epochfence.rank import effects as work
 from epochfence.testing.simulator import data_model
 
@@ -26,6 +31,21 @@ def _is_available(member: "MemberProcess", sources: dict[int, Address], checksum
     return any(
         checksum == peer.saved_state or checksum in peer.recent_updates for peer in (member, *peers)
     ) or bool(data_model.count_copies((peer.disk for peer in (member, *peers)), checksum))
+
+
+def copy_stripe(member: "MemberProcess", command: ranks.CopyStripe) -> None:
+    sources = {**command.sources, **(member.epoch.peers if member.epoch else {})}
+    step, checksum = command.snapshot.step, command.snapshot.checksums[member.rank]
+    peers = [member.job.members_by_address[address] for address in sources.values()]
+    reply = StripeCopied(command.request_id)
+    if member.disk.is_full:
+        reply = StripeCopied(command.request_id, "no space left")
+    elif _is_available(member, sources, checksum):
+        member.disk.write_stripe(checksum, step, True, command.stripe)
+    else:
+        has_answers = all(p.is_running and member.world.can_exchange(member, p) for p in peers)
+        reply = StripeCopied(command.request_id, "data is missing", has_answers)
+    member.send_reply(reply)
 
 
 class ReduceModel:

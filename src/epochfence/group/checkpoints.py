@@ -1,0 +1,56 @@
+"""Passes the service's requests for checkpoint stripes to the ranks, and gathers their answers."""
+
+from msgspec.structs import replace
+
+from epochfence.group.context import Gather, GroupContext
+from epochfence.protocol import rank_messages as ranks
+from epochfence.protocol.records import RestorePoints, find_stripe
+from epochfence.protocol.service_messages import (
+    CheckpointWritten,
+    CopyCheckpoint,
+    StripeCopied,
+    WriteCheckpoint,
+)
+
+
+class GroupCheckpoints:
+    """The service's ids repeat in another term, while a write may outlast its term."""
+
+    def __init__(self, context: GroupContext) -> None:
+        self._context = context
+        self._write: tuple[int | None, int, Gather[CheckpointWritten]] | None = None
+        """The session of the request, its id there, and the ranks' replies."""
+        self._copy: tuple[int | None, int, Gather[StripeCopied]] | None = None
+
+    def handle_request(self, message: WriteCheckpoint | CopyCheckpoint | RestorePoints) -> None:
+        context = self._context
+        if isinstance(message, RestorePoints):
+            context.persist_record(replace(context.membership, restore_points=message))
+            return
+        stripe = find_stripe(message.holders, context.group)
+        assert stripe is not None
+        if isinstance(message, WriteCheckpoint):
+            self._write = (context.session, message.checkpoint_id, context.create_gather())
+            write = ranks.WriteStripe(self._write[2].request_id, message.snapshot, stripe)
+            context.broadcast_command(write)
+            return
+        self._copy = (context.session, message.request_id, context.create_gather())
+        for rank in context.joined_ranks:
+            sources = {group: addresses[rank] for group, addresses in message.sources.items()}
+            copy = ranks.CopyStripe(self._copy[2].request_id, message.snapshot, stripe, sources)
+            context.send_command(rank, copy)
+
+    def cancel_write(self) -> None:
+        self._write = None
+
+    def handle_reply(self, rank: int, reply: CheckpointWritten | StripeCopied) -> None:
+        context = self._context
+        if isinstance(reply, CheckpointWritten) and self._write:
+            session, checkpoint_id, written = self._write
+            if written.add_reply(rank, reply.checkpoint_id, reply) and session == context.session:
+                context.send_message(CheckpointWritten(checkpoint_id))
+        elif isinstance(reply, StripeCopied) and self._copy:
+            session, request_id, copied = self._copy
+            if copied.add_reply(rank, reply.request_id, reply) and session == context.session:
+                worst = max(copied.get_replies(), key=lambda r: (r.is_data_missing, r.error))
+                context.send_message(replace(worst, request_id=request_id))

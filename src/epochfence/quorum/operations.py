@@ -1,0 +1,194 @@
+"""The operator's resizes and rollbacks. Each is one epoch, and is confirmed by a saved step.
+
+Before its epoch, an operation exists only in this term's memory, so a new term cancels it.
+"""
+
+from epochfence.protocol.records import MAX_GROUP_COUNT, RestorePoint
+from epochfence.protocol.schedule import MAX_BATCH_COUNT, skip_batches
+from epochfence.protocol.service_messages import CommandResult, Resize, RollBackJob
+from epochfence.protocol.status import RESIZE_CAUSE
+from epochfence.quorum import departures, transfers
+from epochfence.quorum.effects import Close
+from epochfence.quorum.quorums import find_missing_confirmation
+from epochfence.quorum.removal import send_exclusion
+from epochfence.quorum.resizing import find_missing_resize_quorum, is_surplus_needed
+from epochfence.quorum.state import JobState
+from epochfence.quorum.state.group import Role
+from epochfence.quorum.state.operation import JobOperation, OperationPhase
+
+QUORUM_TIMEOUT_SECONDS = 10.0
+SYNC_TIMEOUT_SECONDS = 3.0
+"""The members save no step while a resize's proposal waits for its syncs."""
+
+
+def _find_point(state: JobState, step: int) -> RestorePoint | None:
+    return next((point for point in state.restore_points.points if point.step == step), None)
+
+
+def _is_in_effect(state: JobState, command: Resize | RollBackJob) -> bool:
+    """Return whether the current epoch has the result, as when a command is sent again."""
+    assert state.epoch is not None
+    job = state.epoch.job
+    if isinstance(command, Resize):
+        return (job.group_count, job.min_replicas) == (command.group_count, command.min_replicas)
+    return job.fork is not None and (job.parent_id, job.fork.step) == (command.job_id, command.step)
+
+
+def _is_run_ending(state: JobState) -> bool:
+    final_steps = [g.session.final_step for g in state.configured_groups if g.session.hello]
+    return state.run_end.stop.is_requested or 0 <= max(final_steps, default=-1) <= state.saved_step
+
+
+def _find_error(state: JobState, command: Resize | RollBackJob) -> str | None:
+    assert state.epoch is not None
+    if _is_run_ending(state):
+        return "the run has ended or is ending; start the job with a later final step first"
+    if isinstance(command, Resize):
+        if 1 <= command.min_replicas <= command.group_count <= MAX_GROUP_COUNT:
+            return None
+        return (
+            f"groups={command.group_count} and min_replicas={command.min_replicas} violate "
+            f"1 <= min_replicas <= groups <= {MAX_GROUP_COUNT}"
+        )
+    if command.job_id != state.epoch.job.full_id:
+        return f"the service runs job {state.epoch.job.full_id}, not {command.job_id}"
+    if not 0 <= command.skipped_batches[0] <= command.skipped_batches[1] < MAX_BATCH_COUNT:
+        return f"the skipped batches {command.skipped_batches} are not a range of batch indexes"
+    if _find_point(state, command.step) is None:
+        steps = ", ".join(str(point.step) for point in state.restore_points.points) or "none"
+        return f"step {command.step} has no retained checkpoint; the retained steps are: {steps}"
+    return None
+
+
+def handle_command(state: JobState, connection: int, command: Resize | RollBackJob) -> None:
+    running, error = state.operation, None
+    if running and running.command == command:
+        if running.connection is not None:
+            state.add_effect(Close(running.connection))
+        running.set_connection(connection)
+    elif running:
+        error = f"another operation is running: {running.command}"
+    elif not state.is_recovered:
+        error = f"the service is recovering: {state.recovery.reason}"
+    elif state.commit is None:
+        error = "the job has not saved step 0 yet"
+    elif _is_in_effect(state, command):
+        state.set_operation(JobOperation(command, connection, state.now, OperationPhase.STARTED))
+    elif not (error := _find_error(state, command)):
+        state.set_operation(JobOperation(command, connection, state.now))
+        state.add_notice(f"the operator requests a {command}")
+    if error:
+        result = CommandResult(False, error, is_retryable=not state.is_recovered)
+        state.send_reply(connection, result)
+    state.request_advance()
+
+
+def handle_disconnect(state: JobState, connection: int) -> None:
+    if (operation := state.operation) and operation.connection == connection:
+        operation.set_connection(None)
+        if state.requested_resize:
+            fail_operation(state, "the operator's command has ended")
+
+
+def _end_operation(state: JobState, result: CommandResult) -> None:
+    assert state.operation is not None
+    state.add_notice(result.text)
+    if state.operation.connection is not None:
+        state.send_reply(state.operation.connection, result)
+    state.set_operation(None)
+    state.request_advance()
+
+
+def fail_operation(state: JobState, reason: str) -> None:
+    assert state.operation is not None
+    if (proposal := state.change.proposal) and proposal.record.job != state.job:
+        state.change.drop_proposal()
+    text = f"the {state.operation.command} was dropped: {reason}"
+    _end_operation(state, CommandResult(False, text))
+
+
+def _advance_resize(state: JobState, operation: JobOperation, command: Resize) -> None:
+    missing, proposal = find_missing_resize_quorum(state, command), state.change.proposal
+    if proposal and proposal.record.job != state.job:
+        if state.has_reached(proposal.proposed_at + SYNC_TIMEOUT_SECONDS) and (
+            missing := find_missing_confirmation(state, proposal.record.job, proposal.confirmers)
+        ):
+            fail_operation(state, missing)
+    elif missing is None:
+        operation.record_quorum(state.now)
+    elif state.has_reached(operation.quorum_seen_at + QUORUM_TIMEOUT_SECONDS):
+        fail_operation(state, missing)
+
+
+def _start_rollback(state: JobState, operation: JobOperation, command: RollBackJob) -> None:
+    assert state.job is not None
+    if missing := find_missing_confirmation(state, state.job, state.get_responsive_ids()):
+        if state.has_reached(operation.quorum_seen_at + QUORUM_TIMEOUT_SECONDS):
+            fail_operation(state, f"its epoch could not start: {missing}")
+        return
+    if (cause := str(command)) not in state.change.causes:
+        state.change.add_cause(cause)
+    state.change.drop_proposal()
+    # If the checkpoint cannot be loaded, the job returns to the head from the disks alone.
+    is_at_risk = state.checkpoints.needs_repair or state.checkpoints.write
+    if is_at_risk and not departures.store_head(state):
+        state.change.delay_until(state.now + 1)
+        return
+    point = _find_point(state, command.step)
+    assert point is not None
+    transfers.abort_all_transfers(state, cause)
+    for group in state.get_members():
+        group.leave_epoch(f"loads the checkpoint of step {point.step}", state.commit, Role.OUTSIDE)
+        state.attempt.remove_group(group.id)
+    state.attempt.start_step()
+    state.change.discard_step()
+    schedule = skip_batches(point.schedule, *command.skipped_batches)
+    state.history.begin_rollback(point.commit, schedule)
+    state.checkpoints.adopt_checkpoint(point.commit.checkpoint, needs_repair=True)
+    operation.enter_phase(OperationPhase.LOADING)
+    for group in state.groups:
+        group.reset_heal()
+        if group.is_learner:
+            send_exclusion(state, group)
+
+
+def _confirm_operation(state: JobState, command: Resize | RollBackJob) -> None:
+    assert state.job is not None and state.commit is not None
+    job, step = state.job, state.saved_step
+    first_epoch = job.resize_epoch if isinstance(command, Resize) else job.fork_epoch
+    if state.commit.epoch >= first_epoch and not state.history.unresolved_proposals:
+        text = f"the {command} is complete: job {job.full_id} has saved step {step}"
+        _end_operation(state, CommandResult(True, text))
+    elif _is_run_ending(state) and not state.get_members():
+        text = f"the run ended before a saved step confirmed the {command}"
+        _end_operation(state, CommandResult(False, text))
+
+
+def _release_surplus_groups(state: JobState) -> None:
+    surplus = [group for group in state.groups[state.group_limit :] if group.is_learner]
+    transfers.abort_transfers(state, surplus, "the group is outside the job's configuration")
+    if not surplus:
+        return
+    has_ended = _is_run_ending(state) and not state.get_members()
+    is_needed = is_surplus_needed(state)
+    for group in surplus:
+        # A service with a larger --groups keeps the groups that wait for a resize.
+        is_removed = group.removal_cause == RESIZE_CAUSE or group.id >= state.waiting_group_limit
+        if (has_ended and departures.store_head(state)) or (is_removed and not is_needed):
+            group.departure.request_drain()
+            departures.start_leaving(state, group, RESIZE_CAUSE)
+
+
+def advance_operation(state: JobState) -> None:
+    _release_surplus_groups(state)
+    if (operation := state.operation) is None or operation.phase is OperationPhase.LOADING:
+        return
+    command = operation.command
+    if operation.phase is OperationPhase.STARTED:
+        _confirm_operation(state, command)
+    elif error := _find_error(state, command):
+        fail_operation(state, error)
+    elif isinstance(command, Resize):
+        _advance_resize(state, operation, command)
+    else:
+        _start_rollback(state, operation, command)

@@ -1,0 +1,52 @@
+"""When a requested configuration may be proposed, and which groups it lets in."""
+
+from msgspec.structs import replace
+
+from epochfence.protocol.records import JobRecord
+from epochfence.protocol.service_messages import Resize
+from epochfence.quorum.quorums import find_missing_old_quorum, find_participants
+from epochfence.quorum.state import Group, JobState
+
+
+def resize_job(job: JobRecord, command: Resize, epoch_number: int) -> JobRecord:
+    additions = tuple(entry for entry in job.additions if entry[0] < command.group_count)
+    if command.group_count > job.group_count:
+        additions += ((job.group_count, epoch_number),)
+    return replace(
+        job,
+        group_count=command.group_count,
+        min_replicas=command.min_replicas,
+        resize_epoch=epoch_number,
+        additions=additions,
+    )
+
+
+def find_missing_resize_quorum(state: JobState, command: Resize) -> str | None:
+    assert state.job is not None
+    job = resize_job(state.job, command, state.epoch_number + 1)
+    return find_missing_old_quorum(state, job, state.get_responsive_ids())
+
+
+def can_resize(state: JobState, groups: list[Group]) -> bool:
+    """Return whether those of `groups` that it keeps could start the requested configuration."""
+    if (command := state.requested_resize) is None or state.job is None:
+        return False
+    kept = {group.id for group in groups if group.id < command.group_count and group.has_reported}
+    return (
+        len(kept) >= command.min_replicas
+        and bool(state.recovery.is_forced or find_participants(state, state.job, kept))
+        and find_missing_resize_quorum(state, command) is None
+    )
+
+
+def is_surplus_needed(state: JobState) -> bool:
+    """Return whether a recovery or a rollback may need the groups beyond the group count."""
+    assert state.job is not None
+    group_count, commit = state.job.group_count, state.commit
+    return (
+        bool(state.history.unresolved_proposals)
+        or commit is None
+        or commit.epoch < state.job.resize_epoch
+        or state.checkpoints.synced_holder_limit > group_count
+        or any(max(point.holders) >= group_count for point in state.restore_points.points)
+    )
