@@ -14,6 +14,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from epochfence.errors import ConfigurationError
 from epochfence.torch.determinism import is_elementwise
 from epochfence.torch.tensors import allocate_zeros, get_local_tensor, is_distributed
+from epochfence.torch.unsaved_state import ONE_TIME_FLAG_PREFIXES
 
 _COLLECTIVE_NAMESPACES = ("c10d", "_c10d_functional", "_dtensor")
 
@@ -102,7 +103,7 @@ def _run_trial_step(
     if get_local_tensor(trial_parameter).data_ptr() != address:
         raise create_refusal(optimizer, "its step reallocates parameters")
     for name, value in attributes.items():
-        if getattr(probe, name) is not value and not name.startswith("_warned"):
+        if getattr(probe, name) is not value and not name.startswith(ONE_TIME_FLAG_PREFIXES):
             reason = f"its step changes attribute {name!r}, which is not in state or param_groups"
             raise create_refusal(optimizer, reason)
     state: dict[str, Any] = probe.state[trial_parameter]

@@ -174,11 +174,7 @@ class TrainingState:
         is_read_only = keeps_gradients_unmodified(self._optimizer)
         inputs = self._sparse.list_sparse_inputs()
         rows = self.gradients.assign_gradients(update, scale, inputs, is_read_only=is_read_only)
-        changed_rows = {
-            array_name: indexes
-            for name, indexes in (rows if rows and self._sparse.is_row_wise() else {}).items()
-            for array_name in (MODEL_PREFIX + name, *self._optimizer_state.row_array_names[name])
-        }
+        changed_rows = self._predict_changes(rows)
         self.is_updating = True
         try:
             with isolate_update(step_index, is_single_threaded=self._is_single_threaded):
@@ -199,7 +195,19 @@ class TrainingState:
         self._optimizer_state.store_state()
         self._hyperparameters.store_state()
         self.parameters.record_versions()
-        return ChangedRows(changed_rows)
+        return changed_rows
+
+    def _predict_changes(self, rows: Mapping[str, Array]) -> ChangedRows:
+        """Return what the next step writes, given the `rows` of each parameter's gradient."""
+        changed: dict[str, Array] = {}
+        for name, indexes in rows.items() if rows and self._sparse.is_row_wise() else ():
+            state_names = self._optimizer_state.row_array_names[name]
+            # A step that creates the state writes an initial value to every row.
+            has_state = bool(self._optimizer.state.get(self._optimized[name]))
+            changed |= dict.fromkeys(
+                [MODEL_PREFIX + name, *(state_names if has_state else ())], indexes
+            )
+        return ChangedRows(changed)
 
 
 def _list_parameter_ids(optimizer: Optimizer) -> list[list[int]]:

@@ -16,6 +16,8 @@ from epochfence.errors import ConfigurationError
 from epochfence.torch.tensors import get_local_tensor
 
 _MODULE_ATTRIBUTES = frozenset(vars(nn.Module()))
+ONE_TIME_FLAG_PREFIXES = ("_warned", "_need_device_dtype_check")
+"""Of the attributes with which an optimizer of torch warns or checks its arguments only once."""
 _OPTIMIZER_ATTRIBUTES = ("state", "param_groups", "defaults", "_opt_called")
 _OVERWRITING_OPERATORS = ("copy_", "fill_", "zero_", "normal_", "uniform_", "random_")
 _ADVICE = (
@@ -132,7 +134,8 @@ class UnsavedStateGuard:
         values = {
             f"optimizer.{name}": value
             for name, value in vars(optimizer).items()
-            if name not in _OPTIMIZER_ATTRIBUTES and not name.startswith(("_warned", "_optimizer_"))
+            if name not in _OPTIMIZER_ATTRIBUTES
+            and not name.startswith((*ONE_TIME_FLAG_PREFIXES, "_optimizer_"))
         }
         for prefix, module in self._model.named_modules(prefix="model") if includes_model else ():
             for name in (
