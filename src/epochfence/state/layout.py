@@ -11,7 +11,7 @@ import numpy as np
 from numpy.lib.recfunctions import repack_fields
 
 from epochfence.errors import ConfigurationError
-from epochfence.state import _small_tensors
+from epochfence.state import _rows, _small_tensors
 from epochfence.state.manifest import (
     LOCKED_SLICE_BYTES,
     MIN_UNLOCKED_HASH_BYTES,
@@ -332,9 +332,9 @@ class Layout:
             tensor, (start, stop) = self._tensors[position], self._offsets[position : position + 2]
             assert tensor.spec.name == name
             if tensor.data is not None and not tensor.spec.axes:
-                row_dtype = np.dtype((np.void, tensor.byte_count // len(tensor.array)))
-                values = np.frombuffer(tensor.data, row_dtype).take(indexes)
-                np.frombuffer(flat[start:stop], row_dtype).put(indexes, values)
+                row_bytes = tensor.byte_count // len(tensor.array)
+                indexes = np.ascontiguousarray(indexes, np.int64)
+                _rows.copy_rows(flat[start:stop], tensor.data, indexes, row_bytes)
                 covered.update(range(-(-start // self.chunk_bytes), stop // self.chunk_bytes))
         return covered
 

@@ -16,7 +16,8 @@ import torch
 from torch import Tensor
 from torch.overrides import TorchFunctionMode
 
-from epochfence.torch.adam import step_parameters
+from epochfence.torch.adagrad import step_parameters as step_adagrad
+from epochfence.torch.adam import step_parameters as step_adam
 from epochfence.torch.tensors import view_as_array
 
 _method_lock = threading.Lock()
@@ -51,9 +52,10 @@ _REPLACEMENTS_BY_FUNCTION: dict[object, _Function] = {
     torch.sqrt: _compute_root,
     torch.sqrt_: _compute_root_in_place,
 }
-_ADAM_ATTRIBUTE = (import_module("torch.optim.adam"), "_single_tensor_adam")
-if hasattr(*_ADAM_ATTRIBUTE):  # The name is private.
-    _REPLACEMENTS[_ADAM_ATTRIBUTE] = partial(step_parameters, getattr(*_ADAM_ATTRIBUTE))
+for _name, _step in {"adam": step_adam, "adagrad": step_adagrad}.items():
+    _attribute = (import_module(f"torch.optim.{_name}"), f"_single_tensor_{_name}")
+    if hasattr(*_attribute):  # The name is private.
+        _REPLACEMENTS[_attribute] = partial(_step, getattr(*_attribute))
 
 
 class ExactSquareRoots(TorchFunctionMode):
