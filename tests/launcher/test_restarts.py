@@ -1,9 +1,11 @@
 """What `epochfence run` restarts, and when it ends."""
 
+import asyncio
 import os
 import re
 import shutil
 import signal
+import subprocess
 import sys
 
 import pytest
@@ -17,6 +19,7 @@ from launcher.commands import (
 )
 
 from epochfence.healing.export.file import read_job_id
+from epochfence.launcher.process import start_process
 from epochfence.protocol.records import parse_addresses
 from epochfence.transport.client import fetch_status
 
@@ -252,9 +255,10 @@ def test_launcher_with_another_group_size_than_the_job_fails_at_once(workspace):
 
 
 def test_interrupt_during_a_recovery_stall_does_not_wait_for_the_drain_timeout(workspace):
-    workspace.run_command("run", "--groups=2", "--data-dir=job", *create_program_command(steps=3))
-    launcher = workspace.start_command("run", "--data-dir=job", *create_program_command())
-    launcher.wait_for_matches("restart it with --groups 2 --min-replicas 2")
+    run = ("run", "--groups=2", "--min-replicas=1", "--data-dir=job")
+    workspace.run_command(*run, *create_program_command(steps=3))
+    launcher = workspace.start_command(*run, "--group=0", *create_program_command())
+    launcher.wait_for_matches("recovering: .* waiting for group 1")
     launcher.process.send_signal(signal.SIGINT)
     assert launcher.wait_for_exit() == 130
     assert "--drain-timeout" not in launcher.stderr
@@ -266,3 +270,21 @@ def test_rank_is_not_restarted_to_wait_for_one_that_has_left(workspace):
     launcher = workspace.start_command("run", *options, "--", "sh", "-c", script)
     launcher.wait_for_exit()
     assert "another of its ranks has left" in launcher.stderr
+
+
+def test_signal_to_a_starting_reaper_neither_ends_it_nor_stays_blocked(monkeypatch):
+    start_reaper, output = subprocess.Popen, []
+
+    def start_and_signal(*arguments, **keywords):
+        reaper = start_reaper(*arguments, **keywords)
+        reaper.terminate()
+        return reaper
+
+    async def run_child():
+        command = [shutil.which("grep"), "SigBlk", "/proc/self/status"]
+        async with start_process(command, {}, output.append, output.append) as child:
+            return await child.wait_for_exit()
+
+    monkeypatch.setattr(subprocess, "Popen", start_and_signal)
+    assert asyncio.run(run_child()) == 0
+    assert int(b"".join(output).split()[1], 16) == 0

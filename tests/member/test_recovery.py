@@ -9,7 +9,7 @@ from jobs.job import Job
 from jobs.support import wait_for_result
 
 from epochfence.protocol.records import ProgressRecord
-from epochfence.protocol.service_messages import CommandResult, Recover
+from epochfence.protocol.service_messages import CommandResult, Recover, Resize
 from epochfence.protocol.status import Status
 from epochfence.quorum.log import LOG_FILE_NAME
 from epochfence.storage import DiskStore, RecordFile
@@ -77,32 +77,27 @@ def test_forced_new_job_admits_its_missing_group_later(create_job):
 
 
 @pytest.mark.parametrize(("old", "new", "groups"), [(3, 2, [0, 1]), (2, 3, [0, 1, 2])])
-def test_changed_min_replicas_needs_force_once(start_job, old, new, groups):
+def test_recorded_minimum_wins_until_a_resize(start_job, old, new, groups):
     job = start_job(min_replicas=old)
     service, before = job.services[0], job.require_status()
-    job.kill(service, *job.get_members(*set(job.all_groups) - set(groups)))
     service.command[service.command.index(f"--min-replicas={old}")] = f"--min-replicas={new}"
-    job.start(service)
-    wait_for_reason(job, f"min_replicas={old}, but the service has")
-    job.wait_until(lambda status: count_connected_groups(status) == len(groups))
-    assert send_recover(job, force=True).is_successful
-    job.wait_until(lambda status: status.epoch > before.epoch)
-    forced = check_job_continues(job, before, groups)
-    assert forced.min_replicas == new and "forced recovery" in forced.recent_epochs[-1].cause
+    job.restart(service)
+    job.wait_for_log(service, f"recorded groups=3 and min_replicas={old}, not with")
+    assert check_job_continues(job, before, job.all_groups).min_replicas == old
+    assert send_command(job.addresses, job.token, Resize(3, new)).is_successful
+    service.command[service.command.index(f"--min-replicas={new}")] = f"--min-replicas={old}"
+    job.kill(*job.get_members(*set(job.all_groups) - set(groups)))
     job.restart(service, wipe=True)
-    check_job_continues(job, forced, groups)
+    assert check_job_continues(job, before, groups).min_replicas == new
 
 
-def test_changed_group_count_needs_force(start_job):
+def test_recorded_group_count_wins_over_the_options(start_job):
     job = start_job(min_replicas=2)
     service, before = job.services[0], job.require_status()
-    job.kill(service, *job.get_members(2))
     service.command[service.command.index("--groups=3")] = "--groups=2"
-    job.start(service)
-    wait_for_reason(job, "has groups=3")
-    job.wait_until(lambda status: count_connected_groups(status) == 2)
-    assert send_recover(job, force=True).is_successful
-    assert check_job_continues(job, before, [0, 1]).group_count == 2
+    job.restart(service)
+    job.wait_for_log(service, "recorded groups=3 and min_replicas=2, not with")
+    assert check_job_continues(job, before, job.all_groups).group_count == 3
 
 
 def test_force_starts_an_epoch_that_a_empty_disk_group_cannot_confirm(start_job):

@@ -10,11 +10,12 @@ import sys
 import threading
 import time
 from collections.abc import AsyncIterator, Mapping, Sequence
-from contextlib import asynccontextmanager, suppress
+from contextlib import ExitStack, asynccontextmanager, suppress
 from pathlib import Path
 
 from epochfence.errors import ConfigurationError
 from epochfence.launcher.output import LineHandler, copy_lines
+from epochfence.launcher.reaper import JOB_SIGNALS
 
 REAPER_COMMAND = (sys.executable, "-I", "-S", str(Path(__file__).with_name("reaper.py")))
 EPOCHFENCE_COMMAND = (sys.executable, "-P", "-m", "epochfence")
@@ -84,7 +85,15 @@ async def start_process(
     copiers = [threading.Thread(target=copy_lines, args=stream, daemon=True) for stream in streams]
     for copier in copiers:
         copier.start()
-    with reaper_control, open(stdout_writer, "wb") as stdout, open(stderr_writer, "wb") as stderr:
+    with (
+        reaper_control,
+        open(stdout_writer, "wb") as stdout,
+        open(stderr_writer, "wb") as stderr,
+        ExitStack() as stack,
+    ):
+        # The reaper inherits the mask, so a signal cannot end it before it has its handlers.
+        mask = signal.pthread_sigmask(signal.SIG_BLOCK, JOB_SIGNALS)
+        stack.callback(signal.pthread_sigmask, signal.SIG_SETMASK, mask)
         reaper = subprocess.Popen(
             REAPER_COMMAND,
             stdin=reaper_control.fileno(),

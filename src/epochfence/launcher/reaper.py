@@ -18,6 +18,7 @@ from contextlib import suppress
 PR_SET_PDEATHSIG = 1
 PR_SET_CHILD_SUBREAPER = 36
 CONTROL_DESCRIPTOR = 0
+JOB_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
 
 
 def _set_process_option(option: int, value: int) -> None:
@@ -56,8 +57,9 @@ def _kill_descendants() -> None:
 
 def _run_command() -> None:
     # A scheduler signals every process of a job. Unlike SIG_IGN, a handler is not inherited.
-    for signal_number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+    for signal_number in JOB_SIGNALS:
         signal.signal(signal_number, lambda *_: None)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, JOB_SIGNALS)
     _set_process_option(PR_SET_CHILD_SUBREAPER, 1)
     if not (request := sys.stdin.buffer.readline()).endswith(b"\n"):
         return
