@@ -22,6 +22,7 @@ from epochfence.state.memory import Array
 from epochfence.torch.assignments import ConstructorValues
 from epochfence.torch.data_parallel import find_data_partition
 from epochfence.torch.determinism import derive_seed, describe_torch_environment, seed_generators
+from epochfence.torch.heap import disable_heap_trimming
 from epochfence.torch.layout_inputs import ModelLayout
 from epochfence.torch.loader import BatchLoader
 from epochfence.torch.loader_inputs import LoaderInputs
@@ -104,6 +105,7 @@ class Replica:
 
     def __enter__(self) -> Self:
         self._core.__enter__()
+        self._resources.enter_context(disable_heap_trimming())
         self._resources.callback(self._state.load_objects)
         self._resources.enter_context(
             self._optimizer.register_step_pre_hook(self._optimizer_guard.check_caller)

@@ -1,0 +1,34 @@
+"""Keeps the memory of one step's activations resident for the next step."""
+
+import ctypes
+import os
+import platform
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+_UNLIMITED = -1
+MAX_HEAP_ALLOCATION_BYTES = 32 << 20
+"""The limit of glibc's adaptive threshold, which any call of `mallopt` turns off."""
+
+
+@contextmanager
+def disable_heap_trimming() -> Iterator[None]:
+    """Does nothing if the environment configures glibc's allocator.
+
+    The optimizer's state and the core's buffers are outside the heap, so its top is free after a
+    step. glibc would return that to the kernel, and the next step would fault it in page by page.
+    """
+    is_configured = "glibc.malloc." in os.environ.get("GLIBC_TUNABLES", "") or any(
+        f"MALLOC_{name}_THRESHOLD_" in os.environ for name in ("TRIM", "MMAP")
+    )
+    if is_configured or platform.libc_ver()[0] != "glibc":
+        yield
+        return
+    mallopt = ctypes.CDLL(None).mallopt
+    mallopt(_M_MMAP_THRESHOLD, MAX_HEAP_ALLOCATION_BYTES)
+    mallopt(_M_TRIM_THRESHOLD, _UNLIMITED)
+    try:
+        yield
+    finally:
+        mallopt(_M_TRIM_THRESHOLD, 2 * MAX_HEAP_ALLOCATION_BYTES)  # The adaptive ratio.
