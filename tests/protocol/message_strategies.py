@@ -1,5 +1,6 @@
 """Hypothesis strategies for well-typed messages with arbitrary values."""
 
+from datetime import UTC
 from functools import cache
 from typing import Any
 
@@ -31,6 +32,7 @@ def _convert_type(info: inspect.Type) -> st.SearchStrategy[Any]:
         inspect.NoneType: st.none(),
         inspect.BoolType: st.booleans(),
         inspect.BytesType: st.binary(),
+        inspect.DateTimeType: st.datetimes(timezones=st.just(UTC)),
         inspect.IntType: INTEGERS,
         inspect.FloatType: st.floats(allow_nan=False),
         inspect.StrType: st.text(max_size=8),

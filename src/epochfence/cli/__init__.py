@@ -14,6 +14,7 @@ COMMAND_FUNCTIONS = {
     "run": "run_members",
     "serve": "run_service",
     "status": "show_status",
+    "incidents": "show_incidents",
     "drain": "drain_group",
     "batches": "manage_batches",
     "resize": "resize_job",

@@ -60,7 +60,7 @@ def show_status(
 
         display = _watch_json if json else display_statuses
         with suppress(KeyboardInterrupt):
-            display(_poll_status(lambda: fetch_status(addresses, token)))
+            display(_poll_status(lambda: fetch_status(addresses, token, is_watching=True)))
     elif json:
         _print_json(fetch_status(addresses, token))
     else:

@@ -98,7 +98,7 @@ class GroupMachine:
         self._set_time(now)
         if error is not None:
             self.service.record_sync_failure(error)
-            self._break_group(f"cannot sync its memory: {error}")
+            self._break_group(f"cannot sync its memory: {error}", 0)
         self.context.complete_write()
 
     # The incarnation.
@@ -125,7 +125,7 @@ class GroupMachine:
             self._inputs.remove_rank(rank)
             self._update_ranks()
             if was_complete and not self.is_released:
-                self._break_group(f"lost rank {rank}: {cause}", has_exited=True)
+                self._break_group(f"lost rank {rank}: {cause}", rank, has_exited=True)
 
     def _update_ranks(self) -> None:
         self.context.joined_ranks = self.ranks.get_ranks()
@@ -142,10 +142,16 @@ class GroupMachine:
             context.broadcast_command(ranks.Finish(context.finished_step, is_stopped=True))
 
     def _break_group(
-        self, reason: str, *, is_checksum_mismatch: bool = False, has_exited: bool = False
+        self,
+        reason: str,
+        rank: int | None = None,
+        *,
+        is_checksum_mismatch: bool = False,
+        has_exited: bool = False,
     ) -> None:
         context = self.context
-        self.service.close_session(messages.GroupBroken(reason, is_checksum_mismatch, has_exited))
+        message = messages.GroupBroken(reason, is_checksum_mismatch, has_exited, rank)
+        self.service.close_session(message)
         self._is_broken = True
         context.broadcast_command(ranks.CancelReduce())
         if isinstance(self.role, HealDriver) and (transfer := self.role.transfer):
@@ -347,13 +353,13 @@ class GroupMachine:
             case messages.TensorDigests():
                 self._collect_digests(rank, reply)
             case ranks.RankPosition(checksum="") if isinstance(self.role, StepDriver):
-                self._break_group(f"has a corrupt saved copy on rank {rank}")
+                self._break_group(f"has a corrupt saved copy on rank {rank}", rank)
             case ranks.StateVerified(is_intact=False) if self.role:
                 # Other ranks may have read this state, so the gradients of all are discarded.
                 reason = f"computed on a corrupt state on rank {rank}: its checksum changed"
                 if reply.modification:
                     context.send_message(reply.modification)
-                self._break_group(reason, is_checksum_mismatch=True)
+                self._break_group(reason, rank, is_checksum_mismatch=True)
             case _ if self.role and not self._is_broken:
                 self.role.handle_reply(rank, reply)
         self._advance_role()

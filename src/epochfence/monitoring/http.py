@@ -6,6 +6,7 @@ import hmac
 import ipaddress
 import logging
 import re
+import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, closing
 from importlib.resources import files
@@ -16,7 +17,7 @@ from aiohttp.http_exceptions import HttpProcessingError
 
 from epochfence.monitoring.sampler import Document, Sample, StatusSampler
 from epochfence.protocol.records import Address
-from epochfence.protocol.status import Status
+from epochfence.protocol.status import FINAL_STATUS_SECONDS, Status
 from epochfence.transport.sockets import create_listener
 
 logger = logging.getLogger(__name__)
@@ -90,6 +91,16 @@ class _RequestHandler:
         self._sampler = sampler
         self._required_token = required_token.encode()
         self._assets = _load_assets()
+        self._viewed_at = 0.0
+        """When a dashboard last got the status of an unfinished job."""
+
+    async def publish_final_status(self) -> None:
+        """Let open dashboards poll once more, or a finished job would look like an outage."""
+        if (seconds := self._viewed_at + FINAL_STATUS_SECONDS - time.monotonic()) <= 0:
+            return
+        self._sampler.take_sample()
+        if self._sampler.sample and self._sampler.sample.is_final:
+            await asyncio.sleep(seconds)
 
     async def handle_request(self, request: web.BaseRequest) -> web.Response:
         if request.method not in ("GET", "HEAD"):
@@ -113,6 +124,8 @@ class _RequestHandler:
         if get_document := SAMPLE_ROUTES.get(request.path):
             if self._sampler.sample is None:
                 return _create_text_response(503, "the status is unavailable; see the service log")
+            if request.path == "/api/dashboard" and not self._sampler.sample.is_final:
+                self._viewed_at = time.monotonic()
             return self._create_response(request, get_document(self._sampler.sample))
         if asset := self._assets.get(request.path):
             return self._create_response(request, asset)
@@ -141,8 +154,9 @@ async def serve_http(
         is_loopback = ipaddress.ip_address(bound_address.host).is_loopback
         sampler = StatusSampler(get_status)
         sampler.take_sample()
+        handler = _RequestHandler(sampler, "" if is_loopback else token, address.host)
         server = web.Server(
-            _RequestHandler(sampler, "" if is_loopback else token, address.host).handle_request,
+            handler.handle_request,
             access_log=None,
             logger=logger,
             keepalive_timeout=KEEPALIVE_TIMEOUT_SECONDS,
@@ -153,6 +167,7 @@ async def serve_http(
         try:
             await web.SockSite(runner, listener).start()
             yield bound_address
+            await handler.publish_final_status()
         finally:
             sampling.cancel()
             await runner.cleanup()

@@ -35,6 +35,7 @@ class Sample:
 
     def __init__(self, status: Status, series: ProgressSeries) -> None:
         self._status, self._series = status, series
+        self.is_final = status.is_finished or status.has_run_ended
 
     @cached_property
     def _summary(self) -> Summary:

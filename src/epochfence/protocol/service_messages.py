@@ -5,6 +5,7 @@ the term in its Welcome and to one incarnation of the group; it ends when either
 """
 
 from epochfence.protocol.discovery import GetServiceInfo, ServiceInfo
+from epochfence.protocol.incidents import GetIncidents, IncidentChanges
 from epochfence.protocol.inputs import Declaration, InputsAccepted, ReplacementNotice
 from epochfence.protocol.records import (
     NO_STEP,
@@ -263,6 +264,7 @@ class GroupBroken(Message, frozen=True):
     is_checksum_mismatch: bool = False
     has_exited: bool = False
     """The process of a rank has ended."""
+    rank: int | None = None
 
 
 class Superseded(Message, frozen=True):
@@ -456,7 +458,8 @@ class Release(Message, frozen=True):
 
 
 class GetStatus(Message, frozen=True):
-    pass
+    is_watching: bool = False
+    """The client repeats this request every second."""
 
 
 class Drain(Message, frozen=True):
@@ -543,7 +546,7 @@ class SnapshotGrant(Message, frozen=True):
 
 
 ToService = (
-    Vote | GetServiceInfo
+    Vote | GetServiceInfo | GetIncidents
     | Hello | Report | Heartbeat | KeepAlive | ProposalSynced | Acknowledge | ReduceFailed
     | GradientRejected | StorageFailed | CheckpointWritten | TensorDigests | Position
     | GradientLayouts | TransferFailed | Leave | GroupBroken | Superseded | GetStatus
@@ -555,7 +558,7 @@ ToService = (
     | Stop
 )  # fmt: skip
 FromService = (
-    RequestVote | ServiceInfo | InputsAccepted | ReplacementNotice
+    RequestVote | ServiceInfo | IncidentChanges | InputsAccepted | ReplacementNotice
     | Welcome | Redirect | Refusal | Ping | Propose | Directive | Exclude | OpenTransfer | Follow
     | AbortTransfers | WriteCheckpoint | Retain | DescribeState | Release | Status | LauncherStatus
     | ConfirmReport | CommandResult | SnapshotGrant | PrepareSource | ProbeLinks | LogWarning

@@ -4,16 +4,21 @@ from typing import Literal
 
 from msgspec import field
 
+from epochfence.protocol.incidents import IncidentSummary, RefusalStatus
 from epochfence.protocol.records import FailedBatch, HealProgress, Message, Record
 
 GroupState = Literal[
     "absent", "starting", "training", "spare", "silent", "healing", "ready", "backoff", "hung",
-    "late", "draining", "finished", "surplus",
+    "late", "draining", "finished", "surplus", "refused", "drained",
 ]  # fmt: skip
 StallKind = Literal[
     "recovering", "below_minimum", "missing_data", "unconfirmed_epoch", "checksum_mismatch",
     "non_finite_gradients", "no_storage", "blocked", "bad_batches", "standby", "rolling_back",
 ]  # fmt: skip
+FINAL_STATUS_SECONDS = 1.3
+"""A service outlives its finished job by this long after a viewer's last poll."""
+STARTING_REASON = "the next step waits for the start or heal of"
+"""The reason of a `below_minimum` stall that ends without an operator."""
 DRAIN_CAUSE = "was drained"
 RESIZE_CAUSE = "was removed by a resize"
 
@@ -25,6 +30,7 @@ class GroupStatus(Record, frozen=True):
     detail: str
     """The cause of the group's last removal from the epoch or from the holders."""
     failure_count: int
+    """Consecutive failures, which determine the backoff. The incident history has the totals."""
     compute_seconds: float
     """The duration of the last gradient computation on `slowest_rank`."""
     slowest_rank: int
@@ -107,6 +113,8 @@ class Status(Message, frozen=True, omit_defaults=False):
     """The running resize or rollback, and what it waits for."""
     suggestions: tuple[str, ...] = ()
     """Settings that would make the job faster."""
+    refusals: tuple[RefusalStatus, ...] = ()
+    incidents: IncidentSummary = field(default_factory=IncidentSummary)
 
 
 class Subscribe(Message, frozen=True):

@@ -10,7 +10,7 @@ from epochfence.quorum.membership import (
 )
 from epochfence.quorum.removal import require_epoch_change
 from epochfence.quorum.resizing import can_resize
-from epochfence.quorum.state import Group, JobState
+from epochfence.quorum.state import Group, JobState, format_groups
 from epochfence.quorum.state.epoch_change import Hold
 from epochfence.quorum.state.group import get_backoff
 
@@ -126,6 +126,9 @@ def resolve_hold(state: JobState) -> None:
         return
     for group in pending:
         group.heal.miss_hold(state.now + get_backoff(0.2, group.heal.missed_hold_count, 10.0))
+    if pending:
+        cause = f"a step boundary's hold expired for learner {format_groups(g.id for g in pending)}"
+        state.add_incident("stall", cause, pending[0] if len(pending) == 1 else None)
     state.change.resolve_hold()
     if hold.is_voluntary_change:
         members = state.get_members()

@@ -84,7 +84,8 @@ def _remove_silent_groups(state: JobState, members: list[Group], is_any_waiting:
     if state.has_reached(min(settled_at, removable_since + SETTLE_LIMIT_TIMEOUTS * timeout)):
         _extend_timeouts(state)
         for group in silent:
-            remove_member(state, group, _describe_silence(state, group))
+            rank = group.session.heartbeat.silent_rank
+            remove_member(state, group, _describe_silence(state, group), rank=rank)
 
 
 def remove_link_cover(state: JobState, links: Mapping[tuple[int, int], str]) -> None:

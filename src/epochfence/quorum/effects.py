@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from epochfence.protocol.discovery import GetServiceInfo
+from epochfence.protocol.incidents import IncidentKind
 from epochfence.protocol.records import Address, LogRecord
 from epochfence.protocol.service_messages import FromService
 
@@ -56,4 +57,16 @@ class Fenced:
     reason: str
 
 
-Effect = Append | Send | Close | Probe | Notice | QueryPeer | Fenced
+@dataclass(frozen=True, slots=True)
+class IncidentEvent:
+    """An entry for the incident history."""
+
+    kind: IncidentKind
+    cause: str
+    group: int | None = None
+    rank: int | None = None
+    host: str | None = None
+    delays_step: bool = True
+
+
+Effect = Append | Send | Close | Probe | Notice | QueryPeer | Fenced | IncidentEvent

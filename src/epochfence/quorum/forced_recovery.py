@@ -68,6 +68,7 @@ def handle_recover(state: JobState, command: Recover) -> CommandResult:
         text = f"nothing was forced, because the consequences have changed: {risk}"
         return CommandResult(False, text, risk=risk)
     state.recovery.waive_proof()
+    state.add_incident("forced_recovery", risk, delays_step=False)
     state.add_notice(f"the operator forces the recovery. {risk}")
     if state.is_recovered:
         recovery.start_generation(state)

@@ -45,6 +45,7 @@ TICK_SECONDS_PER_GROUP = 2e-5
 STEADY_TICK_SECONDS_PER_GROUP = 3e-4
 MAX_STEADY_TICK_SECONDS = 0.3
 PAUSE_SECONDS = 0.4
+OUTAGE_SECONDS = 1.0
 PING_SECONDS = 0.5
 STATUS_CACHE_SECONDS_PER_GROUP = 2e-4
 NO_STORAGE_RETRY_SECONDS = 2.0
@@ -139,6 +140,8 @@ class QuorumMachine:
         if elapsed > PAUSE_SECONDS:
             state.count_events(Counter.SERVICE_PAUSES)
             detector.start_grace_period(state)
+            if elapsed > OUTAGE_SECONDS and state.get_members():
+                state.add_incident("stall", f"the quorum service was paused for {elapsed:.1f} s")
         return state
 
     def advance(self, now: float) -> None:
@@ -221,7 +224,7 @@ class QuorumMachine:
             and group.session.hello.process_id == process_id
         ):
             sessions.end_incarnation(
-                state, group, "lost rank 0: its process exited", has_exited=True
+                state, group, "lost rank 0: its process exited", 0, has_exited=True
             )
 
     def handle_message(self, connection: int, message: ToService, now: float) -> None:
@@ -326,7 +329,7 @@ class QuorumMachine:
                 state.add_effect(Close(group.session.connection))
                 sessions.close_session(state, group)
                 sessions.end_incarnation(
-                    state, group, message.reason, has_exited=message.has_exited
+                    state, group, message.reason, message.rank, has_exited=message.has_exited
                 )
             case messages.Superseded() if message.term > state.term:
                 self._report_fenced(state, message.term)
@@ -430,7 +433,7 @@ class QuorumMachine:
 
     def _handle_hello(self, state: JobState, connection: int, hello: Hello) -> None:
         if reason := sessions.check_hello(state, hello):
-            sessions.refuse_connection(state, connection, Refusal(reason))
+            sessions.refuse_connection(state, connection, hello, Refusal(reason))
             return
         if hello.term > state.term:
             if hello.is_probe and state.is_recovered:
@@ -447,7 +450,7 @@ class QuorumMachine:
             state.add_effect(Close(connection))  # Another address of this same service.
         elif sessions.is_duplicate(state, group, hello):
             reason = f"duplicate process: another live process is rank 0 of group {group.id}"
-            sessions.refuse_connection(state, connection, Refusal(reason, is_retryable=True))
+            sessions.refuse_connection(state, connection, hello, Refusal(reason, is_retryable=True))
             return
         else:
             self._sessions[connection] = group

@@ -245,6 +245,11 @@ def _start_epoch(state: JobState, record: EpochRecord) -> None:
     groups = [state.groups[group_id] for group_id in record.groups]
     continuing = [group for group in groups if group.is_member]
     admitted = [group for group in groups if not group.is_member]
+    # At a start and after a rollback, all groups enter without a preceding fault.
+    has_failed = any(
+        group.failures.failed_at > state.history.epoch_started_at for group in admitted
+    )
+    is_heal = state.commit is not None and (bool(continuing) or has_failed)
     for group in admitted:
         transfers.complete_transfer(state, group)
     transfers.abort_all_transfers(state, f"epoch {record.number} starts: {record.cause}")
@@ -261,6 +266,8 @@ def _start_epoch(state: JobState, record: EpochRecord) -> None:
     quarantine.announce_quarantine(state, record.schedule)
     is_operation = record.number in (record.job.resize_epoch, record.job.fork_epoch)
     if state.operation and is_operation:
+        if resize := state.requested_resize:
+            state.add_incident("resize", str(resize))
         state.operation.enter_phase(OperationPhase.STARTED)
     state.start_epoch(record)
     state.append_record(record)
@@ -276,6 +283,8 @@ def _start_epoch(state: JobState, record: EpochRecord) -> None:
     state.count_events(Counter.EPOCHS)
     for group in admitted:
         group.enter_epoch(state.now)
+        if is_heal:
+            state.add_incident("heal", f"joined epoch {record.number} with the saved state", group)
 
     state.send_message(continuing, create_first_directive(state, groups, admitted))
     state.send_message(admitted, create_first_directive(state, groups, groups))

@@ -136,6 +136,7 @@ def _start_rollback(state: JobState, operation: JobOperation, command: RollBackJ
         return
     point = _find_point(state, command.step)
     assert point is not None
+    state.add_incident("rollback", f"{cause} from saved step {state.saved_step}")
     transfers.abort_all_transfers(state, cause)
     for group in state.get_members():
         group.leave_epoch(f"loads the checkpoint of step {point.step}", state.commit, Role.OUTSIDE)

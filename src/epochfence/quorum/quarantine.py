@@ -92,6 +92,7 @@ def announce_quarantine(state: JobState, schedule: Schedule) -> None:
         if batch not in known:
             text = f"{describe_batch(batch)}; it is quarantined, see `epochfence batches`"
             state.add_notice(text)
+            state.add_incident("quarantine", describe_batch(batch), delays_step=False)
             state.send_message(state.get_members()[:1], LogWarning(text))
 
 

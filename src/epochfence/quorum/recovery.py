@@ -22,6 +22,7 @@ from epochfence.protocol.records import (
 )
 from epochfence.protocol.service_messages import ConfirmReport, Report
 from epochfence.quorum import restore_points, transfers
+from epochfence.quorum.layout_vote import choose_layouts, describe_layout_tie, is_vote_contested
 from epochfence.quorum.quorums import find_missing_reports
 from epochfence.quorum.state import JobState, format_groups
 
@@ -117,7 +118,7 @@ def _find_missing_proof(
             )
         has_minimum = len(groups) >= settings.min_replicas
         if not absent or (has_minimum and state.recovery.allows_new_job and is_empty_disk(state)):
-            return None
+            return describe_layout_tie(state)
         advice = (
             ", or for `epochfence recover --new-job`"
             if has_minimum and is_empty_disk(state)
@@ -135,9 +136,7 @@ def _find_missing_proof(
 
 
 def _create_job(state: JobState, proposals: list[EpochRecord]) -> JobRecord:
-    layouts = Counter(report.layouts for report in state.recovery.reports.values()).most_common(1)[
-        0
-    ][0]
+    layouts = choose_layouts(state)
     # A first epoch may have started unnoticed, so its service's log and some disks have its job id.
     first = max(
         (p for p in proposals if p.base_commit is None), key=lambda p: p.order, default=None
@@ -327,7 +326,7 @@ def find_newer_history(state: JobState, report: Report) -> str | None:
     if known and is_newer(known):
         return f"epoch {known.number}"
     if epoch is None:
-        return None
+        return "no job and has another layout" if is_vote_contested(state, report) else None
     if (
         commit
         and commit.value.step > _get_logged_step(state)

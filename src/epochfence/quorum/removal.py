@@ -1,6 +1,7 @@
 """Taking a group out of the epoch, or out of the set of holders."""
 
 from epochfence.protocol.service_messages import Exclude, LogWarning
+from epochfence.protocol.status import DRAIN_CAUSE
 from epochfence.quorum.state import Counter, Group, JobState
 from epochfence.quorum.state.group import Role
 
@@ -38,6 +39,7 @@ def remove_member(
     is_failure: bool = True,
     is_excused: bool = False,
     role: Role = Role.OUTSIDE,
+    rank: int | None = None,
 ) -> None:
     """Take `group` out of the epoch. The next epoch follows once enough groups are ready."""
     if not group.is_member:
@@ -46,6 +48,9 @@ def remove_member(
     state.attempt.remove_group(group.id)
     if is_failure:
         state.count_events(Counter.REMOVALS)
+        state.add_incident("fault", cause, group, rank)
+    elif cause == DRAIN_CAUSE:
+        state.add_incident("drain", cause, group)
     if is_failure and not is_excused:
         group.failures.record_failure(state.now)
     if group.has_reported and not group.departure.has_started:
@@ -60,3 +65,4 @@ def suspend_storage(state: JobState, group: Group, reason: str) -> None:
         group.disk.suspend_storage(state.now)
         group.record_cause(f"cannot store stripes: {reason}")
         state.add_notice(group.removal_cause, group)
+        state.add_incident("fault", group.removal_cause, group)

@@ -13,10 +13,21 @@ from pathlib import Path
 
 from epochfence.errors import EpochfenceError, ProtocolError, RefusedError
 from epochfence.monitoring.history import HistoryWriter
+from epochfence.protocol.incidents import GetIncidents
 from epochfence.protocol.records import NO_STEP, Address
-from epochfence.protocol.service_messages import Drain, FromService, Propose, ToService
-from epochfence.protocol.status import Status, Subscribe
-from epochfence.quorum.effects import Append, Close, Effect, Notice, Probe, QueryPeer, Send
+from epochfence.protocol.service_messages import Drain, FromService, GetStatus, Propose, ToService
+from epochfence.protocol.status import FINAL_STATUS_SECONDS, Status, Subscribe
+from epochfence.quorum.effects import (
+    Append,
+    Close,
+    Effect,
+    IncidentEvent,
+    Notice,
+    Probe,
+    QueryPeer,
+    Send,
+)
+from epochfence.quorum.incidents.recorder import IncidentRecorder
 from epochfence.quorum.log import ServiceLog
 from epochfence.quorum.relay import Relay
 from epochfence.quorum.service import ServiceMachine, StandbySettings
@@ -25,13 +36,14 @@ from epochfence.quorum.subscriptions import CHECK_SECONDS, Subscriptions
 from epochfence.transport.client import fetch_service_info
 from epochfence.transport.connection import Connection, accept_clients, is_process_dead
 from epochfence.transport.credentials import Credentials
-from epochfence.transport.handshake import Channel
+from epochfence.transport.handshake import Channel, ClientRefusedError
 from epochfence.transport.packing import pack_proposal
 from epochfence.transport.sockets import raise_file_limit
 
 logger = logging.getLogger(__name__)
 FIRST_MESSAGE_TIMEOUT_SECONDS = 10.0
 TIMER_RESOLUTION_SECONDS = 0.001
+_QUERY_TYPES = frozenset({Subscribe, GetStatus, GetIncidents})
 
 
 class QuorumServer:
@@ -66,6 +78,9 @@ class QuorumServer:
             standby,
             time.time() - time.monotonic(),
         )
+        self._incidents = IncidentRecorder(data_directory, lambda: self._machine.state)
+        self._watched_at = 0.0
+        """When `status --watch` last got the status of an unfinished job."""
         self._connections: dict[int, Connection[ToService]] = {}
         self.channel_handlers: dict[int, Callable[[socket.socket], Awaitable[None]]] = {}
         """Handlers of further channels on the service's port."""
@@ -84,7 +99,23 @@ class QuorumServer:
 
     def get_status(self) -> Status:
         """Call this on the server's event loop."""
-        return self._machine.get_status()
+        return self._incidents.extend_status(self._machine.get_status())
+
+    def _answer_query(self, connection_id: int, query: ToService) -> FromService:
+        if isinstance(query, GetIncidents):
+            return self._incidents.list_changes(query)
+        status, now = self._machine.get_status(), time.monotonic()
+        if isinstance(query, Subscribe):
+            return self._subscriptions.renew_subscription(connection_id, query.groups, status, now)
+        if query == GetStatus(is_watching=True) and not status.is_finished:
+            self._watched_at = now
+        return self._incidents.extend_status(status)
+
+    def _record_rejection(self, host: str, error: Exception) -> None:
+        self._machine.count_refusal()
+        if isinstance(error, ClientRefusedError):
+            event = IncidentEvent("refusal", str(error), error.group, host=host, delays_step=False)
+            self._incidents.record_event(event)
 
     async def serve_forever(self) -> None:
         """Raises StorageError."""
@@ -92,17 +123,22 @@ class QuorumServer:
         self._failure: asyncio.Future[None] = self._loop.create_future()
         self._loop.set_exception_handler(self._handle_loop_error)
         acceptor = asyncio.create_task(
-            accept_clients(
-                self._listener, self._token, self._attach_client, self._machine.count_refusal
-            )
+            accept_clients(self._listener, self._token, self._attach_client, self._record_rejection)
         )
+        recording = asyncio.create_task(self._incidents.record_forever())
         try:
             self._execute_effects()
             self._notify_launchers()
-            await self._failure
+            await asyncio.wait((self._failure, recording), return_when=asyncio.FIRST_COMPLETED)
+            (recording if recording.done() else self._failure).result()
+        except asyncio.CancelledError:
+            if self._machine.get_status().is_finished:
+                await asyncio.sleep(self._watched_at + FINAL_STATUS_SECONDS - time.monotonic())
+            raise
         finally:
             self._failure.cancel()
-            tasks = (acceptor, *self._probes, *self._queries.values(), *self._relay.tasks)
+            tasks = [acceptor, recording, *self._probes, *self._queries.values()]
+            tasks += self._relay.tasks
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
@@ -136,9 +172,8 @@ class QuorumServer:
         def handle_message(message: ToService) -> None:
             if self._idle_timers and (timer := self._idle_timers.pop(connection_id, None)):
                 timer.cancel()
-            if type(message) is Subscribe:
-                request = (connection_id, message.groups, self.get_status(), time.monotonic())
-                connection.send_message(self._subscriptions.renew_subscription(*request))
+            if type(message) in _QUERY_TYPES:
+                connection.send_message(self._answer_query(connection_id, message))
                 return
             if self._machine.state is None and self._relay.adopt_connection(connection, message):
                 return
@@ -168,7 +203,7 @@ class QuorumServer:
         self._loop.call_later(CHECK_SECONDS, self._notify_launchers)
         if subscriptions := self._subscriptions:
             for receiver, status in subscriptions.iter_due_messages(
-                self.get_status(), time.monotonic()
+                self._machine.get_status(), time.monotonic()
             ):
                 self._send_message((receiver,), status)
 
@@ -209,6 +244,7 @@ class QuorumServer:
         coalescing = list(self._iter_connections(receivers))
         for connection in coalescing:
             connection.coalesce_frames()
+        events = []
         for effect in effects:
             match effect:
                 case Send():
@@ -219,12 +255,17 @@ class QuorumServer:
                     task = asyncio.create_task(self._probe_process(effect))
                     self._probes.add(task)
                     task.add_done_callback(self._probes.discard)
+                case IncidentEvent():
+                    events.append(effect)
                 case Notice():
                     self._log_notice(effect)
                 case QueryPeer() if effect.address not in self._queries:
                     self._queries[effect.address] = asyncio.create_task(self._query_peer(effect))
         for connection in coalescing:
             connection.flush_frames()
+        for event in events:
+            self._incidents.record_event(event)
+        self._incidents.follow_effects()
 
     def _iter_connections(self, connection_ids: Iterable[int]) -> Iterator[Connection[ToService]]:
         # Consecutive groups often share a host. In order of connection time the hosts alternate,
@@ -250,6 +291,7 @@ class QuorumServer:
         del self._queries[query.address]
         if info:
             self._relay.record_answer(query.address, info)
+            self._incidents.start_copy(query.address, self._token)
         self._machine.handle_peer_answer(query.address, info, time.monotonic())
         self._execute_effects()
 

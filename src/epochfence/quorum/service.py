@@ -248,8 +248,6 @@ class ServiceMachine:
             if message.address and not self._is_foreign(message.job_id):
                 self._peers.record_query(message.address, now)
             self._send_reply(connection, self._create_info(), is_last=False)
-        elif type(message) is messages.GetStatus:
-            self._send_reply(connection, self.get_status(), is_last=False)
         elif isinstance(self._role, Election):
             self._handle_standby_message(self._role, connection, message)
         else:

@@ -13,14 +13,18 @@ from epochfence.protocol.service_messages import (
     Welcome,
 )
 from epochfence.quorum import checkpoints, commit, departures, recovery, transfers
-from epochfence.quorum.effects import Close
+from epochfence.quorum.effects import Close, IncidentEvent
 from epochfence.quorum.membership import create_first_directive
 from epochfence.quorum.quarantine import record_fault
 from epochfence.quorum.removal import remove_member, send_exclusion
 from epochfence.quorum.state import Counter, Group, JobState
 
+REFUSAL_CAUSE = "was refused"
 
-def refuse_connection(state: JobState, connection: int, refusal: Refusal) -> None:
+
+def refuse_connection(state: JobState, connection: int, hello: Hello, refusal: Refusal) -> None:
+    identity = (hello.group, hello.rank, hello.address.host)
+    state.add_effect(IncidentEvent("refusal", refusal.reason, *identity, delays_step=False))
     state.count_events(Counter.REFUSED_CONNECTIONS)
     state.add_notice(f"refused a connection: {refusal.reason}")
     state.send_reply(connection, refusal)
@@ -28,11 +32,12 @@ def refuse_connection(state: JobState, connection: int, refusal: Refusal) -> Non
 
 def refuse_group(state: JobState, group: Group, reason: str) -> None:
     """End the processes of a reported group whose program does not fit the job."""
-    assert group.session.connection is not None
-    refuse_connection(state, group.session.connection, Refusal(reason, is_fatal=True))
+    assert group.session.connection is not None and group.session.hello is not None
+    refusal = Refusal(reason, is_fatal=True)
+    refuse_connection(state, group.session.connection, group.session.hello, refusal)
     close_session(state, group)
-    end_incarnation(state, group, "was refused")
-    group.record_cause(f"was refused: {reason}")
+    end_incarnation(state, group, REFUSAL_CAUSE)
+    group.record_cause(f"{REFUSAL_CAUSE}: {reason}")
 
 
 def _check_job_id(state: JobState, group: int, job_id: str | None) -> str | None:
@@ -45,6 +50,12 @@ def _check_job_id(state: JobState, group: int, job_id: str | None) -> str | None
     )
 
 
+def _check_group_size(state: JobState, group_size: int) -> str | None:
+    if state.job is None or group_size == len(state.job.layouts):
+        return None
+    return f"group_size={group_size}, but the job has {len(state.job.layouts)}"
+
+
 def check_hello(state: JobState, hello: Hello) -> str | None:
     """Return why `hello` can never belong to this job."""
     # A group that belongs to a job may know a larger configuration than this service.
@@ -55,10 +66,11 @@ def check_hello(state: JobState, hello: Hello) -> str | None:
         return f"group={hello.group} is outside 0..{limit - 1}{advice}"
     if not 0 <= hello.rank < hello.group_size:
         return f"rank={hello.rank} is outside 0..group_size-1 with group_size={hello.group_size}"
-    if state.job and hello.group_size != len(state.job.layouts):
-        return f"group_size={hello.group_size}, but the job has {len(state.job.layouts)}"
-    # Until its first epoch, this service's job id yields to that of a higher term.
-    return _check_job_id(state, hello.group, hello.job_id) if state.epoch else None
+    # Until its first epoch, the job's id yields to a higher term's, and its size to the majority's.
+    if state.epoch is None:
+        return None
+    reason = _check_group_size(state, hello.group_size)
+    return reason or _check_job_id(state, hello.group, hello.job_id)
 
 
 def is_duplicate(state: JobState, group: Group, hello: Hello) -> bool:
@@ -102,11 +114,14 @@ def close_session(state: JobState, group: Group) -> None:
     state.request_advance()
 
 
-def end_incarnation(state: JobState, group: Group, cause: str, *, has_exited: bool = False) -> None:
+def end_incarnation(
+    state: JobState, group: Group, cause: str, rank: int | None = None, *, has_exited: bool = False
+) -> None:
     """Forget the group's processes, or one incarnation of them."""
-    remove_member(
-        state, group, cause, is_excused=has_exited and record_fault(state, group, "exited")
-    )
+    if group.heal.transfer and cause != REFUSAL_CAUSE:
+        state.add_incident("fault", f"{cause}, during its heal", group, rank, delays_step=False)
+    is_excused = has_exited and record_fault(state, group, "exited")
+    remove_member(state, group, cause, is_excused=is_excused, rank=rank)
     transfers.end_heal(state, group, f"the learner {cause}")
     departures.answer_drains(state, group, CommandResult(False, f"group {group.id} {cause}"))
     group.end_incarnation()
@@ -128,6 +143,8 @@ def compare_layouts(
 def _check_report(state: JobState, group: Group, report: Report) -> str | None:
     assert state.job is not None
     if reason := _check_job_id(state, group.id, report.job_id):
+        return reason
+    if reason := _check_group_size(state, len(report.layouts)):
         return reason
     if reason := compare_layouts("state", group, report.layouts, state.job.layouts):
         return reason
@@ -185,7 +202,8 @@ def synchronize_group(state: JobState, group: Group) -> None:
     report = group.session.report
     assert report is not None and group.session.connection is not None
     if reason := _check_report(state, group, report):
-        refuse_connection(state, group.session.connection, Refusal(reason))
+        assert group.session.hello is not None
+        refuse_connection(state, group.session.connection, group.session.hello, Refusal(reason))
         close_session(state, group)
         return
     assert state.job is not None

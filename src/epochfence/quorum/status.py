@@ -9,6 +9,7 @@ from epochfence.protocol.schedule import (
     find_batch_position,
 )
 from epochfence.protocol.status import (
+    STARTING_REASON,
     CheckpointStatus,
     EpochStatus,
     GroupState,
@@ -45,10 +46,19 @@ def _has_run_ended(state: JobState) -> bool:
     return is_final and all(group.session.connection is None for group in state.groups)
 
 
+def is_run_over(state: JobState) -> bool:
+    """Return whether the job has finished, or all its groups have left on request."""
+    in_epoch = state.epoch.groups if state.epoch and state.is_recovered else ()
+    has_left = any(state.groups[g].departure.has_started for g in in_epoch if g < len(state.groups))
+    is_any_running = any(g.has_reported and not g.departure.has_started for g in state.groups)
+    return _is_finished(state) or (has_left and not is_any_running)
+
+
 def _describe_shortage(state: JobState, healthy: set[int]) -> tuple[StallKind, str]:
     if awaited := find_awaited_groups(state):
         return "below_minimum", f"step 0 waits for the initial state of {format_groups(awaited)}"
     learners = [g for g in state.configured_groups if g.is_learner and g.id not in healthy]
+    learners = [group for group in learners if state.is_responsive(group) and not group.is_hung]
     absent = set(range(state.settings.group_count)) - healthy - {group.id for group in learners}
     suffix = f"; waiting for {format_groups(absent)}" if absent else ""
     has_holder = get_head_holders(state) or any(group.has_reported for group in state.get_members())
@@ -60,6 +70,11 @@ def _describe_shortage(state: JobState, healthy: set[int]) -> tuple[StallKind, s
                 if state.commit is None:
                     text = f"the initial state cannot be copied: {progress.missing}"
                 return "missing_data", text + suffix
+    # A grace period covers the members that have yet to reconnect to a new term.
+    returning = [g for g in state.get_members() if g.id in absent and state.get_silence(g) < 0]
+    if len(healthy) + len(learners) + len(returning) >= state.settings.min_replicas:
+        pending = format_groups(group.id for group in (*learners, *returning))
+        return "below_minimum", f"{STARTING_REASON} {pending}"
     if learners:
         suffix += f"; {format_groups(group.id for group in learners)} healing or starting"
     subject = "group is" if len(healthy) == 1 else "groups are"

@@ -70,7 +70,7 @@ class RankExecutor:
             self.store = DiskStore(settings.data_directory)
             resources.callback(self.store.close)
             self.credentials = Credentials(
-                settings.token, settings.run_id, lambda: self.store.job_id
+                settings.token, settings.run_id, lambda: self.store.job_id, group=settings.group
             )
             self.threads = RankThreads(self.trainer, self.fail)
             resources.callback(self.threads.close)

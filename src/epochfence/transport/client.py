@@ -98,8 +98,10 @@ def send_command(
         return client.receive_message(timeout)
 
 
-def fetch_status(addresses: Sequence[Address], token: Token = "") -> Status:
-    status = send_command(addresses, token, GetStatus())
+def fetch_status(
+    addresses: Sequence[Address], token: Token = "", *, is_watching: bool = False
+) -> Status:
+    status = send_command(addresses, token, GetStatus(is_watching))
     assert isinstance(status, Status)
     return status
 

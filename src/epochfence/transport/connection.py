@@ -163,18 +163,18 @@ async def accept_clients(
     listener: socket.socket,
     token: Token,
     on_client: Callable[[socket.socket, int], Awaitable[None]],
-    on_rejection: Callable[[], None] = lambda: None,
+    on_rejection: Callable[[str, Exception], None] = lambda host, error: None,
 ) -> None:
     """Pass each authenticated socket and its channel to `on_client`, until cancelled."""
 
-    async def admit_client(client: socket.socket) -> None:
+    async def admit_client(client: socket.socket, address: tuple[str, int]) -> None:
         try:
             client.setblocking(False)
             await on_client(client, await authenticate_client(register_socket(client), token))
         except (OSError, RefusedError) as error:
             logger.debug("rejected a connection: %r", error)
             client.close()
-            on_rejection()
+            on_rejection(address[0], error)
         except asyncio.CancelledError:
             client.close()
             raise
@@ -183,10 +183,10 @@ async def accept_clients(
     async with asyncio.TaskGroup() as tasks:
         while True:
             try:
-                tasks.create_task(admit_client((await loop.sock_accept(listener))[0]))
+                tasks.create_task(admit_client(*await loop.sock_accept(listener)))
                 # sock_accept alone takes one connection per iteration, too few after a restart.
                 for _ in range(MAX_ACCEPT_BATCH):
-                    tasks.create_task(admit_client(listener.accept()[0]))
+                    tasks.create_task(admit_client(*listener.accept()))
             except BlockingIOError:
                 continue
             except OSError as error:

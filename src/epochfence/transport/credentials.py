@@ -9,7 +9,7 @@ from epochfence.errors import ConfigurationError
 
 MAX_RUN_ID_BYTES = 127
 RUN_ID_VARIABLES = ("EPOCHFENCE_RUN_ID", "SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID")
-LABEL = struct.Struct(f"<33p?{MAX_RUN_ID_BYTES + 1}p")
+LABEL = struct.Struct(f"<33p?{MAX_RUN_ID_BYTES + 1}pq")
 
 
 @dataclass
@@ -20,6 +20,8 @@ class Credentials:
     find_job_id: Callable[[], str | None] = lambda: None
     job_id: str | None = None
     """The first job id that this process has learned. It never changes."""
+    group: int = -1
+    """A member's group, by which the service reports a refused handshake."""
 
     def learn_job_id(self, job_id: str | None) -> None:
         self.job_id = self.job_id or job_id
@@ -27,7 +29,8 @@ class Credentials:
     def create_label(self) -> bytes:
         self.job_id = self.job_id or self.find_job_id()
         has_run = self.run_id is not None
-        return LABEL.pack((self.job_id or "").encode(), has_run, (self.run_id or "").encode())
+        job_id, run_id = (self.job_id or "").encode(), (self.run_id or "").encode()
+        return LABEL.pack(job_id, has_run, run_id, self.group)
 
 
 Token = Credentials | str
@@ -54,7 +57,7 @@ class _Label(NamedTuple):
 
 
 def _parse_label(label: bytes) -> _Label:
-    job_id, has_run, run_id = LABEL.unpack(label)
+    job_id, has_run, run_id, _ = LABEL.unpack(label)
     return _Label(job_id.decode(), run_id.decode() if has_run else None)
 
 

@@ -34,6 +34,14 @@ class Channel(IntEnum):
     RENDEZVOUS = 5
 
 
+class ClientRefusedError(RefusedError):
+    """The server's view of a refused handshake. `group` is the client's unverified claim."""
+
+    def __init__(self, reason: str, group: int | None) -> None:
+        super().__init__(reason)
+        self.group = group
+
+
 def _compute_signature(token: Token, role: bytes, channel: int, *fields: bytes) -> bytes:
     key = get_credentials(token).token.encode()
     return hmac.digest(key, b"".join((role, bytes([channel]), *fields)), "sha256")
@@ -82,6 +90,15 @@ def create_verdict(token: Token, challenge: bytes, response: bytes) -> tuple[byt
     )
     is_foreign = find_label_conflict(label, server_label) is not None
     return VERDICT.pack(_ACCEPTED, server_label, server_signature), None if is_foreign else channel
+
+
+def create_refusal_error(response: bytes, verdict: bytes) -> ClientRefusedError:
+    label = RESPONSE.unpack(response)[4]
+    code, server_label, _ = VERDICT.unpack(verdict)
+    conflict = find_label_conflict(label, server_label) if code == _ACCEPTED else None
+    group = LABEL.unpack(label)[-1]
+    reason = conflict or "the client has a wrong token, or none"
+    return ClientRefusedError(reason, group if group >= 0 else None)
 
 
 def check_verdict(token: Token, challenge: bytes, response: bytes, verdict: bytes) -> None:

@@ -11,7 +11,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import ExitStack, suppress
 from typing import cast
 
-from epochfence.errors import ConfigurationError, RefusedError
+from epochfence.errors import ConfigurationError
 from epochfence.protocol.records import Address
 from epochfence.transport import handshake
 from epochfence.transport.credentials import Token
@@ -253,5 +253,5 @@ async def authenticate_client(connection: socket.socket, token: Token) -> int:
         verdict, channel = handshake.create_verdict(token, challenge, response)
         await loop.sock_sendall(connection, verdict)
     if channel is None:
-        raise RefusedError("the client has a wrong token")
+        raise handshake.create_refusal_error(response, verdict)
     return channel

@@ -4,6 +4,7 @@ import dataclasses
 from collections.abc import Iterable
 from enum import StrEnum, auto
 
+from epochfence.protocol.incidents import IncidentKind
 from epochfence.protocol.records import (
     NO_STEP,
     AdoptedStep,
@@ -21,7 +22,7 @@ from epochfence.protocol.service_messages import (
     FromService,
     Resize,
 )
-from epochfence.quorum.effects import Append, Close, Effect, Notice, Send
+from epochfence.quorum.effects import Append, Close, Effect, IncidentEvent, Notice, Send
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.quorum.state.attempt import Attempt
 from epochfence.quorum.state.declarations import DeclarationTable
@@ -300,6 +301,22 @@ class JobState:
         self, text: str, group: Group | None = None, *, is_warning: bool = False
     ) -> None:
         self.effects.append(Notice(text, group.id if group else None, is_warning))
+
+    def add_incident(
+        self,
+        kind: IncidentKind,
+        cause: str,
+        group: Group | None = None,
+        rank: int | None = None,
+        *,
+        delays_step: bool = True,
+    ) -> None:
+        """Without `rank`, the incident names the host of the group's rank 0."""
+        addresses = dict(enumerate(group.session.addresses if group else ()))
+        rank = 0 if len(addresses) == 1 else rank
+        host = address.host if (address := addresses.get(rank or 0)) else None
+        group_id = group.id if group else None
+        self.effects.append(IncidentEvent(kind, cause, group_id, rank, host, delays_step))
 
 
 def format_groups(group_ids: Iterable[int]) -> str:

@@ -1,0 +1,1 @@
+"""The incident history. No decision of the service depends on it."""
