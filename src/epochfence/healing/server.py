@@ -102,6 +102,7 @@ class ChunkServer:
     def _serve_connection(self, connection: socket.socket) -> None:
         try:
             set_kernel_timeouts(connection, FIRST_REQUEST_TIMEOUT_SECONDS, SEND_TIMEOUT_SECONDS)
+            _select_local_congestion_control(connection)
             with suppress(OSError):
                 connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, UNSENT_LIMIT_BYTES)
             request = receive_frame(connection, Request, MAX_REQUEST_BYTES)
@@ -210,6 +211,13 @@ class ChunkServer:
                 shut_down(connection)
             self._last_request_times.clear()
         self.catalog.clear_updates()
+
+
+def _select_local_congestion_control(connection: socket.socket) -> None:
+    """Select Reno within one host, where there is no queue and BBR only limits the rate."""
+    with suppress(OSError):
+        if connection.getsockname()[:1] == connection.getpeername()[:1]:
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
 
 
 def _send_or_copy(connection: socket.socket, views: list[memoryview]) -> list[memoryview]:
