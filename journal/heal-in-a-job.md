@@ -101,3 +101,15 @@ One job of three heals per row, so only large differences count. The host was sh
 The longest step was the admission's. The epoch starts 130 to 165 ms after the commit, of which the last
 update's fetch takes 50 to 80. The new member then spent 27 to 65 ms on fetching the gradient layout over
 new connections, while all others waited in the all-reduce. It now fetches the layout during the heal.
+
+With that, two jobs each alternated at a load of 11 to 32:
+
+| Change | GB/s | Stall, s |
+|---|---|---|
+| None | 2.4 (1.9 to 3.9) | 0.21 (0.15 to 0.36) |
+| Reno instead of BBR, and a prefetch of updates that take 20 ms to fetch | 3.4 (2.6 to 4.2) | 0.16 (0.14 to 0.38) |
+
+The prefetch starts after the copy, so the rate is Reno's; between idle processes it gave 4.9 instead of
+4.0 GB/s. It is kept for connections within one host, and so gains nothing between machines. The difference
+in the stall is within the spread, so the prefetch threshold is unchanged. Between idle processes, 24 streams
+and no limit on unsent bytes gained nothing.
