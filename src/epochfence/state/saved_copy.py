@@ -25,6 +25,8 @@ from epochfence.state.shared_memory import open_saved_buffer
 PIN_BUDGET_SLACK_BYTES = 64 << 20
 REFRESH_PERIOD_SAVES = 16
 """An unchanged chunk is copied this often, so that flipped bits do not accumulate."""
+ROW_REFRESH_PERIOD_SAVES = 8 * REFRESH_PERIOD_SAVES
+"""The same for a chunk of which saves copy single rows. Such steps are little more than a hash."""
 MAX_RESERVED_FRACTION = 9 / 16
 """Of the shard, for the pin reserve, the retained gradient and the update together."""
 MIN_RESERVE_LIMIT_BYTES = 8 << 20
@@ -275,15 +277,21 @@ class SavedCopy:
         self._revoke_staging()
         chunks = split_chunks(self.data, manifest.chunk_bytes)
         reusable = self.find_reusable_chunks(manifest)
-        self._refresh_index = (self._refresh_index + 1) % REFRESH_PERIOD_SAVES
-        refreshed = range(self._refresh_index, len(chunks), REFRESH_PERIOD_SAVES)
-        overwritten = set(range(len(chunks))).difference(reusable).union(refreshed)
+        self._refresh_index = (self._refresh_index + 1) % ROW_REFRESH_PERIOD_SAVES
+
+        def find_refreshed(period: int) -> range:
+            return range(self._refresh_index % period, len(chunks), period)
+
+        overwritten = (
+            set(range(len(chunks))).difference(reusable).union(find_refreshed(REFRESH_PERIOD_SAVES))
+        )
         base = self.content
         rows: Mapping[str, Array] = {}
         if changes and base and changes[:2] == (base.manifest.checksum, manifest.checksum):
             rows = changes.rows if len(base.chunks) == len(chunks) else {}
         self._invalidate_content(overwritten)
-        patched = self._layout.store_rows(self.data, rows).difference(refreshed)
+        patched = self._layout.store_rows(self.data, rows)
+        patched.difference_update(find_refreshed(ROW_REFRESH_PERIOD_SAVES))
         self._layout.store_chunks(self.data, overwritten - patched)
         self.content = ChunkSet(manifest, dict(enumerate(chunks)))
 
