@@ -2,15 +2,18 @@
 
 import threading
 
+import numpy as np
 import pytest
 from healing.healing_cluster import wait_until
 
+from epochfence import SparseGradient
 from epochfence.healing import download, feed, pacing
 from epochfence.healing.exchange import Exchange
 from epochfence.healing.fetcher import Fetcher
 from epochfence.healing.messages import Request, TransferTag
 from epochfence.healing.provisional import ReductionOutput, create_provisional_manifest
 from epochfence.protocol.records import Address
+from epochfence.state import GradientBuffer
 
 CHUNK_ELEMENTS = 4096
 CHUNK_COUNT = 64
@@ -43,6 +46,15 @@ def publish_reduction(job, update, chunk_count):
     for holder in job.holders:
         spans = [(0, 0, chunk_count * CHUNK_ELEMENTS, 0)]
         holder.server.catalog.publish_reduction(2, update, spans)
+
+
+def withhold_chunks(job, chunk_count):
+    (checksum,) = job.value.update_checksums
+    for holder in job.holders:
+        for entry in holder.store.find_stripe_files(checksum):
+            entry._retry_times.update(dict.fromkeys(range(chunk_count), float("inf")))
+        for index in range(chunk_count):
+            holder.server.catalog.find_update(checksum).chunk_set.chunks.pop(index, None)
 
 
 def wait_for_prefetch(learner, chunk_count):
@@ -84,12 +96,31 @@ def test_prefetched_chunks_are_not_needed_again(job, learner, chunk_count):
     assert learner.applied_steps == [1]
     assert not learner.healer.get_progress().missing
     value = job.run_steps(1)
-    (checksum,) = value.update_checksums
+    withhold_chunks(job, chunk_count)
+    learner.healer.follow_target(value)
+    learner.wait_for_step(value)
+
+
+def test_dense_tensors_are_prefetched_whatever_the_number_of_sparse_rows(job, monkeypatch):
+    create_dense_update = job.create_update
+
+    def create_update(step):
+        buffer = GradientBuffer({"table": SparseGradient([], np.empty((0, 4)), (800, 4))})
+        buffer.sparse.bitmap[:step] = 255
+        return buffer.append_rows(create_dense_update(step), buffer.sparse.bitmap)[0]
+
+    monkeypatch.setattr(job, "create_update", create_update)
+    job.run_steps(1)
+    learner = job.add_member(9)
+    learner.healer.start_heal(job.create_command())
+    learner.wait_for_step(job.value)
+    update, manifest = create_dense_update(3), create_provisional_manifest(3, 4 * GRADIENT_SIZE)
     for holder in job.holders:
-        for entry in holder.store.find_stripe_files(checksum):
-            entry._retry_times.update(dict.fromkeys(range(chunk_count), float("inf")))
-        for index in range(chunk_count):
-            holder.server.catalog.find_update(checksum).chunk_set.chunks.pop(index, None)
+        holder.server.catalog.publish_reduction(3, update, [(0, 0, GRADIENT_SIZE, 0)])
+    find_copies = learner.server.catalog.find_copies
+    wait_until(lambda: any(len(copy.locations) == CHUNK_COUNT for copy in find_copies(manifest)))
+    value = job.run_steps(1)
+    withhold_chunks(job, CHUNK_COUNT)
     learner.healer.follow_target(value)
     learner.wait_for_step(value)
 

@@ -1,5 +1,7 @@
 """The rank machine drops the completions of superseded requests."""
 
+import pytest
+
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol.records import Schedule, StepValue
 from epochfence.rank import effects as work
@@ -44,3 +46,20 @@ def test_position_after_an_exclusion_waits_for_the_undone_step_to_be_written():
     assert run_machine(*inputs) == []
     effects = run_machine(*inputs, work.UpdateStored(2, "update 2", 1, 0.0))
     assert effects == [work.SendReply(ranks.RankPosition(1, "state 1", 3))]
+
+
+@pytest.mark.parametrize("ends_epoch", [False, True])
+def test_rows_of_an_ended_attempt_are_not_reduced(ends_epoch):
+    def enter_epoch(epoch):
+        schedule = Schedule(contributors=(0,))
+        return ranks.EnterEpoch("job", epoch, {}, schedule, SAVED, gradient_layout="layout")
+
+    reduce = ranks.Reduce(request_id=5, epoch=2, step=2, attempt=0, is_contributor=False)
+    inputs, selected = (
+        [enter_epoch(2), work.LayoutObtained(2), reduce],
+        work.RowsSelected(5, "rows"),
+    )
+    assert run_machine(*inputs, selected) == [work.ReduceRows("rows")]
+    assert not run_machine(
+        *inputs, enter_epoch(3) if ends_epoch else ranks.CancelReduce(), selected
+    )

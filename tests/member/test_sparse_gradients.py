@@ -1,12 +1,11 @@
 """Sparse gradients in jobs of real processes."""
 
-import time
-
 import numpy as np
 import pytest
 from jobs.trainer import Trainer
 
 from epochfence import SparseGradient
+from epochfence.rank.effects import RowsSelected, UpdateObtained
 
 ROW_COUNT, ROW_LENGTH = 40_000, 16
 LAYER_SIZE = 1 << 17
@@ -101,10 +100,43 @@ def test_non_finite_row_excludes_the_whole_gradient(start_job):
     check_tables(job)
 
 
-def test_applied_update_is_adopted_after_a_kill(start_job):
-    job = start_job(SparseTrainer)
-    step_index = job.block_trainer("apply", *job.get_members(2))
-    time.sleep(0.2)  # The survivors apply it.
+class InterruptedTrainer(SparseTrainer):
+    """A flag with the name of a completion makes the rank lose its next one."""
+
+    def train(self):
+        worker = self.replica._executor._updates
+        complete = worker._complete
+
+        def filter_completion(completion):
+            if isinstance(completion, RowsSelected):
+                self.has_rows = bool(completion.rows.segments)
+            is_candidate = isinstance(completion, RowsSelected | UpdateObtained) and self.has_rows
+            if is_candidate and self.consume_flag(type(completion).__name__):
+                self.record_event("lost", index=worker._reduced_step)
+            else:
+                complete(completion)
+
+        self.has_rows, worker._complete = False, filter_completion
+        super().train()
+
+
+def test_kill_between_the_two_all_reduces_leaves_no_trace(start_job):
+    job = start_job(InterruptedTrainer)
+    job.wait_for_more_steps()
+    job.set_flag("RowsSelected", *job.get_members(2))
+    step_index = job.wait_for_event("lost").index
     job.remove_group(2)
-    assert "2" in job.wait_for_event("saved", index=step_index).batch_indexes
+    assert "2" not in job.wait_for_event("saved", index=step_index).batch_indexes
+    check_tables(job)
+
+
+def test_member_without_the_rows_fetches_the_adopted_update(start_job):
+    job = start_job(InterruptedTrainer)
+    job.wait_for_more_steps()
+    job.set_flag("UpdateObtained", *job.get_members(1))
+    step_index = job.wait_for_event("lost").index
+    job.wait_for_event("compute", group=0, index=step_index + 1)
+    job.remove_group(2)
+    assert "2" in job.wait_for_event("saved", group=1, index=step_index).batch_indexes
+    assert job.get_commands(*job.get_members(1), "FetchUpdate")
     check_tables(job)
