@@ -52,6 +52,7 @@ def create_workload(options: argparse.Namespace) -> WorkloadSettings:
         gradient_bytes=int(options.gradient_mib * MIB) * options.group_size,
         group_size=options.group_size,
         compute_seconds=options.compute_seconds,
+        gradient_compression=options.gradient_compression,
         # With the job's initial state, a restarted member would replay a short job.
         distinct_initial_states=True,
     )
@@ -268,6 +269,7 @@ def main() -> None:
     parser.add_argument("--group-size", type=int, default=1, help="each rank has its own link")
     parser.add_argument("--state-mib", type=float, default=128, help="per rank")
     parser.add_argument("--gradient-mib", type=float, default=0.25)
+    parser.add_argument("--gradient-compression", help="--gradient-mib is the compressed size")
     parser.add_argument("--compute-seconds", type=float, default=0.25)
     parser.add_argument("--link-mbit", type=float, default=100)
     parser.add_argument("--queue-ms", type=float, default=20, help="the depth of a link's queue")

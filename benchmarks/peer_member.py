@@ -38,6 +38,7 @@ class Workload:
     state_mib: int = 256
     gradient_mib: int = 16
     compute_seconds: float = 0.2
+    gradient_compression: str | None = None
 
 
 def create_state(workload: Workload) -> dict[str, Vector]:
@@ -90,7 +91,12 @@ class GradientSource:
 
 
 def run_member(workload: Workload) -> None:
-    replica = Replica(create_state(workload), apply_update, update_only=TENSOR_NAMES[1:])
+    replica = Replica(
+        create_state(workload),
+        apply_update,
+        update_only=TENSOR_NAMES[1:],
+        gradient_compression=workload.gradient_compression,
+    )
     source = GradientSource(workload, replica.settings.group)
     is_hung = False
 

@@ -52,6 +52,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--state-mib", type=int, default=Workload.state_mib)
     parser.add_argument("--gradient-mib", type=int, default=Workload.gradient_mib)
     parser.add_argument("--compute-seconds", type=float, default=Workload.compute_seconds)
+    parser.add_argument("--gradient-compression", choices=["int8", "int4", "int2"])
     parser.add_argument(
         "--service-option",
         type=parse_service_option,
@@ -88,7 +89,12 @@ def main() -> None:
     if arguments.data_dir:
         arguments.data_dir.mkdir(parents=True, exist_ok=True)
     job = JobSettings(
-        Workload(arguments.state_mib, arguments.gradient_mib, arguments.compute_seconds),
+        Workload(
+            arguments.state_mib,
+            arguments.gradient_mib,
+            arguments.compute_seconds,
+            arguments.gradient_compression,
+        ),
         arguments.groups,
         arguments.min_replicas,
         dict(arguments.service_option),

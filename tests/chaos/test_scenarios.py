@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from epochfence.testing.chaos.results import format_result
 from epochfence.testing.chaos.runner import Observer, run_scenario
@@ -14,6 +15,17 @@ SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
 @pytest.mark.parametrize("path", sorted(SCENARIO_DIRECTORY.glob("*.toml")), ids=lambda p: p.stem)
 def test_scenario_passes(path: Path, tmp_path: Path) -> None:
     result = run_scenario(load_scenario(path), tmp_path, Observer(print))
+    assert result.is_passed, format_result(result)
+
+
+@pytest.mark.parametrize(
+    ("name", "compression"),
+    [("kill-in-every-phase", "int4"), ("power-loss-lost-disks", "int2"), ("heal-by-replay", "int8")],
+)
+def test_scenario_passes_with_compression(name: str, compression: str, tmp_path: Path) -> None:
+    scenario = load_scenario(SCENARIO_DIRECTORY / f"{name}.toml")
+    workload = replace(scenario.workload, gradient_compression=compression)
+    result = run_scenario(replace(scenario, workload=workload), tmp_path, Observer(print))
     assert result.is_passed, format_result(result)
 
 

@@ -28,6 +28,9 @@ def run_chaos(
         ),
     ] = None,
     seed: Annotated[int | None, typer.Option(help="Overrides the scenario's seed.")] = None,
+    gradient_compression: Annotated[
+        str | None, typer.Option(help="Overrides that of the workload: int8, int4 or int2.")
+    ] = None,
     dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Validate the scenario and print it as JSON.")
     ] = False,
@@ -38,6 +41,7 @@ def run_chaos(
     Exits with 0 if the scenario passes, 1 if it fails and 2 if the file is invalid.
     """
     import msgspec
+    from msgspec.structs import replace
 
     from epochfence.testing.chaos.results import format_result
     from epochfence.testing.chaos.runner import Observer, run_scenario
@@ -45,7 +49,10 @@ def run_chaos(
 
     scenario = load_scenario(scenario_path)
     if seed is not None:
-        scenario = msgspec.structs.replace(scenario, seed=seed)
+        scenario = replace(scenario, seed=seed)
+    if gradient_compression is not None:
+        workload = replace(scenario.workload, gradient_compression=gradient_compression)
+        scenario = replace(scenario, workload=workload)
     if dry_run:
         typer.echo(msgspec.json.encode(scenario))
         return

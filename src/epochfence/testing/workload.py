@@ -3,6 +3,9 @@
 A gradient repeats a short sequence of small integers, so float32 sums are exact in any order. The
 sequence is seeded by the batch index, the rank and a sample of every page of the state. An update
 hashes the whole mean gradient into a pattern of non-zero bytes and XORs it over the state.
+
+With compression, the sums are still exact in any order, since all scales are similar. The mean then
+depends only on which contributions the all-reduce quantizes together.
 """
 
 import math
@@ -20,7 +23,9 @@ import xxhash
 
 from epochfence.errors import ConfigurationError
 from epochfence.protocol.steps import Step
+from epochfence.state.gradients import GradientBuffer, describe_gradients
 from epochfence.state.memory import Array, map_parallel
+from epochfence.state.quantization import MAX_EXACT_ELEMENT_COUNT, QUANTIZED_ENCODINGS, UNIT_LENGTH
 
 WORKLOAD_FILE_NAME = "workload.json"
 GRADIENT_NAME = "gradient"
@@ -53,6 +58,8 @@ class WorkloadSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     """Each computation takes `compute_seconds` times a random factor of 1 +- this value."""
     seed: int = 0
     distinct_initial_states: bool = False
+    gradient_compression: str | None = None
+    """If set, `gradient_bytes` is the compressed size, so traffic and disk use stay the same."""
 
     def __post_init__(self) -> None:
         minimums = {
@@ -68,6 +75,11 @@ class WorkloadSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
                 raise ConfigurationError(
                     f"{name}={value} must be a finite number of at least {minimum}"
                 )
+        if self.gradient_compression not in (None, *QUANTIZED_ENCODINGS):
+            raise ConfigurationError(
+                f"gradient_compression={self.gradient_compression!r} is not one of "
+                f"{', '.join(QUANTIZED_ENCODINGS)}"
+            )
         if not 0 <= self.compute_jitter <= 1:
             raise ConfigurationError(f"compute_jitter={self.compute_jitter} is outside 0..1")
         tensor_count = len(self.tensor_sizes) or self.tensor_count
@@ -81,6 +93,14 @@ class WorkloadSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
                 f"tensor_sizes has the entry {min(self.tensor_sizes)}, "
                 f"which is less than one byte for each of {self.group_size} ranks"
             )
+
+    def get_gradient_length(self) -> int:
+        """Return the elements of one rank's gradient, which are never too few for compression."""
+        byte_count = self.gradient_bytes // self.group_size
+        if self.gradient_compression is None:
+            return byte_count // 4
+        unit_bytes = QUANTIZED_ENCODINGS[self.gradient_compression].output_dtype.itemsize
+        return max(byte_count // unit_bytes * UNIT_LENGTH, MAX_EXACT_ELEMENT_COUNT + UNIT_LENGTH)
 
     def get_shard_tensor_sizes(self) -> list[int]:
         """Return the bytes of each tensor of one rank."""
@@ -171,7 +191,7 @@ class Workload:
             for index, size in enumerate(sizes)
         }
         self._parallel_bytes = sum(sizes) if is_parallel else 0
-        self._gradient = np.empty(settings.gradient_bytes // settings.group_size // 4, np.float32)
+        self._gradient = np.empty(settings.get_gradient_length(), np.float32)
         self._jitter_generator = random.Random(f"{settings.seed}/{group}/{rank}")
 
     def apply_update(
@@ -209,6 +229,33 @@ class Workload:
             total += self._create_period(batch_index, fingerprint)
         _repeat_period(total / np.float32(len(batch_indexes)), self._gradient)
         return {GRADIENT_NAME: self._gradient}
+
+    def compute_compressed_mean(
+        self, rows: Collection[Collection[int]], step_index: int
+    ) -> dict[str, Array]:
+        """Each of `rows` has the batch indexes of one quantized partial sum."""
+        gradients, fingerprint = {GRADIENT_NAME: self._gradient}, self._sample_state()
+        compression = self.settings.gradient_compression
+        buffer = GradientBuffer(describe_gradients(gradients, compression=compression))
+
+        def encode_batch(batch_index: int) -> Array:
+            _repeat_period(self._create_period(batch_index, fingerprint), self._gradient)
+            buffer.store_gradients(gradients, step_index)
+            return buffer.segments[0].copy()
+
+        def sum_operands(operands: list[Array], divisor: int | None = None) -> Array:
+            buffer.encodings[0].sum_operands(operands, total := np.empty_like(operands[0]), divisor)
+            return total
+
+        encoded_rows = [list(map(encode_batch, row)) for row in rows]
+        operands = (
+            encoded_rows[0]
+            if len(rows) == 1
+            else list(map(sum_operands, filter(None, encoded_rows)))
+        )
+        update = buffer.create_update(step_index)
+        update.segments[0][:] = sum_operands(operands, sum(map(len, rows)))
+        return update.gradients
 
     def _sample_state(self) -> int:
         """Hash one byte per page. A step changes every variable byte, so a torn chunk shows."""

@@ -45,7 +45,9 @@ def run_worker() -> None:
     workload = Workload(settings, member.group, member.rank)
     agent = Agent.create_from_environment()
     trainer = MemberHooks(agent, workload) if agent else workload
-    with Replica(workload.state, trainer.apply_update) as replica:
+    with Replica(
+        workload.state, trainer.apply_update, gradient_compression=settings.gradient_compression
+    ) as replica:
         for step in replica.iter_steps(final_step):
             replica.submit_gradients(trainer.compute_gradients(step))
 

@@ -1,10 +1,14 @@
 """P1's "identical but wrong": replays the synthetic workload and compares the checksums."""
 
+from collections.abc import Iterator
 from concurrent.futures import Executor
 from functools import partial
 
+from epochfence.collective.plans import split_rows
+from epochfence.collective.topology import MAX_SINGLE_LEVEL_GROUPS
 from epochfence.errors import ConfigurationError
 from epochfence.state.layout import Layout
+from epochfence.state.memory import Array
 from epochfence.testing.checker.batches import Batches
 from epochfence.testing.checker.evidence import Evidence
 from epochfence.testing.checker.messages import Value
@@ -20,18 +24,39 @@ def _find_initial_group(settings: WorkloadSettings, group_count: int, value: Val
     return 0
 
 
+def _iter_possible_means(
+    workload: Workload, step: int, batches: Batches, memberships: list[tuple[int, ...]]
+) -> Iterator[dict[str, Array]]:
+    """A compressed mean depends on the rows of the epoch that reduced it."""
+    if workload.settings.gradient_compression is None:
+        yield workload.compute_mean_gradients(batches.values())
+        return
+    for groups in filter(set(batches).issubset, memberships):
+        rows = split_rows(groups, 1 if len(groups) <= MAX_SINGLE_LEVEL_GROUPS else 2)
+        batch_rows = [[batches[group] for group in row if group in batches] for row in rows]
+        yield workload.compute_compressed_mean(batch_rows, step)
+
+
 def _count_correct_steps(
-    settings: WorkloadSettings, group: int, values: list[Value], steps: list[Batches], rank: int
+    settings: WorkloadSettings,
+    group: int,
+    values: list[Value],
+    steps: list[Batches],
+    memberships: list[tuple[int, ...]],
+    rank: int,
 ) -> int:
     workload = Workload(settings, group, rank, is_parallel=True)
     layout = Layout(workload.state)
-    for step, (value, batches) in enumerate(zip(values, steps, strict=True)):
-        if step > 0:
-            if not batches:
-                return step
-            gradients = workload.compute_mean_gradients(batches.values())
+    if layout.compute_manifest().checksum != values[0].checksums[rank]:
+        return 0
+    for step, (value, batches) in enumerate(zip(values[1:], steps[1:], strict=True), 1):
+        means = _iter_possible_means(workload, step, batches, memberships) if batches else ()
+        for gradients in means:
             workload.apply_update(workload.state, gradients, step)
-        if layout.compute_manifest().checksum != value.checksums[rank]:
+            if layout.compute_manifest().checksum == value.checksums[rank]:
+                break
+            workload.apply_update(workload.state, gradients, step)  # An XOR is its own inverse.
+        else:
             return step
     return len(steps)
 
@@ -50,7 +75,10 @@ def check_states(
         )
     group_count = max((epoch.group_count for epoch in evidence.epochs.values()), default=1)
     group = _find_initial_group(settings, group_count, values[0])
-    replay_rank = partial(_count_correct_steps, settings, group, values, steps)
+    memberships = sorted(
+        {tuple(sorted(epoch.groups)) for epoch in evidence.epochs.values()}, key=len
+    )
+    replay_rank = partial(_count_correct_steps, settings, group, values, steps, memberships)
     correct_counts = list(pool.map(replay_rank, range(settings.group_size)))
     for rank, step in enumerate(correct_counts):
         if step < len(steps):
