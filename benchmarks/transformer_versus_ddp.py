@@ -9,33 +9,22 @@ same loop without communication. The runs alternate, and epochfence's loss must 
 import argparse
 import json
 import math
-import os
 import statistics
-import subprocess
 import sys
-import tempfile
 import time
-from contextlib import ExitStack
 from itertools import pairwise
-from pathlib import Path
 
 import limited_links
+from torch_jobs import prepare_worker, run_workers
 
 MODES = ("local", "ddp", "epochfence")
 WARM_UP_STEP_COUNT = 3
 DDP_BUCKET_MIB = 2
 LOSS_TOLERANCE = 1e-3
-TIMEOUT_SECONDS = 600
-SERVICE_ADDRESS = f"{limited_links.BRIDGE_HOST}:29510"
-EXAMPLES_DIRECTORY = Path(__file__).resolve().parents[1] / "examples"
 
 
 def run_worker(arguments: argparse.Namespace) -> None:
-    # Two computations on one core's hardware threads would make a straggler in any mode.
-    cores, group = sorted(os.sched_getaffinity(0)), int(os.environ["RANK"])
-    if core_count := len(cores) // arguments.groups:
-        os.sched_setaffinity(0, cores[group * core_count : (group + 1) * core_count])
-    sys.path.append(str(EXAMPLES_DIRECTORY))
+    group = prepare_worker(arguments.groups)
     import torch
     from language_model import LanguageModel, load_datasets
 
@@ -49,7 +38,7 @@ def run_worker(arguments: argparse.Namespace) -> None:
 
     def compute_loss(module: torch.nn.Module, step_index: int) -> torch.Tensor:
         start_times.setdefault(step_index, time.monotonic())
-        torch.manual_seed(step_index * arguments.groups + int(os.environ["RANK"]))
+        torch.manual_seed(step_index * arguments.groups + group)
         return module(*training_set[torch.randint(len(training_set), (arguments.batch_size,))])
 
     if arguments.worker == "epochfence":
@@ -74,50 +63,7 @@ def run_worker(arguments: argparse.Namespace) -> None:
 
 def measure_mode(mode: str, group_count: int) -> tuple[float, float]:
     """Return the groups' median step time and final validation loss."""
-    with tempfile.TemporaryDirectory() as directory, ExitStack() as resources:
-        log_path = Path(directory, "log")
-        log_file = resources.enter_context(log_path.open("w"))
-        environment = {
-            **os.environ,
-            "MASTER_ADDR": limited_links.get_host_address(0),
-            "MASTER_PORT": "29500",
-            "WORLD_SIZE": str(group_count),
-            "GLOO_SOCKET_IFNAME": "eth0",
-            "OMP_NUM_THREADS": "1",
-            "EPOCHFENCE_QUORUM": SERVICE_ADDRESS,
-            "EPOCHFENCE_TOKEN": os.urandom(16).hex(),
-            "EPOCHFENCE_DATA_DIR": directory,
-        }
-
-        def start_process(command: list[str], **variables: str) -> subprocess.Popen[bytes]:
-            process = subprocess.Popen(
-                command, env=environment | variables, stdout=subprocess.PIPE, stderr=log_file
-            )
-            resources.enter_context(process)
-            resources.callback(process.kill)
-            return process
-
-        if mode == "epochfence":
-            options = [
-                f"--listen={SERVICE_ADDRESS}",
-                f"--groups={group_count}",
-                f"--data-dir={directory}/service",
-            ]
-            start_process([sys.executable, "-m", "epochfence", "serve", *options])
-        command = [sys.executable, *sys.argv, "--worker", mode]
-        workers = [
-            start_process(
-                ["ip", "netns", "exec", f"n{group}", *command], RANK=group, EPOCHFENCE_GROUP=group
-            )
-            for group in map(str, range(group_count))
-        ]
-        results = []
-        for worker in workers:
-            output = worker.communicate(timeout=TIMEOUT_SECONDS)[0]
-            if worker.returncode:
-                sys.exit(f"{log_path.read_text()}a {mode} worker exited with {worker.returncode}")
-            results.append(json.loads(output))
-    seconds, losses = zip(*results, strict=True)
+    seconds, losses = zip(*run_workers(mode, group_count), strict=True)
     return statistics.median(seconds), statistics.median(losses)
 
 
