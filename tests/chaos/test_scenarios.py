@@ -20,7 +20,11 @@ def test_scenario_passes(path: Path, tmp_path: Path) -> None:
 
 @pytest.mark.parametrize(
     ("name", "compression"),
-    [("kill-in-every-phase", "int4"), ("power-loss-lost-disks", "int2"), ("heal-by-replay", "int8")],
+    [
+        ("kill-in-every-phase", "int4"),
+        ("power-loss-lost-disks", "int2"),
+        ("heal-by-replay", "int8"),
+    ],
 )
 def test_scenario_passes_with_compression(name: str, compression: str, tmp_path: Path) -> None:
     scenario = load_scenario(SCENARIO_DIRECTORY / f"{name}.toml")

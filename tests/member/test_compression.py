@@ -1,7 +1,11 @@
 """Jobs with `gradient_compression`."""
 
+import json
+from pathlib import Path
+
 import numpy as np
 import pytest
+from jobs.namespaces import run_in_private_network
 from jobs.trainer import Trainer
 
 from epochfence import ConfigurationError, Replica
@@ -71,6 +75,14 @@ def test_member_with_another_setting_is_refused_with_both_values(start_job):
     log = job.run_until_error(node)
     assert "gradient_compression=int8" in log and "gradient_compression=int4" in log
     assert job.wait_for_more_steps().epoch == epoch
+
+
+@pytest.mark.parametrize("compression", ["", "int4"])
+def test_status_suggests_compression_only_on_a_limited_link(tmp_path, compression):
+    script = Path(__file__).with_name("limited_link_job.py")
+    fast, limited = json.loads(run_in_private_network(script, tmp_path, compression))
+    assert fast == []
+    assert ['gradient_compression="int4"' in text for text in limited] == [True] * (not compression)
 
 
 def test_unknown_setting_is_refused():
