@@ -1,5 +1,6 @@
 """P8: the batches of each saved step, from the epoch records and from what members did."""
 
+import sys
 from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass
@@ -33,6 +34,17 @@ def _list_schedules(evidence: Evidence, epoch: Epoch) -> list[Schedule]:
     return [by_attempt[attempt] for attempt in sorted(by_attempt)]
 
 
+def _list_fresh(schedule: Schedule, offset: int, count: int) -> list[int]:
+    """Return `count` indexes, after `offset` others, from `next_index` on that are not skipped."""
+    fresh: list[int] = []
+    first = schedule.next_index
+    for start, stop in [*sorted(schedule.skipped), (sys.maxsize, sys.maxsize)]:
+        run = range(first, start)
+        fresh += run[offset : offset + count - len(fresh)]
+        first, offset = max(first, stop), max(0, offset - len(run))
+    return fresh
+
+
 def _assign_batches(schedules: list[Schedule], step: int) -> Batches:
     """Explicit rows come first. Later steps assign `returned`, then count up from `next_index`."""
     schedule = schedules[bisect_right(schedules, step, lo=1, key=lambda s: s.first_step) - 1]
@@ -41,8 +53,8 @@ def _assign_batches(schedules: list[Schedule], step: int) -> Batches:
         return schedule.rows[row_index] if row_index >= 0 else {}
     start = (row_index - len(schedule.rows)) * len(schedule.contributors)
     returned = schedule.returned[start : start + len(schedule.contributors)]
-    first_fresh = schedule.next_index + max(0, start - len(schedule.returned))
-    fresh = range(first_fresh, first_fresh + len(schedule.contributors) - len(returned))
+    offset = max(0, start - len(schedule.returned))
+    fresh = _list_fresh(schedule, offset, len(schedule.contributors) - len(returned))
     return dict(zip(schedule.contributors, [*returned, *fresh], strict=True))
 
 
@@ -94,6 +106,7 @@ def _check_pool(
             evidence.add_violation("P8", f"epoch {epoch.number} {text}")
     scheduled = [*_list_scheduled(schedule), *(batch.batch_index for batch in quarantined)]
     pending = set(scheduled)
+    omitted = [range(start, min(stop, schedule.next_index)) for start, stop in schedule.skipped]
     if (
         len(pending) < len(scheduled)
         or not used.keys().isdisjoint(pending)
@@ -101,8 +114,13 @@ def _check_pool(
         or max([highest, earlier.end_index - 1, *pending]) >= schedule.next_index
     ):
         evidence.add_violation("P8", f"epoch {epoch.number} issues a batch a second time")
-    elif earlier.count + len(used) + len(pending) < schedule.next_index:
-        expected = earlier.pending.union(range(earlier.end_index, schedule.next_index))
+    elif earlier.count + len(used) + len(pending) + sum(map(len, omitted)) < schedule.next_index:
+        starts = [
+            earlier.end_index,
+            *(max(earlier.end_index, each.stop) for each in omitted if each),
+        ]
+        stops = [*(each.start for each in omitted if each), schedule.next_index]
+        expected = earlier.pending.union(*map(range, starts, stops))
         skipped = sorted(expected.difference(used, pending))
         evidence.add_violation(
             "P8",
@@ -186,7 +204,7 @@ def _expand_runs(reported: ReportedBatches) -> Batches:
 def _find_batches(evidence: Evidence, step: int, scheduled: list[_Assignment]) -> Batches | None:
     """Return the batches of saved step `step`, on which all records must agree."""
     assignments = [assignment.batches for assignment in scheduled]
-    assignments += map(_expand_runs, evidence.reported_batches.get(step, ()))
+    assignments += (_expand_runs(runs) for _, runs in evidence.reported_batches.get(step, ()))
     if any(assignment != assignments[0] for assignment in assignments):
         evidence.add_violation("P8", f"the records of step {step} name different batches")
     return assignments[0] if assignments else None

@@ -12,16 +12,17 @@ from epochfence.testing.checker import timing
 from epochfence.testing.checker.batches import check_batches
 from epochfence.testing.checker.completeness import check_completeness
 from epochfence.testing.checker.disturbances import check_removals, check_unrecorded_exits
-from epochfence.testing.checker.durability import check_checkpoints
+from epochfence.testing.checker.durability import check_checkpoints, check_retentions
 from epochfence.testing.checker.epochs import check_epochs
 from epochfence.testing.checker.evidence import Evidence
 from epochfence.testing.checker.files import find_history_files
+from epochfence.testing.checker.operations import Branch, check_operations, list_branches
 from epochfence.testing.checker.progress import check_progress
 from epochfence.testing.checker.reading import read_evidence
 from epochfence.testing.checker.recompute import check_states
-from epochfence.testing.checker.report import PROMISE_TITLES, CheckReport, EpochSummary
-from epochfence.testing.checker.steps import check_steps
-from epochfence.testing.workload import read_workload_file
+from epochfence.testing.checker.report import PROMISE_TITLES, CheckReport, EpochSummary, StepSummary
+from epochfence.testing.checker.steps import check_steps, check_used_states
+from epochfence.testing.workload import WorkloadSettings, read_workload_file
 
 MIN_BYTES_PER_PROCESS = 32 << 20
 
@@ -54,26 +55,46 @@ def check_history(directory: str | Path, *, max_process_count: int = 1) -> Check
         return _check_evidence(evidence, directory, pool)
 
 
-def _check_evidence(evidence: Evidence, directory: Path, pool: Executor) -> CheckReport:
-    workload = read_workload_file(directory)
-    check_completeness(evidence, has_workload=workload is not None)
+def _check_branch(
+    evidence: Evidence, branch: Branch, workload: WorkloadSettings | None, pool: Executor
+) -> list[StepSummary]:
     check_steps(evidence)
     check_checkpoints(evidence)
-    check_epochs(evidence)
-    check_removals(evidence)
-    check_unrecorded_exits(evidence)
-    check_progress(evidence)
     batches = check_batches(evidence)
-    evidence.counts.update(saved_steps=len(evidence.commits), epochs=len(evidence.epochs))
-    evidence.counts["recomputed_steps"] = 0
+    branch.check_skipped_batches(batches)
+    evidence.counts.update(saved_steps=len(evidence.commits), recomputed_steps=0)
     if workload:
         check_states(evidence, workload, batches, pool)
-    steps = timing.summarize_steps(evidence, batches)
-    recovery_seconds = timing.measure_recoveries(evidence, steps)
+    return timing.summarize_steps(evidence, batches)
+
+
+def _check_evidence(evidence: Evidence, directory: Path, pool: Executor) -> CheckReport:
+    workload = read_workload_file(directory)
+    evidence = evidence.select_steps(lambda *_: True)
+    views = {branch: branch.select_evidence() for branch in list_branches(evidence)}
+    for view in views.values():
+        check_completeness(view, has_workload=workload is not None)
+    all_steps: dict[tuple[int, int], StepSummary] = {}
+    for branch, view in views.items():
+        steps = _check_branch(view, branch, workload, pool)
+        all_steps.update(((step.epoch, step.step), step) for step in steps)
+    # The steps and their counts are those of the last job id. The timing covers all.
+    timeline = sorted(all_steps.values(), key=lambda step: step.time)
+    evidence.counts.update(view.counts, epochs=len(evidence.epochs))
+    if len(views) > 1:
+        evidence.counts.update(rollbacks=len(views) - 1, abandoned_steps=len(timeline) - len(steps))
+    check_used_states(evidence)
+    check_retentions(evidence)
+    check_epochs(evidence)
+    check_operations(evidence, list(views))
+    check_removals(evidence)
+    check_unrecorded_exits(evidence)
+    check_progress(evidence, list(views.values()))
+    recovery_seconds = timing.measure_recoveries(evidence, timeline)
     if not evidence.counts["rank_checksums"]:
         evidence.add_gap(tuple(PROMISE_TITLES), "no member file has a saved step")
 
-    gaps = [later.time - earlier.time for earlier, later in pairwise(steps)]
+    gaps = [later.time - earlier.time for earlier, later in pairwise(timeline)]
     step_seconds = statistics.median(gaps) if gaps else None
     return CheckReport(
         "failed" if evidence.violations else "inconclusive" if evidence.gaps else "passed",
@@ -86,7 +107,7 @@ def _check_evidence(evidence: Evidence, directory: Path, pool: Executor) -> Chec
             for number, epoch in sorted(evidence.epochs.items())
         ],
         sorted(evidence.transfers.values(), key=lambda transfer: transfer.opened_at),
-        timing.measure_stalls(evidence, steps, step_seconds or 0.0),
+        timing.measure_stalls(evidence, timeline, step_seconds or 0.0),
         recovery_seconds,
         step_seconds,
         max(gaps, default=None),

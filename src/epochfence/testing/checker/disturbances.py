@@ -5,7 +5,7 @@ from itertools import pairwise
 
 from epochfence.testing.checker.evidence import Epoch, Evidence
 from epochfence.testing.checker.faults import SERVICE, get_group
-from epochfence.testing.checker.messages import NETWORK_FAULTS
+from epochfence.testing.checker.messages import NETWORK_FAULTS, RollBackJob
 from epochfence.testing.checker.progress import RESUME_LIMIT_SECONDS
 
 REACTION_SECONDS = 5.0
@@ -29,12 +29,15 @@ def _has_diverged(evidence: Evidence, group: int, epoch: Epoch) -> bool:
 def _is_removal_explained(
     evidence: Evidence, group: int, admitted_at: float, previous: Epoch, epoch: Epoch
 ) -> bool:
+    if group >= epoch.group_count or epoch.fork != previous.fork:
+        return True  # `check_operations` requires the operator's command.
     faults, since = evidence.faults, admitted_at - REACTION_SECONDS
     ranks = [evidence.find_participants(previous, group, r) for r in range(previous.group_size)]
     files = [member.file for members in ranks for member in members]
     pids = {file.pid for file in files} if evidence.is_on_one_machine else set()
     targets = {group, *(get_group(start) for _, start in faults.starts if start.pid in pids)}
-    last_saved_at = evidence.get_saved_time(epoch.base.step) if epoch.base else admitted_at
+    base = epoch.record.base_commit
+    last_saved_at = evidence.get_commit_time(base) if base else admitted_at
     for period in (period for period in faults.periods if period.started_at <= epoch.time):
         is_shared = period.fault.name in NETWORK_FAULTS or SERVICE in period.groups
         if (period.ended_at >= since and targets & period.groups) or (
@@ -43,6 +46,12 @@ def _is_removal_explained(
             return True
     return (
         not all(ranks)
+        # A rollback that fails has removed all groups too.
+        or any(
+            isinstance(command, RollBackJob)
+            and previous.time - REACTION_SECONDS <= time <= epoch.time
+            for time, command in evidence.operations
+        )
         or any(max(f.ended_at, f.exited_at - REACTION_SECONDS) <= epoch.time for f in files)
         or any(since <= time <= epoch.time for time in evidence.reported_fault_times[group])
         or _has_diverged(evidence, group, previous)

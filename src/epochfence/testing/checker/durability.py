@@ -30,6 +30,9 @@ def check_checkpoints(evidence: Evidence) -> None:
             if not _is_written(evidence, checkpoint, rank, evidence.get_saved_time(step)):
                 text = f"{subject}, but not every holder finished writing rank {rank} of it"
                 evidence.add_absence("P7", text)
+
+
+def check_retentions(evidence: Evidence) -> None:
     complete_steps = {checkpoint.step for checkpoint in evidence.checkpoints}
     for kept_steps, log_floor in sorted(evidence.retentions):
         if not any(step >= log_floor for step in complete_steps.intersection(kept_steps)):

@@ -79,6 +79,8 @@ def _check_epoch_changes(evidence: Evidence) -> None:
             previous.groups == epoch.groups
             and {*epoch.groups} == {*previous.holders} == {*epoch.holders}
             and previous.term == epoch.term
+            and (previous.group_count, previous.min_replicas)
+            == (epoch.group_count, epoch.min_replicas)
             and previous.record.schedule.quarantined == epoch.record.schedule.quarantined
             and epoch.number not in evidence.admitting_epochs
             and previous.number not in evidence.faulted_epochs

@@ -1,13 +1,14 @@
 """What the files say, indexed for the checks that span several processes."""
 
+import copy
 import math
 import pickle
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
@@ -18,6 +19,15 @@ from epochfence.testing.checker.messages import Json, Snapshot, Stripe, Term, Va
 from epochfence.testing.checker.report import Gap, Promise, TransferSummary, Violation
 
 ReportedBatches = messages.BatchRuns | dict[int, int]
+KeyT = TypeVar("KeyT")
+NumberT = TypeVar("NumberT", int, float)
+
+
+def _find_minima(items: Iterable[tuple[KeyT, NumberT]]) -> dict[KeyT, NumberT]:
+    minima: dict[KeyT, NumberT] = {}
+    for key, value in items:
+        minima[key] = min(value, minima.get(key, value))
+    return minima
 
 
 class Commit(NamedTuple):
@@ -72,6 +82,7 @@ class Epoch:
         self.number, self.term, self.cause = record.number, record.term, record.cause
         self.job_id, self.min_replicas = job.job_id, job.min_replicas
         self.group_count, self.group_size = job.group_count, len(job.layouts)
+        self.fork, self.fork_epoch = job.fork, job.fork.epoch if job.fork else 0
         self.has_data_plane = messages.LIGHTWEIGHT_LAYOUT not in job.layouts
         self.groups, self.holders = record.groups, record.holders
         self.first_step = schedule.first_step
@@ -155,15 +166,20 @@ class Evidence:
         self.commit_logs: dict[Commit, list[tuple[Term, float]]] = defaultdict(list)
         """The term and time of each service that logged a commit."""
         self.commits: dict[int, dict[Commit, None]] = defaultdict(dict)
+        self.announcements: dict[tuple[int, int], float] = {}
+        """By epoch and step, since a rollback repeats step indexes."""
+        self.log_times: dict[tuple[int, int], float] = {}
+        self.named_checkpoints: dict[tuple[int, Snapshot], int] = {}
+        """By epoch, the first step whose commit names each checkpoint."""
         self.announced_at: dict[int, float] = {}
+        """`select_steps` derives this and the next two fields from the previous three."""
         self.logged_at: dict[int, float] = {}
         self.checkpoints: dict[Snapshot, int] = {}
-        """The first step whose commit names each checkpoint."""
         self.written_stripes: dict[tuple[Snapshot, int], set[Stripe]] = defaultdict(set)
         """By checkpoint and rank."""
         self.retentions: set[tuple[tuple[int, ...], int]] = set()
-        self.reported_batches: dict[int, list[ReportedBatches]] = defaultdict(list)
-        """The distinct batches that the training programs were told, by step."""
+        self.reported_batches: dict[int, list[tuple[int, ReportedBatches]]] = defaultdict(list)
+        """By step, each distinct epoch and batches that the training programs were told."""
         self.batch_positions: set[tuple[int, frozenset[int]]] = set()
         """The batch count and the pending batches from which a leader asked the job to start."""
         self.command_contexts: dict[tuple[int, int], tuple[Json, Json | None, Member]] = {}
@@ -181,6 +197,7 @@ class Evidence:
         """Commits that a service logged after a newer epoch."""
         self.stale_commits: list[tuple[Member, Value, int, int]] = []
         """A step that a rank adopted, the epoch that saved it, and the rank's newer epoch."""
+        self.operations: list[tuple[float, messages.Resize | messages.RollBackJob]] = []
         self.logged_epochs: set[int] = set()
         self.directing_terms: dict[Term, float] = {}
         """The terms from which a leader received a directive, with the time of one."""
@@ -241,16 +258,36 @@ class Evidence:
     def add_commit(self, record: messages.CommitRecord) -> Commit:
         commit, step = Commit(record.value, record.epoch, record.attempt), record.value.step
         self.commits[step][commit] = None
-        first_step = self.checkpoints.get(record.checkpoint, step)
-        self.checkpoints[record.checkpoint] = min(step, first_step)
+        key = (record.epoch, record.checkpoint)
+        self.named_checkpoints[key] = min(step, self.named_checkpoints.get(key, step))
         return commit
 
-    def add_announcement(self, step: int, time: float) -> None:
-        self.announced_at[step] = min(time, self.announced_at.get(step, math.inf))
+    def add_announcement(self, epoch: int, step: int, time: float) -> None:
+        self.announcements[epoch, step] = min(time, self.announcements.get((epoch, step), math.inf))
 
-    def add_reported_batches(self, step: int, batches: ReportedBatches) -> None:
-        if batches not in self.reported_batches[step]:
-            self.reported_batches[step].append(batches)
+    def add_reported_batches(self, epoch: int, step: int, batches: ReportedBatches) -> None:
+        if (epoch, batches) not in self.reported_batches[step]:
+            self.reported_batches[step].append((epoch, batches))
+
+    def select_steps(self, is_selected: Callable[[int, int], bool]) -> "Evidence":
+        """Return a view of the steps with `is_selected(epoch, step)`. It shares the findings."""
+        view = copy.copy(self)
+        view.commits, view.reported_batches = defaultdict(dict), defaultdict(list)
+        for step, commits in self.commits.items():
+            if selected := {commit: None for commit in commits if is_selected(commit.epoch, step)}:
+                view.commits[step] = selected
+        for step, reports in self.reported_batches.items():
+            view.reported_batches[step] = [each for each in reports if is_selected(each[0], step)]
+        view.announced_at, view.logged_at = (
+            _find_minima((key[1], time) for key, time in times.items() if is_selected(*key))
+            for times in (self.announcements, self.log_times)
+        )
+        view.checkpoints = _find_minima(
+            (checkpoint, step)
+            for (epoch, checkpoint), step in self.named_checkpoints.items()
+            if is_selected(epoch, step)
+        )
+        return view
 
     def add_epoch(self, record: messages.EpochRecord, time: float) -> None:
         known = self.epochs.get(record.number)
@@ -301,6 +338,10 @@ class Evidence:
 
     def get_saved_time(self, step: int) -> float:
         return self.logged_at.get(step, self.announced_at.get(step, 0.0))
+
+    def get_commit_time(self, record: messages.CommitRecord) -> float:
+        key = (record.epoch, record.value.step)
+        return self.log_times.get(key, self.announcements.get(key, 0.0))
 
     def list_members(self) -> list[Member]:
         return [member for members in self.members.values() for member in members]

@@ -104,7 +104,7 @@ class LeaderReader:
             return
         commit = self._received_commit = self._evidence.add_commit(record)
         member, step = self._member, commit.value.step
-        self._evidence.add_announcement(step, time)
+        self._evidence.add_announcement(commit.epoch, step, time)
         if commit.epoch in member.entered_epochs and not member.find_acknowledgement(commit):
             self._add_violation(
                 "P1",

@@ -15,14 +15,14 @@ def _keep_first(first: object, _: object) -> object:
 
 
 _COMBINERS: dict[str, Combiner] = {
-    "announced_at": min,
     "announced_states": _keep_first,
-    "checkpoints": min,
+    "announcements": min,
     "compute_seconds": min,
     "directing_terms": _keep_first,
     "ended_at": max,
     "faults": _keep_first,
     "has_launcher": max,
+    "named_checkpoints": min,
     "spill_directory": _keep_first,
     "torn_fault_log_count": add,
     "values": _keep_first,
@@ -52,8 +52,8 @@ def merge_evidence(evidence: Evidence, part: Evidence) -> None:
     for epoch in part.epochs.values():
         evidence.add_epoch(epoch.record, epoch.time)
     for step, reports in part.reported_batches.items():
-        for batches in reports:
-            evidence.add_reported_batches(step, batches)
+        for number, batches in reports:
+            evidence.add_reported_batches(number, step, batches)
     del part.epochs, part.reported_batches
     for name, value in vars(part).items():
         setattr(evidence, name, _merge_values(name, getattr(evidence, name), value))

@@ -48,11 +48,19 @@ class CommitRecord(Record, frozen=True):
     checkpoint: Snapshot
 
 
+class Fork(Record, frozen=True):
+    epoch: int
+    step: int
+    parent_epoch: int
+
+
 class Job(Record, frozen=True):
     job_id: str
     group_count: int
     min_replicas: int
     layouts: tuple[str, ...]
+    generation: int = 0
+    fork: Fork | None = None
 
 
 class FailedBatch(Record, frozen=True):
@@ -67,6 +75,7 @@ class Schedule(Record, frozen=True):
     returned: tuple[int, ...]
     next_index: int
     quarantined: tuple[FailedBatch, ...] = ()
+    skipped: tuple[tuple[int, int], ...] = ()
 
 
 class AdoptedStep(Record, frozen=True):
@@ -187,6 +196,7 @@ class Request(Record, frozen=True):
 class EnterEpoch(Record, frozen=True):
     epoch: int
     value: Value
+    fork: Fork | None = None
 
 
 class Compute(Request, frozen=True):
@@ -296,6 +306,20 @@ class SavedStep(Record, frozen=True):
             raise ValueError("expected exactly one of batch_runs and batch_indexes")
 
 
+# From an operator to the service.
+
+
+class Resize(Record, frozen=True):
+    group_count: int
+    min_replicas: int
+
+
+class RollBackJob(Record, frozen=True):
+    job_id: str
+    step: int
+    skipped_batches: tuple[int, int] = (0, 0)
+
+
 # The fault log.
 
 
@@ -356,7 +380,7 @@ VERIFYING_PROTOCOL = 3
 _TAGGED_TYPES: dict[str, tuple[type[Record], ...]] = {
     "log": (TermRecord, CommitRecord, EpochRecord, ScheduleRevision, TransferRecord),
     "sent": (Hello, Report, Acknowledge, ReduceFailed, GradientRejected),
-    "received": (Directive, Exclude, Retain, Propose, Drain),
+    "received": (Directive, Exclude, Retain, Propose, Drain, Resize, RollBackJob),
     "command": (
         EnterEpoch, Compute, Reduce, FetchUpdate, CancelReduce, Apply, StoreStep, CommitStep,
         Rollback, Heal, AbortTransfers, WriteStripe, Finish, Release, ScheduleRevision,

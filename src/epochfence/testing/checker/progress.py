@@ -59,7 +59,8 @@ def _list_healthy_periods(evidence: Evidence) -> list[Period]:
         # A `healthy` event holds until the next outage starts.
         is_declared_healthy = change == 0 or (is_declared_healthy and change < 0)
         epoch = epochs[max(0, bisect_right(epochs, time, key=lambda epoch: epoch.time) - 1)]
-        has_quorum = group_count - len(outage_counts) >= epoch.min_replicas
+        outage_count = sum(index < epoch.group_count for index in outage_counts)
+        has_quorum = epoch.group_count - outage_count >= epoch.min_replicas
         if time < end and (is_declared_healthy or (has_quorum and SERVICE not in outage_counts)):
             periods.append((time, end))
     return periods

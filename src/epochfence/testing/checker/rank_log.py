@@ -21,6 +21,7 @@ class RankReader:
     def __init__(self, evidence: Evidence, member: Member) -> None:
         self._evidence, self._member = evidence, member
         self._announced_step = -1
+        self._fork: messages.Fork | None = None
         self._checksum: str | None = None
         """The checksum of the state that a rollback restores; empty if that is invalid."""
         self._applied_step: int | None = None
@@ -57,6 +58,9 @@ class RankReader:
         member = self._member
         match command:
             case messages.EnterEpoch():
+                if command.fork != self._fork:
+                    self._fork, self._announced_step = command.fork, -1
+                    member.saved_step = member.committed_step = -1
                 self._enter_epoch(command.epoch, command.value)
             case messages.Compute(is_warmup=False):
                 self._start_compute(command)
@@ -184,7 +188,7 @@ class RankReader:
     def _record_commit_command(self, value: messages.Value, epoch: int, time: float) -> None:
         member = self._member
         self._evidence.commits[value.step][Commit(value, epoch, None)] = None
-        self._evidence.add_announcement(value.step, time)
+        self._evidence.add_announcement(epoch, value.step, time)
         member.committed_step = value.step
         if epoch < member.epoch:
             self._evidence.stale_commits.append((member, value, epoch, member.epoch))
@@ -244,4 +248,6 @@ class RankReader:
         self._announced_step = step
         self._evidence.announced_states[step, member.rank, saved.checksum] = member
         self._evidence.counts["saved_step_callbacks"] += 1
-        self._evidence.add_reported_batches(step, saved.batch_runs or saved.batch_indexes or ())
+        self._evidence.add_reported_batches(
+            member.epoch, step, saved.batch_runs or saved.batch_indexes or ()
+        )

@@ -10,6 +10,7 @@ class ServiceReader:
     def __init__(self, evidence: Evidence, service: Service) -> None:
         self._evidence, self._service = evidence, service
         self._name = service.file.name
+        self._fork: messages.Fork | None = None
         self._open_transfers: set[str] = set()
 
     def read_event(self, event: Event, record: object) -> None:
@@ -27,6 +28,8 @@ class ServiceReader:
                 self._read_commit(record, event.time)
             case messages.TransferRecord():
                 self._read_transfer(record, event.time)
+            case messages.Resize() | messages.RollBackJob():
+                self._evidence.operations.append((event.time, record))
             case messages.Drain():
                 self._evidence.reported_fault_times[record.group].append(event.time)
 
@@ -44,6 +47,8 @@ class ServiceReader:
             evidence.add_violation("P4", text)
         self._open_transfers.clear()
         self._service.epoch = number
+        if record.job.fork != self._fork:
+            self._fork, self._service.saved_step = record.job.fork, record.schedule.first_step - 1
         evidence.add_epoch(record, time)
 
     def _read_commit(self, record: messages.CommitRecord, time: float) -> None:
@@ -57,7 +62,8 @@ class ServiceReader:
             evidence.late_commits.add(commit)
         self._service.saved_step = step
         evidence.commit_logs[commit].append((self._service.term, time))
-        evidence.logged_at[step] = min(time, evidence.logged_at.get(step, time))
+        key = (commit.epoch, step)
+        evidence.log_times[key] = min(time, evidence.log_times.get(key, time))
 
     def _read_transfer(self, record: messages.TransferRecord, time: float) -> None:
         transfer_id, state = record.transfer_id, record.state

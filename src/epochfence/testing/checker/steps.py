@@ -31,10 +31,13 @@ def check_steps(evidence: Evidence) -> None:
         for epoch, commits in valid_commits.items():
             if group in epoch.groups:
                 _check_group(evidence, commits, epoch, group)
+    _check_inheritance(evidence)
+
+
+def check_used_states(evidence: Evidence) -> None:
     _check_states(evidence, "P1", evidence.announced_states, "told its program of")
     _check_states(evidence, "P2", evidence.verified_states, "used")
     _check_invalid_entries(evidence)
-    _check_inheritance(evidence)
 
 
 def _find_saving_epoch(evidence: Evidence, commit: Commit) -> Epoch | None:

@@ -69,6 +69,9 @@ def compute_goodput(evidence: Evidence, steps: list[StepSummary], seconds: float
     """Count from saved step 1 on, since its gradients are computed during the start-up."""
     if len(steps) < 3 or not seconds or steps[-1].time == steps[1].time:
         return None
-    group_count = max(epoch.group_count for epoch in evidence.epochs.values())
-    batch_count = sum(step.contributor_count for step in steps[2:])
-    return batch_count * seconds / (group_count * (steps[-1].time - steps[1].time))
+    group_counts = {number: epoch.group_count for number, epoch in evidence.epochs.items()}
+    group_seconds = sum(
+        (later.time - earlier.time) * group_counts.get(later.epoch, later.contributor_count or 1)
+        for earlier, later in pairwise(steps[1:])
+    )
+    return sum(step.contributor_count for step in steps[2:]) * seconds / group_seconds

@@ -1,0 +1,54 @@
+"""Follows the job's id across rollbacks, for the program and for the disk."""
+
+from collections.abc import Callable
+from functools import partial
+
+from epochfence.protocol.rank_messages import CommitStep, EnterEpoch, Heal
+from epochfence.protocol.records import format_job_id
+from epochfence.protocol.steps import JobRollback
+from epochfence.rank.trainer import Trainer
+from epochfence.storage import DiskStore
+
+
+class JobIdentity:
+    def __init__(
+        self, store: DiskStore, trainer: Trainer, on_rollback: Callable[[JobRollback], object]
+    ) -> None:
+        self._store, self._trainer, self._on_rollback = store, trainer, on_rollback
+        self.full_id: str | None = None
+        """Changes on the training thread, in order with the steps and callbacks."""
+        self._fork_epoch: int | None = None
+        self._purged_fork_epoch = 0
+
+    def start_heal(self, command: Heal) -> None:
+        """A process that heals to the final step enters no epoch."""
+        if self._fork_epoch is None and command.checkpoint is not None:
+            full_id = format_job_id(command.job_id, command.fork_epoch)
+            self._trainer.put_item(partial(self._announce_id, full_id, None))
+
+    def enter_epoch(self, command: EnterEpoch) -> None:
+        fork, previous, rollback = command.fork, self._fork_epoch, None
+        self._fork_epoch = fork.epoch if fork else 0
+        if self._fork_epoch == previous:
+            return
+        full_id = format_job_id(command.job_id, self._fork_epoch)
+        if fork and previous is not None and fork.epoch > previous:
+            # Their step numbers would match the files that the new history writes.
+            self._store.cancel_retentions()
+            parent_id = format_job_id(command.job_id, fork.parent_epoch)
+            rollback = JobRollback(fork.step, full_id, parent_id)
+        self._trainer.put_item(partial(self._announce_id, full_id, rollback))
+
+    def _announce_id(self, full_id: str, rollback: JobRollback | None) -> None:
+        self.full_id = full_id
+        if rollback:
+            self._on_rollback(rollback)
+
+    def delete_abandoned_files(self, commit: CommitStep) -> None:
+        """Until a fork has saved a step, a recovery may return to its parent.
+
+        Abandoned files of steps that the fork has passed expire with the fork's own.
+        """
+        if self._purged_fork_epoch < (fork_epoch := self._fork_epoch or 0) <= commit.epoch:
+            self._purged_fork_epoch, entries = fork_epoch, self._store.list_stripe_files()
+            self._store.delete_files(e for e in entries if e.step > commit.value.step + 1)
