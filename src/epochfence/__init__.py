@@ -14,12 +14,20 @@ from epochfence.errors import (
 )
 
 if TYPE_CHECKING:
-    from epochfence.member.replica import GROUP_SUM_KEY, Replica, SavedStep, SparseGradient, Step
+    from epochfence.member.replica import (
+        GROUP_SUM_KEY,
+        JobRollback,
+        Replica,
+        SavedStep,
+        SparseGradient,
+        Step,
+    )
 
 __all__ = [
     "GROUP_SUM_KEY",
     "ConfigurationError",
     "EpochfenceError",
+    "JobRollback",
     "MemberReleased",
     "RefusedError",
     "ReplayMismatchError",

@@ -26,6 +26,12 @@ class GroupCheckpoints:
         context = self._context
         if isinstance(message, RestorePoints):
             context.persist_record(replace(context.membership, restore_points=message))
+            stripes = tuple(
+                (point.commit.checkpoint, own_stripe)
+                for point in message.points
+                if (own_stripe := find_stripe(point.holders, context.group))
+            )
+            context.broadcast_command(ranks.KeepStripes(stripes))
             return
         stripe = find_stripe(message.holders, context.group)
         assert stripe is not None

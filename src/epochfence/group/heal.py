@@ -105,6 +105,7 @@ class HealDriver:
                 opening.checkpoint,
                 opening.environment,
                 opening.gradient_layouts[rank] if opening.gradient_layouts else "",
+                fork_epoch=opening.fork_epoch,
             )
             context.send_command(rank, command)
 

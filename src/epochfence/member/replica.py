@@ -19,14 +19,15 @@ from epochfence.protocol.rank_messages import Compute, Finish, SetFinalStep
 from epochfence.protocol.records import NO_STEP
 from epochfence.protocol.schedule import get_batch_index
 from epochfence.protocol.service_messages import COMPRESSION_KEY, Leave, Stop
-from epochfence.protocol.steps import SavedStep, Step
+from epochfence.protocol.steps import JobRollback, SavedStep, Step
 from epochfence.rank.executor import RankExecutor
+from epochfence.rank.job_identity import JobIdentity
 from epochfence.rank.state_worker import Callbacks, State
 from epochfence.state.gradients import Gradients, describe_gradients
 from epochfence.state.sparse import SparseGradient, copy_gradient
 from epochfence.state.update import GROUP_SUM_KEY
 
-__all__ = ["GROUP_SUM_KEY", "Replica", "SavedStep", "SparseGradient", "Step"]
+__all__ = ["GROUP_SUM_KEY", "JobRollback", "Replica", "SavedStep", "SparseGradient", "Step"]
 
 LAST_COMMIT_TIMEOUT_SECONDS = 10.0
 RELEASE_TIMEOUT_SECONDS = 90.0
@@ -39,6 +40,7 @@ class Replica:
     `state` maps names to numpy arrays. It may change only in `apply_update(state, gradients,
     step_index)`, which must be deterministic and run no collective, since heals replay it.
     `on_saved` runs inside a Replica call, while `state` equals the step that it is told of.
+    `on_rollback` runs inside one too, before this member's first step after a rollback.
 
     With `compute_summand`, `gradients[GROUP_SUM_KEY]` is the sum over the group's ranks of
     `compute_summand(gradients)`, such as a squared norm. `environment` lists further versions and
@@ -56,6 +58,7 @@ class Replica:
         apply_update: Callable[[Any, Any, int], object],
         *,
         on_saved: Callable[[SavedStep], object] | None = None,
+        on_rollback: Callable[[JobRollback], object] | None = None,
         compute_summand: Callable[[Gradients], float] | None = None,
         environment: Mapping[str, str] | None = None,
         update_only: Iterable[str] = (),
@@ -65,7 +68,11 @@ class Replica:
     ) -> None:
         if not isinstance(state, MutableMapping):
             raise ConfigurationError(f"state is a {type(state).__name__}, expected a dict")
-        optional = {"on_saved": on_saved, "compute_summand": compute_summand}
+        optional = {
+            "on_saved": on_saved,
+            "on_rollback": on_rollback,
+            "compute_summand": compute_summand,
+        }
         for name, function in {"apply_update": apply_update, **optional}.items():
             if not (callable(function) or (function is None and name in optional)):
                 raise ConfigurationError(f"{name} is a {type(function).__name__}, not callable")
@@ -91,11 +98,13 @@ class Replica:
                 compression=compression,
                 compressible=None if compressible is None else frozenset(compressible),
             ),
+            on_rollback=on_rollback,
         )
         self._environment = describe_environment()
         self._environment.update((str(k), str(v)) for k, v in (environment or {}).items())
         self._environment[COMPRESSION_KEY] = str(compression)
         self._runtime: MemberRuntime | None = None
+        self._identity: JobIdentity | None = None
         self._unsubmitted: Compute | None = None
         self._refused_gradients: Gradients | None = None
         self._is_wait_refused = self._is_iterator_new = False
@@ -109,7 +118,7 @@ class Replica:
             resources.callback(configure_member_logging(self._get_log_fields))
             runtime = MemberRuntime(self.settings, self._state, self._callbacks, self._environment)
             resources.callback(runtime.close)
-            self._runtime = runtime
+            self._runtime, self._identity = runtime, runtime.executor.identity
             runtime.send_reply(self._inputs.create_declaration())
             resources.callback(setattr, self, "_runtime", None)
             resources.enter_context(handle_sigterm(self.request_drain))
@@ -150,6 +159,11 @@ class Replica:
     @property
     def _executor(self) -> RankExecutor:
         return self._get_runtime().executor
+
+    @property
+    def job_id(self) -> str | None:
+        """The id of the job whose steps this member sees, or None before it has joined one."""
+        return self._identity.full_id if self._identity else None
 
     def _announce_saved_step(self, saved: SavedStep) -> None:
         if history := self._get_runtime().client.history:

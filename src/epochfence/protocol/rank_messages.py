@@ -146,6 +146,7 @@ class Heal(Message, frozen=True):
     checkpoint: Snapshot | None
     environment: dict[str, str]
     gradient_layout: str = ""
+    fork_epoch: int = 0
 
 
 class WriteStripe(Message, frozen=True):
@@ -164,6 +165,12 @@ class CopyStripe(Message, frozen=True):
     stripe: Stripe
     sources: dict[int, Address]
     """In addition to the epoch's peers."""
+
+
+class KeepStripes(Message, frozen=True):
+    """The group's stripe of each retained checkpoint, whose holders have all written theirs."""
+
+    stripes: tuple[tuple[Snapshot, Stripe], ...]
 
 
 class Finish(Message, frozen=True):
@@ -275,7 +282,7 @@ class RankPosition(Message, frozen=True):
 RankCommand = (
     EnterEpoch | Compute | Reduce | FetchUpdate | CancelReduce | Apply | StoreStep | CommitStep
     | Rollback | Heal | Follow | AbortTransfers | WriteStripe | Retain | DescribeState | Finish
-    | CopyStripe | ScheduleRevision | ProbeLinks | LogWarning
+    | CopyStripe | KeepStripes | ScheduleRevision | ProbeLinks | LogWarning
     | LogStack | PrepareSource | Release | Refusal | Ping | ReplacementNotice
 )  # fmt: skip
 RankReply = (

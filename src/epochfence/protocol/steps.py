@@ -25,3 +25,11 @@ class SavedStep:
     """The checksum of this rank's state, as hex."""
     batch_indexes: dict[int, int]
     """The batch of each contributing group."""
+
+
+@dataclass(frozen=True, slots=True)
+class JobRollback:
+    step_index: int
+    """The saved step from which the job continues. The parent's later steps are abandoned."""
+    job_id: str
+    parent_job_id: str

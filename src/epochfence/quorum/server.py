@@ -15,7 +15,15 @@ from epochfence.errors import EpochfenceError, ProtocolError, RefusedError
 from epochfence.monitoring.history import HistoryWriter
 from epochfence.protocol.incidents import GetIncidents
 from epochfence.protocol.records import NO_STEP, Address
-from epochfence.protocol.service_messages import Drain, FromService, GetStatus, Propose, ToService
+from epochfence.protocol.service_messages import (
+    Drain,
+    FromService,
+    GetStatus,
+    Propose,
+    Resize,
+    RollBackJob,
+    ToService,
+)
 from epochfence.protocol.status import FINAL_STATUS_SECONDS, Status, Subscribe
 from epochfence.quorum.effects import (
     Append,
@@ -177,7 +185,7 @@ class QuorumServer:
                 return
             if self._machine.state is None and self._relay.adopt_connection(connection, message):
                 return
-            if self._history and type(message) is Drain:
+            if self._history and type(message) in (Drain, Resize, RollBackJob):
                 self._history.write_event("received", message)
             self._machine.handle_message(connection_id, message, time.monotonic())
             if self._machine.has_work_before(self._timer_at):

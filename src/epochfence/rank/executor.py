@@ -22,9 +22,11 @@ from epochfence.protocol import service_messages as messages
 from epochfence.protocol.member_settings import MemberSettings
 from epochfence.protocol.records import NO_STEP
 from epochfence.rank import effects as work
+from epochfence.rank.job_identity import JobIdentity
 from epochfence.rank.machine import RankMachine
 from epochfence.rank.runner import RankRunner
 from epochfence.rank.state_worker import Callbacks, State, StateWorker
+from epochfence.rank.stripe_copier import StripeCopier
 from epochfence.rank.stripe_writer import StripeWriter
 from epochfence.rank.threads import RankThreads
 from epochfence.rank.trainer import Trainer
@@ -78,6 +80,9 @@ class RankExecutor:
                 self._rank, self.shard, self.store, self.threads, self._send_reply
             )
             resources.callback(self._writer.close)
+            self._copier = StripeCopier(settings, self.store, self.credentials, self._send_reply)
+            resources.callback(self._copier.close)
+            self.identity = JobIdentity(self.store, self.trainer, callbacks.on_rollback)
             self._server = ChunkServer(self.shard, self.store)
             resources.callback(self._server.close)
             catalog = self._server.catalog
@@ -181,6 +186,7 @@ class RankExecutor:
                 self._writer.pause_background_writes()
                 self.trainer.put_item(effect)
             case ranks.CommitStep():
+                self.identity.delete_abandoned_files(effect)
                 self._handle_commit()
             case work.SaveState():
                 self.threads.read_state(partial(self._writer.save_step, effect.state, effect.step))
@@ -212,6 +218,10 @@ class RankExecutor:
                 self._healer.abort_transfers(effect.transfer_ids)
             case messages.Retain():
                 self.store.retain_objects(effect.checkpoint_steps, effect.log_floor)
+            case ranks.CopyStripe():
+                self._copier.start_copy(effect, self.epoch)
+            case ranks.KeepStripes():
+                self._copier.supersede_stripes(effect)
             case messages.PrepareSource():
                 self._healer.stop_heal()
                 self.threads.read_state(self.shard.ensure_saved)
@@ -274,6 +284,8 @@ class RankExecutor:
         self.credentials.learn_job_id(command.job_id)
         self._server.set_epoch(command.job_id, command.epoch)
         self._updates.enter_epoch(command)
+        self._copier.enter_epoch(command)
+        self.identity.enter_epoch(command)
         self.threads.read_state(partial(self._states.save_healed_state, command.value.step))
         self._has_reserved_pin_memory = False
 
@@ -287,6 +299,8 @@ class RankExecutor:
             self.threads.run_in_pool(partial(self.shard.reserve_pin_memory, *sizes))
 
     def _start_heal(self, command: ranks.Heal) -> None:
+        self._copier.cancel_copy()
+        self.identity.start_heal(command)
         self._updates.release_memory()
         initial_state = self._states.initial_state
         if command.checkpoint is None:  # Step 0 is not saved yet.

@@ -12,7 +12,10 @@ from epochfence.storage import DiskStore
 
 class JobIdentity:
     def __init__(
-        self, store: DiskStore, trainer: Trainer, on_rollback: Callable[[JobRollback], object]
+        self,
+        store: DiskStore,
+        trainer: Trainer,
+        on_rollback: Callable[[JobRollback], object] | None,
     ) -> None:
         self._store, self._trainer, self._on_rollback = store, trainer, on_rollback
         self.full_id: str | None = None
@@ -41,7 +44,7 @@ class JobIdentity:
 
     def _announce_id(self, full_id: str, rollback: JobRollback | None) -> None:
         self.full_id = full_id
-        if rollback:
+        if rollback and self._on_rollback:
             self._on_rollback(rollback)
 
     def delete_abandoned_files(self, commit: CommitStep) -> None:

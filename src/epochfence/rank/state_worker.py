@@ -8,7 +8,7 @@ from typing import Any
 
 from epochfence.healing.catalog import Catalog
 from epochfence.protocol.records import NO_STEP, Stripe
-from epochfence.protocol.steps import SavedStep
+from epochfence.protocol.steps import JobRollback, SavedStep
 from epochfence.rank import effects as work
 from epochfence.rank.initial_state import InitialState
 from epochfence.rank.stripe_writer import StripeWriter
@@ -31,6 +31,7 @@ class Callbacks:
     compute_summand: Callable[[Gradients], float] | None
     update_only: frozenset[str] = frozenset()
     describe_layout: Callable[[Gradients], Manifest] = describe_gradients
+    on_rollback: Callable[[JobRollback], object] | None = None
 
 
 class StateWorker:

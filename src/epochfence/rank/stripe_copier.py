@@ -1,6 +1,5 @@
 """Keeps a rank's stripes of the retained checkpoints: verifies, copies and supersedes them."""
 
-import errno
 import logging
 import threading
 from collections.abc import Callable
@@ -187,7 +186,7 @@ class StripeCopier:
         def wait_for_disk() -> None:
             self._store.background_gate.wait_until_open()
             if copy.cancelled.is_set():
-                raise OSError(errno.ECANCELED, "the copy was cancelled")
+                raise DownloadCancelledError
 
         def fetch_chunks(staging: Staging) -> None:
             wait_for_disk()

@@ -6,7 +6,7 @@ import os
 import threading
 import time
 import uuid
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from functools import partial
@@ -69,6 +69,7 @@ class DiskStore:
         """The newest step of a deleted stripe file, until a checkpoint supersedes it."""
         self.background_gate = WriteGate()
         """While it is closed, checkpoints and deletions pause. Updates are written regardless."""
+        self._retentions_cancelled = threading.Event()
         self._cleaner = ThreadPoolExecutor(1, "epochfence-retain")
         try:
             if not is_read_only:
@@ -228,7 +229,9 @@ class DiskStore:
         if self._is_closed:
             raise OSError(errno.EBADF, f"the store of {self.directory} is closed")
         return not any(
-            entry.is_synced and (entry.step, entry.stripe) == (step, stripe)
+            entry.is_synced
+            and not entry.is_superseded
+            and (entry.step, entry.stripe) == (step, stripe)
             for entry in self.find_stripe_files(checksum)
         )
 
@@ -330,6 +333,13 @@ class DiskStore:
         finally:
             pin.release()
 
+    def copy_checkpoint(self, pin: Pin, step: int) -> None:
+        """Like `write_checkpoint`, for an old step, which must not take the reserved space."""
+        if self._reserve.is_disk_full:
+            raise OSError(errno.ENOSPC, f"the disk of {self.directory} is full")
+        self.repair_directory()
+        self._write_checkpoint_file(pin, step)
+
     def _write_checkpoint_file(self, pin: Pin, step: int) -> None:
         checksum = pin.manifest.checksum
         if not self._prepare_write(checksum, step, pin.stripe):
@@ -337,6 +347,7 @@ class DiskStore:
         header = encode_header(pin.manifest, step, pin.stripe)
         (path,) = self._create_files(self._checkpoint_directory, f"step-{step}", 1)
         entry = StripeFile(path, checksum, step, pin.stripe, len(header), len(header), False)
+        entry.is_open = True
         try:
             stored_digests = self._move_free_checkpoint(path)
             with files.open_descriptor(path, os.O_RDWR) as descriptor:
@@ -348,11 +359,11 @@ class DiskStore:
                 else:
                     self._add_entry(entry)
                     writer.overwrite_file(header, stored_digests)
-        except OSError:
+        except Exception:
             self._remove_entry(entry)
             path.unlink(missing_ok=True)
             raise
-        entry.is_synced = True
+        entry.is_synced, entry.is_open = True, False
 
     def _move_free_checkpoint(self, path: Path) -> dict[int, bytes] | None:
         """Replace `path` with the free file, if there is one, and return its digests by offset."""
@@ -374,13 +385,35 @@ class DiskStore:
     def retain_objects(self, checkpoint_steps: Collection[int], log_floor: int) -> Future[None]:
         """Delete, in the background, updates up to `log_floor` and superseded checkpoints."""
         try:
-            return self._cleaner.submit(self._delete_obsolete, set(checkpoint_steps), log_floor)
+            return self._cleaner.submit(
+                self._delete_obsolete, set(checkpoint_steps), log_floor, self._retentions_cancelled
+            )
         except RuntimeError:  # The store is closed.
             skipped: Future[None] = Future()
             skipped.set_result(None)
             return skipped
 
-    def _delete_obsolete(self, checkpoint_steps: set[int], log_floor: int) -> None:
+    def cancel_retentions(self) -> None:
+        """Keep the queued calls of `retain_objects` from selecting any more files."""
+        self._retentions_cancelled.set()
+        self._retentions_cancelled = threading.Event()
+
+    def delete_files(self, entries: Iterable[StripeFile]) -> None:
+        """Remove `entries` from the index at once, and from the disk in the background."""
+        paths = [entry.path for entry in entries if self._remove_entry(entry)]
+        with suppress(RuntimeError):  # The store is closed.
+            self._cleaner.submit(self._delete_paths, paths)
+
+    def _delete_paths(self, paths: list[Path]) -> None:
+        for path in paths:
+            try:
+                files.delete_incrementally(path, self.background_gate.wait_until_open)
+            except OSError as error:
+                logger.warning("cannot delete %s: %s", path, error)
+
+    def _delete_obsolete(
+        self, checkpoint_steps: set[int], log_floor: int, cancelled: threading.Event
+    ) -> None:
         newest_step = max(checkpoint_steps, default=-1)
         slots: list[Path] = []
         deleted: list[Path] = []
@@ -390,11 +423,17 @@ class DiskStore:
             None,
         )
         for entry in entries:
+            if cancelled.is_set():
+                break
             if entry.is_update:
                 if entry.step <= log_floor and self._remove_entry(entry):
                     # The directory entry of another process's file may not be durable.
                     is_reused = entry.is_synced and not self._reserve.is_disk_full
                     (slots if is_reused else deleted).append(entry.path)
+            elif entry.is_superseded and entry.step < log_floor:
+                # A recovery may count on any stripe of a checkpoint from which it can replay.
+                self._remove_entry(entry)
+                deleted.append(entry.path)
             elif entry.step < newest_step and entry.step not in checkpoint_steps:
                 self._remove_entry(entry)
                 if self._reserve.is_disk_full or not (
@@ -409,11 +448,7 @@ class DiskStore:
             with self._lock:
                 deleted += self._free_slots[:-SLOT_BATCH_COUNT]
                 self._free_slots = self._free_slots[-SLOT_BATCH_COUNT:] + slots
-        for path in deleted:
-            try:
-                files.delete_incrementally(path, self.background_gate.wait_until_open)
-            except OSError as error:
-                logger.warning("cannot delete %s: %s", path, error)
+        self._delete_paths(deleted)
         if (lost_step := self.lost_step) is not None and log_floor > lost_step:
             self.lost_step = None
         self._reserve.record_truncation(log_floor)

@@ -2,6 +2,7 @@
 
 import os
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -59,7 +60,11 @@ class StripeFile:
     end_offset: int
     is_update: bool
     is_synced: bool = False
-    """This process wrote and synced the file."""
+    """This process wrote or verified the file, and synced it."""
+    is_open: bool = False
+    """This process is writing the file."""
+    is_superseded: bool = False
+    """Its retained checkpoint has been divided among other holders since."""
     _retry_times: dict[int, float] = field(default_factory=dict)
     """By chunk index: when a chunk whose read failed is offered again."""
 
@@ -73,6 +78,27 @@ class StripeFile:
     def read_manifest(self) -> Manifest | None:
         result = _read_header(self.path)
         return result and decode_manifest(result[0].manifest, self.checksum)
+
+    def verify_file(self, wait_for_disk: Callable[[], None]) -> bool:
+        """Sync the file, and return whether the disk holds every chunk of the stripe."""
+        is_intact = False
+        with suppress(OSError), files.open_descriptor(self.path) as descriptor:
+            wait_for_disk()
+            files.sync_data(descriptor)
+            files.sync_directory(self.path.parent)
+            os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+            if manifest := self.read_manifest():
+                offset = self.data_offset
+                for index in get_stripe_chunks(manifest.chunk_count, self.stripe):
+                    wait_for_disk()
+                    chunk = os.pread(descriptor, manifest.get_chunk_bytes(index), offset)
+                    if not manifest.verify_chunk(index, memoryview(chunk)):
+                        break
+                    offset += len(chunk)
+                else:
+                    is_intact = True
+        self.is_synced = is_intact
+        return is_intact
 
     def record_read_error(self, index: int) -> None:
         """Withhold a chunk briefly, so that readers try its other copies first."""

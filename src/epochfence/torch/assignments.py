@@ -172,6 +172,10 @@ class ConstructorValues:
                 )
                 logger.warning(message, name, argument, self._fixed_arguments[name], outcome)
 
+    def repeat_overrides(self) -> None:
+        """A rollback may have restored the values that were overridden."""
+        self._first_step_index, self._has_reported = None, False
+
     def assign_overrides(self, step_index: int) -> None:
         """Assign as a loop would, in every attempt of this member's first step."""
         self._first_step_index = self._first_step_index or step_index

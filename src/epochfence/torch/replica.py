@@ -17,7 +17,7 @@ from epochfence.errors import ConfigurationError
 from epochfence.healing.export.loaded import add_destinations
 from epochfence.member.replica import Replica as CoreReplica
 from epochfence.member.settings import SettingKeywords, load_settings
-from epochfence.protocol.steps import SavedStep, Step
+from epochfence.protocol.steps import JobRollback, SavedStep, Step
 from epochfence.state.memory import Array
 from epochfence.torch.assignments import ConstructorValues
 from epochfence.torch.data_parallel import find_data_partition
@@ -41,7 +41,8 @@ class Replica:
 
     `submit_gradients` replaces clipping, `optimizer.step`, `scheduler.step` and `zero_grad`.
     `seed` determines the sample order and all random numbers of a step, and must be equal on all
-    members. `on_saved` runs while the model equals the step that it is told of.
+    members. `on_saved` runs while the model equals the step that it is told of, and `on_rollback`
+    before this member's first step after a rollback.
     `override_hyperparameters` lists keys of `param_groups` whose values replace the saved ones.
     """
 
@@ -56,9 +57,13 @@ class Replica:
         override_hyperparameters: Iterable[str] = (),
         data_mesh: "DeviceMesh | None" = None,
         on_saved: Callable[[SavedStep], object] | None = None,
+        on_rollback: Callable[[JobRollback], object] | None = None,
         environment: Mapping[str, str] | None = None,
         **settings: Unpack[SettingKeywords],
     ) -> None:
+        for name, callback in {"on_saved": on_saved, "on_rollback": on_rollback}.items():
+            if not (callback is None or callable(callback)):
+                raise ConfigurationError(f"{name} is a {type(callback).__name__}, not callable")
         self.settings = load_settings(**settings)
         group_size = self.settings.group_size
         state = self._state = TrainingState(model, optimizer, scheduler, max_grad_norm, group_size)
@@ -67,6 +72,7 @@ class Replica:
         self._expected_values = state.describe_assignable(includes_flags=False)
         """What must not change until the next step begins. Empty inside a step."""
         self._optimizer, self._seed, self._on_saved = optimizer, seed, on_saved
+        self._on_rollback = on_rollback
         exports = add_destinations([*model.modules()], [*state.arrays.values()])
         self._core = CoreReplica(
             state.arrays,
@@ -75,6 +81,7 @@ class Replica:
             rounded_means=state.gradients.list_bfloat16_keys(),
             compressible=[b.key for b in state.gradients.buckets if len(b.parameters) == 1],
             on_saved=self._announce_saved_step if on_saved else None,
+            on_rollback=self._announce_rollback,
             compute_summand=state.gradients.compute_squared_norm if max_grad_norm else None,
             environment={
                 **describe_torch_environment(optimizer),
@@ -148,6 +155,17 @@ class Replica:
         assert self._on_saved is not None
         with self._expose_state():
             self._on_saved(saved)
+
+    @property
+    def job_id(self) -> str | None:
+        """Changes with each rollback. None before this member has joined the job."""
+        return self._core.job_id
+
+    def _announce_rollback(self, rollback: JobRollback) -> None:
+        self._constructor_values.repeat_overrides()
+        if self._on_rollback:
+            with self._expose_state():
+                self._on_rollback(rollback)
 
     def _check_expected_values(self) -> None:
         expected, self._expected_values = self._expected_values, {}

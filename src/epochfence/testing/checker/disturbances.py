@@ -39,6 +39,8 @@ def _is_removal_explained(
     base = epoch.record.base_commit
     last_saved_at = evidence.get_commit_time(base) if base else admitted_at
     for period in (period for period in faults.periods if period.started_at <= epoch.time):
+        if period.fault.name in ("resize", "rollback"):
+            continue
         is_shared = period.fault.name in NETWORK_FAULTS or SERVICE in period.groups
         if (period.ended_at >= since and targets & period.groups) or (
             is_shared and period.ended_at >= last_saved_at - REACTION_SECONDS

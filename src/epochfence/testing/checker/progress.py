@@ -66,12 +66,17 @@ def _list_healthy_periods(evidence: Evidence) -> list[Period]:
     return periods
 
 
-def check_progress(evidence: Evidence) -> None:
+def check_progress(evidence: Evidence, branches: list[Evidence]) -> None:
     if not evidence.epochs:
         return
     periods = _list_healthy_periods(evidence)
-    steps = evidence.announced_at.keys() | evidence.logged_at.keys()
-    saved = sorted((evidence.announced_at.get(s) or evidence.get_saved_time(s), s) for s in steps)
+    saved = sorted(
+        {
+            (view.announced_at.get(step) or view.get_saved_time(step), step)
+            for view in branches
+            for step in view.announced_at.keys() | view.logged_at.keys()
+        }
+    )
     for (start, step), (end, _) in pairwise([(-math.inf, -1), *saved, (evidence.ended_at, 0)]):
         is_finished = step in evidence.final_steps and step + 1 not in evidence.commits
         if end - start <= RESUME_LIMIT_SECONDS or is_finished:

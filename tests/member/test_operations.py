@@ -1,0 +1,152 @@
+"""Resizes and rollbacks of real members: their disks, their programs and their batches."""
+
+import statistics
+from contextlib import ExitStack
+from dataclasses import asdict
+
+import pytest
+from jobs.job import Job
+from jobs.support import wait_for_result
+from jobs.trainer import Trainer, compute_gradient, compute_next_weights
+
+from epochfence.protocol.service_messages import Resize, RollBackJob
+from epochfence.storage.stripe_file import StripeFile
+from epochfence.transport.client import send_command
+
+
+class RollbackTrainer(Trainer):
+    padding_bytes = 1 << 20
+
+    def create_replica(self):
+        return super().create_replica(on_rollback=self.handle_rollback)
+
+    def handle_rollback(self, rollback):
+        assert self.replica.job_id == rollback.job_id
+        self.record_event("rollback", **asdict(rollback), **self.describe_state())
+
+    def handle_saved(self, saved):
+        fields = {**asdict(saved), **self.describe_state()}
+        self.record_event("saved", job_id=self.replica.job_id, **fields)
+
+
+class ForkingJob(Job):
+    def list_saved_steps(self, job_id):
+        own = {event.index: event for event in self.get_events("saved", job_id=job_id)}
+        inherited = [
+            event
+            for rollback in self.get_events("rollback", job_id=job_id)[:1]
+            for event in self.list_saved_steps(rollback.parent_job_id)[: rollback.step_index]
+        ]
+        return inherited + [own[index] for index in sorted(own)]
+
+    def list_batches(self, job_id):
+        return [b for event in self.list_saved_steps(job_id) for b in event.batch_indexes.values()]
+
+    def check_saved_steps(self):
+        """The weights of each job id equal a plain loop over its saved batches."""
+        for job_id in {event.job_id for event in self.get_events("saved")}:
+            weight, batches = 0.0, self.list_batches(job_id)
+            assert len(set(batches)) == len(batches)
+            for index, event in enumerate(self.list_saved_steps(job_id), 1):
+                gradients = [compute_gradient(weight, b) for b in event.batch_indexes.values()]
+                weight = compute_next_weights(weight, statistics.fmean(gradients))
+                assert (event.index, event.weight) == (index, pytest.approx(weight))
+
+    def execute_command(self, command):
+        result = send_command(self.addresses, self.token, command, 60)
+        assert result.is_successful, result.text
+        return self.require_status()
+
+    def roll_back(self, step, skipped=(0, 0)):
+        return self.execute_command(RollBackJob(self.require_status().job_id, step, skipped))
+
+    def list_checkpoint_files(self, group, step="*"):
+        paths = self.get_members(group)[0].data_directory.glob(f"checkpoints/step-{step}-*")
+        return list(filter(None, (StripeFile.load_entry(path, is_update=False) for path in paths)))
+
+
+@pytest.fixture
+def start_job(tmp_path):
+    """Return a job and a retained step, whose checkpoint a newer one has replaced."""
+    with ExitStack() as stack:
+
+        def start(**keywords):
+            options = {"checkpoint_interval": 8, "retained_checkpoints": 64}
+            job = ForkingJob(tmp_path, RollbackTrainer, service_options=options, **keywords)
+            stack.enter_context(job).start_all()
+            job.wait_for_groups(job.all_groups)
+            status = job.wait_until(lambda status: len(status.retained_checkpoints) > 2)
+            return job, status.retained_checkpoints[1].step
+
+        yield start
+
+
+def test_shrunk_job_holds_its_retained_checkpoints_without_the_released_disks(start_job):
+    job, step = start_job(group_count=7, min_replicas=2)
+    job.execute_command(Resize(2, 2))
+    job.wait_for_success(job.get_members(*range(2, 7)))
+    wait_for_result(
+        lambda: [entry.stripe.count for entry in job.list_checkpoint_files(0, step)] == [2],
+        "the deletion of the superseded stripe",
+    )
+    job.roll_back(step)
+    assert job.wait_for_event("rollback").state_index == step
+
+
+@pytest.mark.parametrize("disk", ["kept", "empty", "corrupt", "truncated"])
+def test_returning_group_verifies_and_repairs_its_retained_stripe(start_job, disk):
+    job, step = start_job(group_count=2, min_replicas=1)
+    (entry,), (node,) = job.list_checkpoint_files(1, step), job.get_members(1)
+    job.remove_group(1)
+    content = entry.path.read_bytes()
+    changes = {"corrupt": content[:-9] + b"corrupted", "truncated": content[:-9]}
+    entry.path.write_bytes(changes.get(disk, content))
+    job.restart(node, wipe=disk == "empty")
+    # The oldest checkpoint is requested last.
+    wait_for_result(
+        lambda: [c for c in job.get_commands(node, "CopyStripe") if not c["snapshot"]["step"]]
+    )
+    wait_for_result(lambda: len(job.list_checkpoint_files(1, step)) == 1)
+    (repaired,) = job.list_checkpoint_files(1, step)
+    assert repaired.path.read_bytes() == content
+    assert (repaired.path == entry.path) == (disk == "kept")
+
+
+def test_programs_follow_a_rollback_that_skips_batches(start_job):
+    job, step = start_job()
+    parent = job.wait_for_step(step + 40)
+    first = 3 * step + 5
+    fork = job.roll_back(step, (first, first + 20))
+    job.wait_for_more_steps(10)
+    for group in job.all_groups:
+        job.wait_for_event("rollback", group=group)
+        (event,) = job.get_events("rollback", group=group)
+        assert (event.step_index, event.job_id) == (step, fork.job_id)
+        assert event.parent_job_id == parent.job_id != fork.job_id
+        assert len({each.pid for each in job.get_events("saved", group=group)}) == 1
+    missing = set(range(first + 25)).difference(job.list_batches(fork.job_id))
+    assert missing == set(range(first, first + 20))
+
+
+def test_rollback_deletes_the_abandoned_checkpoints(start_job):
+    job, step = start_job()
+    job.wait_for_step(step + 40)
+    abandoned = [entry.path for entry in job.list_checkpoint_files(0) if entry.step > step + 16]
+    job.roll_back(0)
+    job.set_flag("compute", *job.get_all_members())
+    assert abandoned
+    wait_for_result(lambda: not any(path.exists() for path in abandoned), "the deletions")
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_group_that_missed_two_rollbacks_joins_the_new_history(start_job, is_killed):
+    job, step = start_job()
+    nodes = job.get_members(2)
+    (job.kill if is_killed else job.pause)(*nodes)
+    job.wait_for_groups([0, 1])
+    job.roll_back(step)
+    fork = job.roll_back(0)
+    (job.start if is_killed else job.resume)(*nodes)
+    job.wait_for_event("saved", group=2, job_id=fork.job_id)
+    told = [event.job_id for event in job.get_events("rollback", group=2)]
+    assert told == ([] if is_killed else [fork.job_id])
