@@ -374,7 +374,8 @@ class Lane:
         self._next_tick, self._keepalive_at = None, time.monotonic()
         if self._operation is not None and self._is_paced:
             self._meter.add_sample(self._keepalive_at, self._mesh.count_received_bytes())
-            self._mesh.limit_flows(self._meter.get_rate())
+            rate = self._meter.get_rate()
+            self._mesh.limit_flows(rate and rate / self._operation.active_flow_count)
         unreachable = []
         self._tick_count += 1
         # While payloads arrive no peer is reported, and pings would only compete with them.

@@ -62,9 +62,8 @@ class Mesh:
         samples = (read_tcp_progress(connection.socket) for connection in self.connections)
         return sum(progress.received_bytes for progress in samples if progress)
 
-    def limit_flows(self, rate: float | None) -> None:
-        """Divide `rate`, in bytes per second, among the links. None removes the limits."""
-        flow_rate = rate / len(self.links) if rate and self.links else None
+    def limit_flows(self, flow_rate: float | None) -> None:
+        """`flow_rate` is each connection's bytes per second. None removes the limits."""
         if flow_rate != self._flow_rate:
             self._flow_rate = flow_rate
             for connection in self.connections:

@@ -3,11 +3,13 @@
 from bisect import bisect_right
 from collections import Counter, deque
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from epochfence.collective.frames import Header, Kind
+from epochfence.collective.pacing import count_active_flows
 from epochfence.collective.plans import Source, Stage
 from epochfence.collective.reduction import Block, InputProgress, Reduction, ResultSpan, get_bytes
 from epochfence.collective.topology import CACHE_LINE_BYTES, Region
@@ -109,6 +111,11 @@ class Operation:
         self._first_unfinished = 0
         self._progress: dict[int, _BlockProgress] = {}
         self.read_inputs()
+
+    @cached_property
+    def active_flow_count(self) -> float:
+        flow_bytes: Counter[int] = sum((block.plan.send_bytes for block in self._blocks), Counter())
+        return count_active_flows(flow_bytes.values())
 
     def read_inputs(self) -> None:
         """Start the blocks whose inputs have become ready."""

@@ -6,12 +6,13 @@ attempt leaves seconds of data in the socket buffers. See journal/all-reduce-pac
 
 import math
 from collections import deque
+from collections.abc import Collection
 from typing import NamedTuple
 
 QUEUE_SECONDS = 0.05
 """The time that the link needs for the windows of all flows, beyond their round trips."""
 ROUND_TRIP_COUNT = 4
-"""A flow within a row carries twice the average, and its rate must be able to double."""
+"""Lets the rate grow, and lets the last flows of a block fill the link."""
 MIN_FRAGMENT_BYTES = 8 << 10
 MAX_FRAGMENT_BYTES = 1 << 20
 """Flows with a larger share of QUEUE_SECONDS are not limited."""
@@ -23,6 +24,11 @@ class FlowLimits(NamedTuple):
     """The receive window, which bounds the peer's bytes in flight."""
     fragment_bytes: int
     """The size of one write, and the unsent bytes below which the next one follows."""
+
+
+def count_active_flows(flow_bytes: Collection[int]) -> float:
+    """Return the number of flows that share the link at a typical time. Short ones count less."""
+    return sum(flow_bytes) ** 2 / sum(count**2 for count in flow_bytes) if flow_bytes else 1
 
 
 def compute_flow_limits(
