@@ -136,6 +136,19 @@ class ForceRecovery(Fault, frozen=True, kw_only=True):
     target: Literal["service"] = "service"
 
 
+class Resize(Fault, frozen=True, kw_only=True):
+    target: Literal["service"] = "service"
+    groups: Count
+    min_replicas: Count
+
+
+class Rollback(Fault, frozen=True, kw_only=True):
+    target: Literal["service"] = "service"
+    checkpoint_age: Index = 0
+    """0 is the newest retained checkpoint."""
+    skipped_batch_count: Index = 0
+
+
 class AgentFault(Fault, frozen=True):
     """A fault that the target process applies to itself."""
 
@@ -219,5 +232,5 @@ AnyAgentFault = (
 AnyFault = (
     AnyAgentFault | Kill | PowerLoss | Start | Pause | Terminate | Drain | CopyDisk | CorruptDisk
     | Duplicate | SecondService | ForceRecovery | Partition | HoldTraffic | ResetConnections
-    | DelayTraffic | LimitRate | FlipWire | TruncateWire
+    | Resize | Rollback | DelayTraffic | LimitRate | FlipWire | TruncateWire
 )  # fmt: skip

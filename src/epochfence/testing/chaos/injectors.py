@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import cast
 
 from epochfence.protocol.service_messages import CommandResult, Drain, Recover, ToService
-from epochfence.testing.chaos import disks
+from epochfence.testing.chaos import disks, operations
 from epochfence.testing.chaos import fault_schema as schema
 from epochfence.testing.chaos.control import REPLACED_VARIABLE
 from epochfence.testing.chaos.proxy import Rule
@@ -68,6 +68,10 @@ class Injector:
                 return self._expect_departure(self._send_commands([Drain(g) for g in groups]))
             case schema.ForceRecovery():
                 return Injection(self._send_commands([Recover(force=True)]))
+            case schema.Resize():
+                return Injection(operations.start_resize(testbed, fault))
+            case schema.Rollback():
+                return Injection(operations.start_rollback(testbed, fault))
             case schema.CopyDisk():
                 self._copy_disks()
             case schema.CorruptDisk():

@@ -33,6 +33,8 @@ class ServiceOptions(Table, frozen=True, kw_only=True, omit_defaults=True):
     reconfiguration_hold: float | None = None
     batch_lookahead: int | None = None
     checkpoint_interval: int | None = None
+    retained_checkpoints: int | None = None
+    retention_interval: float | None = None
 
 
 class Bounds(Table, frozen=True, kw_only=True):
@@ -87,7 +89,9 @@ class Scenario(Table, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         cluster = self.cluster
         QuorumSettings(cluster.groups, self.min_replicas, **msgspec.to_builtins(self.service))
-        process_count = cluster.lightweight_processes or cluster.groups * self.workload.group_size
+        process_count = (
+            cluster.lightweight_processes or self.max_group_count * self.workload.group_size
+        )
         if process_count > MAX_PROCESS_COUNT:
             raise ValueError(
                 f"the cluster needs {process_count} processes, above the limit "
@@ -104,6 +108,11 @@ class Scenario(Table, frozen=True, kw_only=True):
         return self.cluster.min_replicas or get_majority(self.cluster.groups)
 
     @property
+    def max_group_count(self) -> int:
+        counts = (fault.groups for fault in self.faults if isinstance(fault, schema.Resize))
+        return max([self.cluster.groups, *counts])
+
+    @property
     def ends_stalled(self) -> bool:
         """The last fault is never repaired, and stalls the job."""
         last = self.faults[-1] if self.faults else None
@@ -113,7 +122,7 @@ class Scenario(Table, frozen=True, kw_only=True):
         return any(isinstance(fault, kinds) for fault in self.faults)
 
     def _check_groups(self, key: str, target: schema.Target | None) -> None:
-        groups, last = schema.list_groups(target), self.cluster.groups - 1
+        groups, last = schema.list_groups(target), self.max_group_count - 1
         if isinstance(target, schema.GroupRange):
             if not groups:
                 raise ValueError(f"{key} has first={target.first} above last={target.last}")
@@ -127,6 +136,13 @@ class Scenario(Table, frozen=True, kw_only=True):
         self._check_groups(f"{key}.target", fault.target)
         if isinstance(fault, schema.NetworkFault):
             self._check_groups(f"{key}.peers", fault.peers)
+        if isinstance(fault, schema.Resize):
+            if fault.min_replicas > fault.groups:
+                raise ValueError(
+                    f"{key}.min_replicas={fault.min_replicas} exceeds groups={fault.groups}"
+                )
+            if self.cluster.lightweight_processes:
+                raise ValueError(f"{key}.kind=resize excludes cluster.lightweight_processes")
         uses_old_disk = False
         if isinstance(fault, schema.Kill):
             self._check_groups(f"{key}.disk_groups", fault.disk_groups)
@@ -145,8 +161,8 @@ class Scenario(Table, frozen=True, kw_only=True):
             f"rank={fault.rank} is outside 0..{self.workload.group_size - 1}": (
                 (fault.rank or 0) >= self.workload.group_size
             ),
-            f"count={fault.count} exceeds groups={self.cluster.groups}": (
-                fault.count > self.cluster.groups
+            f"count={fault.count} exceeds groups={self.max_group_count}": (
+                fault.count > self.max_group_count
             ),
             'target="previous" needs an earlier fault': fault.target == "previous" and not earlier,
             f"target={fault.target!r} includes the service, but {fault.kind} is for members": (

@@ -48,6 +48,7 @@ class Testbed:
         """None while no service answers."""
         self.peak_counters: dict[str, int] = {}
         """The highest value of each counter. A service starts counting at 0."""
+        self.group_count, self.min_replicas = scenario.cluster.groups, scenario.min_replicas
         self.reverted_file_count = 0
         """The files that lost unsynced writes in power losses."""
         self._stopped = threading.Event()
@@ -78,7 +79,8 @@ class Testbed:
             poller.start()
             resources.callback(poller.join)
             resources.callback(self._stopped.set)
-            self.close = resources.pop_all().close
+            self.resources = resources.pop_all()
+            self.close = self.resources.close
 
     def _create_cluster(self, directory: Path) -> Cluster:
         scenario, settings = self.scenario, self.scenario.cluster
@@ -106,13 +108,13 @@ class Testbed:
     def _create_members(self) -> list[list[Node]]:
         if self.scenario.cluster.lightweight_processes:
             return create_lightweight_nodes(self.cluster, self.scenario)
-        return [self.cluster.get_members(group) for group in range(self.cluster.group_count)]
+        return [self.cluster.get_members(group) for group in range(self.scenario.max_group_count)]
 
     def get_nodes(self, groups: Iterable[int]) -> list[Node]:
         return list(dict.fromkeys(node for group in groups for node in self.members[group]))
 
     def get_all_members(self) -> list[Node]:
-        return self.get_nodes(range(len(self.members)))
+        return self.get_nodes(range(self.group_count))
 
     def find_groups(self, nodes: Collection[Node]) -> list[int]:
         return [group for group, ranks in enumerate(self.members) if any(n in nodes for n in ranks)]
@@ -126,9 +128,10 @@ class Testbed:
         return next(node for node in self.cluster.services if node is not self.service)
 
     def start(self, *nodes: Node) -> None:
+        """Groups that a resize has removed stay stopped."""
         for node in nodes:
             node.environment[NODE_VARIABLE] = node.name
-        self.cluster.start(*nodes)
+        self.cluster.start(*(node for node in nodes if (node.group or 0) < self.group_count))
 
     def _get_route(self, client: str, address: Address) -> Address:
         assert self.proxy is not None
@@ -156,11 +159,12 @@ class Testbed:
         return node.is_running and not any(node in nodes for nodes in self._impaired.values())
 
     def get_healthy_groups(self) -> set[int]:
-        return {g for g, nodes in enumerate(self.members) if all(map(self._is_healthy, nodes))}
+        members = self.members[: self.group_count]
+        return {g for g, nodes in enumerate(members) if all(map(self._is_healthy, nodes))}
 
     def record_health(self) -> None:
         """Tell the checker that the job must make progress from now on, if it must."""
-        has_quorum = len(self.get_healthy_groups()) >= self.scenario.min_replicas
+        has_quorum = len(self.get_healthy_groups()) >= self.min_replicas
         if has_quorum and any(map(self._is_healthy, (self.service, *self.cluster.standbys))):
             self.cluster.record_event("healthy", {})
 
