@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Collection
 from typing import NamedTuple
 
-QUEUE_SECONDS = 0.05
+QUEUE_SECONDS = 0.07
 """The time that the link needs for the windows of all flows, beyond their round trips."""
 ROUND_TRIP_COUNT = 4
 """Lets the rate grow, and lets the last flows of a block fill the link."""
