@@ -18,10 +18,12 @@ Objects = tuple[nn.Module, torch.optim.Optimizer, Any]
 
 
 class LocalMember:
-    def __init__(self, objects: Objects, max_grad_norm: float | None = None) -> None:
+    def __init__(
+        self, objects: Objects, /, max_grad_norm: float | None = None, **keywords: Any
+    ) -> None:
         self.objects = objects
         self.model, self.optimizer, self.scheduler = objects
-        self.state = TrainingState(*objects, max_grad_norm)
+        self.state = TrainingState(*objects, max_grad_norm, **keywords)
         self.shard = Shard(self.state.arrays)
         self.save_step()
 
@@ -55,7 +57,8 @@ class LocalMember:
     def apply_mean(self, *buffers: GradientBuffer) -> None:
         update = buffers[0].create_update()
         for index, segment in enumerate(update.segments):
-            segment[...] = sum(buffer.segments[index] for buffer in buffers) / len(buffers)
+            operands = [buffer.segments[index] for buffer in buffers]
+            buffers[0].encodings[index].sum_operands(operands, segment, len(buffers))
         union = np.bitwise_or.reduce([buffer.sparse.bitmap for buffer in buffers])
         update, means = buffers[0].append_rows(update, union)
         for name, mean in means.items():
@@ -63,7 +66,7 @@ class LocalMember:
             encodings, inputs, outputs = zip(*segments, strict=True)
             encodings[0].sum_operands(inputs, outputs[0], len(buffers))
         content, base_checksum = bytes(update.data), self.get_checksum()
-        squared_norm = self.state.gradients.compute_squared_norm(update.gradients)
+        squared_norm = self.state.compute_summand(update.gradients)
         changed = self.state.apply_update(
             None, {**update.gradients, GROUP_SUM_KEY: np.array(squared_norm)}, 1
         )

@@ -172,9 +172,9 @@ def test_saved_learning_rate_wins_unless_overridden(tmp_path, caplog, capfd):
     assert "0.1 in the saved state and 0.03 in" in caplog.text + capfd.readouterr().err
 
 
-@pytest.mark.parametrize(("rates", "expected"), [([0.7] * 3, 0.7), ([0.25, 0.25, 1.0], 0.5)])
+@pytest.mark.parametrize(("rates", "expected"), [([0.7] * 3, 0.7), ([0.25, 1.0, 1.0], 0.25)])
 def test_three_contributors_assign_values(rates, expected):
-    members = [LocalMember(((p := Program()).model, p.optimizer, None)) for _ in rates]
+    members = [LocalMember(((p := Program()).model, p.optimizer, None), group=g) for g in range(3)]
     for member, rate in zip(members, rates, strict=True):
         member.optimizer.param_groups[0]["lr"] = rate
     gradients = [m.compute_gradients(lambda m: m.identifier.fill_(2**62 + 1)) for m in members]

@@ -189,18 +189,11 @@ def test_optimizer_is_refused(optimizer_type, message):
         LocalMember((model, optimizer_type(model.parameters()), None))
 
 
-def test_scheduler_with_a_metric_is_refused():
-    model = Branches()
-    optimizer = optim.SGD(model.parameters())
-    with pytest.raises(ConfigurationError, match="ReduceLROnPlateau cannot be replayed"):
-        LocalMember((model, optimizer, schedulers.ReduceLROnPlateau(optimizer)))
-
-
 def test_assigned_option_that_is_no_number_is_refused():
     model = Branches()
     member = LocalMember((model, optim.SGD(model.parameters()), None))
     member.optimizer.param_groups[0]["lr"] = None
-    with pytest.raises(ConfigurationError, match="param_groups or the scheduler changed"):
+    with pytest.raises(ConfigurationError, match="=None replaces a float"):
         member.run_step(lambda model: compute_gradients(model, 0))
 
 

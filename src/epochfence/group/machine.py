@@ -426,6 +426,7 @@ class GroupMachine:
             context.compute_times.last_seconds,
             summary.is_gil_held,
             summary.is_receiving,
+            warning=summary.warning,
         )
 
     def _send_heartbeat(self) -> None:

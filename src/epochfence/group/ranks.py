@@ -40,6 +40,7 @@ class HeartbeatSummary:
     busy_seconds: float
     is_gil_held: bool
     is_receiving: bool
+    warning: str
 
 
 def _merge_progress(parts: list[HealProgress]) -> HealProgress:
@@ -161,4 +162,5 @@ class RankTable:
             max(0.0, now - busy_since),
             any(entry.is_gil_held for entry in entries),
             receiving == {True},
+            max((heartbeat.warning for heartbeat in heartbeats), default=""),
         )

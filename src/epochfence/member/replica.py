@@ -1,16 +1,25 @@
 """The public interface of a member."""
 
+import logging
 import operator
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, MutableMapping
 from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import replace
 from functools import partial
 from types import MappingProxyType, TracebackType
-from typing import Any, Self, Unpack
+from typing import Any, Self, SupportsFloat, Unpack
 
 from epochfence.errors import ConfigurationError, MemberReleased, StepRefusedError
 from epochfence.healing import describe_environment
 from epochfence.member.inputs import InputValue, MemberInputs
+from epochfence.member.metrics import (
+    Metrics,
+    StepMetrics,
+    pack_metrics,
+    scale_gradients,
+    validate_weight,
+)
 from epochfence.member.runtime import MemberRuntime
 from epochfence.member.settings import SettingKeywords, load_settings
 from epochfence.member.signals import handle_sigterm
@@ -29,6 +38,8 @@ from epochfence.state.update import GROUP_SUM_KEY
 
 __all__ = ["GROUP_SUM_KEY", "JobRollback", "Replica", "SavedStep", "SparseGradient", "Step"]
 
+logger = logging.getLogger(__name__)
+MAX_WARNING_LENGTH = 200
 LAST_COMMIT_TIMEOUT_SECONDS = 10.0
 RELEASE_TIMEOUT_SECONDS = 90.0
 MAX_STEP = 1 << 62
@@ -49,7 +60,8 @@ class Replica:
     `update_only` names the tensors that the computation never reads, such as an optimizer's. They
     are read-only outside `apply_update`, and need no checksum after each computation.
     `rounded_means` names 16-bit gradients whose mean keeps that dtype, which saves bandwidth.
-    `compressible` limits the setting `gradient_compression` to those gradients.
+    `compressible` limits the setting `gradient_compression` to those gradients, and `weighted` a
+    step's weight.
     """
 
     def __init__(
@@ -64,6 +76,7 @@ class Replica:
         update_only: Iterable[str] = (),
         rounded_means: Iterable[str] = (),
         compressible: Iterable[str] | None = None,
+        weighted: Iterable[str] | None = None,
         **settings: Unpack[SettingKeywords],
     ) -> None:
         if not isinstance(state, MutableMapping):
@@ -76,7 +89,11 @@ class Replica:
         for name, function in {"apply_update": apply_update, **optional}.items():
             if not (callable(function) or (function is None and name in optional)):
                 raise ConfigurationError(f"{name} is a {type(function).__name__}, not callable")
-        name_lists = {"update_only": update_only, "rounded_means": rounded_means}
+        name_lists = {
+            "update_only": update_only,
+            "rounded_means": rounded_means,
+            "weighted": weighted or (),
+        }
         for name, names in {**name_lists, "compressible": compressible or ()}.items():
             if isinstance(names, str) or not isinstance(names, Iterable):
                 raise ConfigurationError(f"{name}={names!r} is not a collection of names")
@@ -87,10 +104,17 @@ class Replica:
         compression = self.settings.gradient_compression
         self._state, self._on_saved = state, on_saved
         self._inputs = MemberInputs(self.settings, state.values())
+        self._apply_update, self._compute_summand = apply_update, compute_summand
+        self._weighted = None if weighted is None else frozenset(weighted)
+        self._weight: float | None = None
+        self._metric_names: dict[str, None] | None = None
+        """None until this process submits a metric or a weight."""
+        self._has_parts = False
+        self._applied_metrics = StepMetrics({})
         self._callbacks = Callbacks(
-            apply_update,
+            self._call_apply_update,
             self._announce_saved_step,
-            compute_summand,
+            self._call_compute_summand if compute_summand else None,
             update_only,
             partial(
                 describe_gradients,
@@ -165,11 +189,34 @@ class Replica:
         """The id of the job whose steps this member sees, or None before it has joined one."""
         return self._identity.full_id if self._identity else None
 
+    def _separate_metrics(self, gradients: dict[str, Any]) -> tuple[dict[str, Any], StepMetrics]:
+        metrics = StepMetrics(gradients)
+        if metrics.mean_weight not in (0, 1):
+            gradients = scale_gradients(gradients, 1 / metrics.mean_weight, self._weighted)
+        return gradients, metrics
+
+    def _call_apply_update(
+        self, state: State, gradients: dict[str, Any], step_index: int
+    ) -> object:
+        gradients, self._applied_metrics = self._separate_metrics(gradients)
+        return self._apply_update(state, gradients, step_index)
+
+    def _call_compute_summand(self, gradients: Gradients) -> float:
+        assert self._compute_summand is not None
+        return self._compute_summand(self._separate_metrics(dict(gradients))[0])
+
+    @property
+    def update_metrics(self) -> dict[str, float]:
+        """Inside `apply_update`, the means of that update's metrics."""
+        return self._applied_metrics.means
+
     def _announce_saved_step(self, saved: SavedStep) -> None:
         if history := self._get_runtime().client.history:
             history.write_saved_step(saved)
         if self._on_saved:
-            self._on_saved(saved)
+            metrics = self._applied_metrics if saved.index else StepMetrics({})
+            sums = metrics.compute_sums(len(saved.batch_indexes))
+            self._on_saved(replace(saved, metrics=dict(metrics.means), metric_sums=sums))
 
     def declare_inputs(self, **inputs: InputValue) -> None:
         """Make `inputs`, such as the batch size, a part of the job's identity.
@@ -179,6 +226,12 @@ class Replica:
         self._inputs.add_inputs(inputs)
         if self._runtime is not None:
             self._runtime.send_reply(self._inputs.create_declaration())
+
+    def set_status_warning(self, text: str) -> None:
+        """Show `text` with this group in the job's status, until it is replaced or empty."""
+        if (text := text[:MAX_WARNING_LENGTH]) and text != self._executor.status_warning:
+            logger.warning("%s", text)
+        self._executor.status_warning = text
 
     def request_drain(self) -> None:
         """Leave the job at a step boundary. The iteration then raises MemberReleased."""
@@ -223,7 +276,7 @@ class Replica:
                 self._finished_step = MAX_STEP if command.is_stopped else command.step
             else:
                 self._unsubmitted = command
-        self._step_started_at = time.monotonic()
+        self._step_started_at, self._weight, self._has_parts = time.monotonic(), None, False
         return self._create_step(self._unsubmitted)
 
     def _create_step(self, command: Compute) -> Step:
@@ -237,35 +290,75 @@ class Replica:
             command.consumed_batch_count,
         )
 
+    def set_gradient_weight(self, weight: SupportsFloat) -> None:
+        """Give this step's gradient a weight in the mean, such as its token count."""
+        self._get_unsubmitted_step()
+        if (weight := validate_weight(weight)) != self._weight and self._has_parts:
+            raise ConfigurationError(
+                f"weight={weight} must be set before the step's first partial gradient"
+            )
+        self._weight = weight
+
+    def _apply_weight(self, gradients: Gradients) -> Gradients:
+        if self._weight is None or not isinstance(gradients, Mapping):
+            return gradients
+        return scale_gradients(gradients, self._weight, self._weighted)
+
     def submit_partial_gradients(self, gradients: Gradients) -> None:
         """Hand over finished tensors, whose all-reduce then overlaps the computation.
 
         Never waits for other members. The arrays may be reused at once.
         """
-        self._executor.submit_partial_gradients(gradients, self._get_unsubmitted_step())
+        self._executor.submit_partial_gradients(
+            self._apply_weight(gradients), self._get_unsubmitted_step()
+        )
+        self._has_parts = True
 
     def withdraw_partial_gradients(self) -> None:
         """Discard the parts that this step has handed over. All groups repeat their all-reduce."""
         self._executor.withdraw_gradients(self._get_unsubmitted_step())
+        self._has_parts = False
 
     def _get_unsubmitted_step(self) -> Compute:
         if self._unsubmitted is None or self._refused_gradients is not None:
             raise RuntimeError("partial gradients need an unsubmitted step from iter_steps")
         return self._unsubmitted
 
-    def submit_gradients(self, gradients: Gradients = MappingProxyType({})) -> None:
+    def submit_gradients(
+        self,
+        gradients: Gradients = MappingProxyType({}),
+        *,
+        metrics: Metrics | None = None,
+        weight: SupportsFloat | None = None,
+    ) -> None:
         """Hand over the remaining tensors, and return once the next step can be computed.
 
         The arrays may be reused at once. After a StepRefusedError, call this again or go on
         iterating.
         """
         if self._unsubmitted is not None:
-            self._finish_submission(self._unsubmitted, gradients)
+            if self._refused_gradients is None:
+                if weight is not None:
+                    self.set_gradient_weight(weight)
+                gradients = self._add_metrics(self._apply_weight(gradients), metrics)
+            self._finish_submission(self._unsubmitted, self._refused_gradients or gradients)
         elif not self._is_wait_refused:
             raise RuntimeError("submit_gradients needs a step from iter_steps, and only one call")
         self._is_wait_refused = True
         self._executor.trainer.run_until_step(remove=False)
         self._is_wait_refused = False
+
+    def _add_metrics(self, gradients: Gradients, metrics: Metrics | None) -> Gradients:
+        if metrics is None and self._weight is None and self._metric_names is None:
+            return gradients
+        weight, metrics = (
+            1.0 if self._weight is None else self._weight,
+            {} if metrics is None else metrics,
+        )
+        arrays = pack_metrics(self._metric_names or {}, weight) | pack_metrics(metrics, weight)
+        if self._metric_names is None:
+            self._metric_names = dict.fromkeys(metrics)
+        return {**gradients, **arrays}
 
     def _finish_submission(self, command: Compute, gradients: Gradients) -> None:
         executor = self._executor

@@ -219,6 +219,7 @@ class RankHeartbeat(Message, frozen=True):
     heal_progress: HealProgress | None = None
     is_receiving: bool | None = None
     """None while no all-reduce runs."""
+    warning: str = ""
 
 
 class SetFinalStep(Message, frozen=True):

@@ -117,6 +117,8 @@ class Heartbeat(Message, frozen=True):
     """Only the watchdog of some rank is heard."""
     is_receiving: bool = False
     """The all-reduce has recently received data on every rank on which it runs."""
+    warning: str = ""
+    """A text of the program for the status."""
 
 
 class KeepAlive(Message, frozen=True):

@@ -35,6 +35,8 @@ class GroupStatus(Record, frozen=True):
     """The duration of the last gradient computation on `slowest_rank`."""
     slowest_rank: int
     sync_seconds: float
+    warning: str = ""
+    """From the program, such as a hyperparameter in which this group is overruled."""
 
 
 class TransferStatus(Record, frozen=True):

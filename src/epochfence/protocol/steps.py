@@ -1,6 +1,6 @@
 """The values that a training program gets from its Replica."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 
 @dataclass(frozen=True, slots=True)
@@ -25,6 +25,10 @@ class SavedStep:
     """The checksum of this rank's state, as hex."""
     batch_indexes: dict[int, int]
     """The batch of each contributing group."""
+    metrics: dict[str, float] = field(default_factory=dict)
+    """The mean of each metric over the contributors that submitted it, with their weights."""
+    metric_sums: dict[str, float] = field(default_factory=dict)
+    """The sums, without weights."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -235,6 +235,7 @@ def create_status(state: JobState) -> Status:
                 group.steps.compute_seconds,
                 group.steps.slowest_rank,
                 group.steps.sync_seconds,
+                warning=group.session.heartbeat.warning,
             )
             for group in state.groups
             if group.id < state.group_limit or group.session.connection is not None

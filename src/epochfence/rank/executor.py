@@ -64,6 +64,7 @@ class RankExecutor:
         self.trainer = Trainer(settings.stall_timeout, lambda task: self._states.execute_task(task))
         self.final_step = NO_STEP
         self.extended_until = 0.0
+        self.status_warning = ""
         self.released = threading.Event()
 
         with ExitStack() as resources:
@@ -149,6 +150,7 @@ class RankExecutor:
             self._collective.get_unreachable(),
             self._healer.get_progress(),
             self._collective.is_receiving(),
+            warning=self.status_warning,
         )
 
     def count_stale_messages(self) -> dict[str, int]:

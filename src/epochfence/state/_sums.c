@@ -16,7 +16,7 @@
     for (int i = 0; i < count; i++) ((type *)output)[start + i] = convert(total[i])
 
 VECTORIZED static void sum_in_float32(const Operands *operands, void *output, int output_format,
-                                      Py_ssize_t length, int divisor) {
+                                      Py_ssize_t length, int divisor, float factor) {
     for (Py_ssize_t start = 0; start < length; start += TILE_LENGTH) {
         float total[TILE_LENGTH];
         int count = (int)Py_MIN(TILE_LENGTH, length - start);
@@ -26,6 +26,7 @@ VECTORIZED static void sum_in_float32(const Operands *operands, void *output, in
             else ACCUMULATE(uint16_t, widen_float16);
         }
         if (divisor > 1) for (int i = 0; i < count; i++) total[i] /= (float)divisor;
+        if (factor != 1.0f) for (int i = 0; i < count; i++) total[i] *= factor;
         if (output_format == FLOAT32) STORE(float, );
         else if (output_format == BFLOAT16) STORE(uint16_t, round_to_bfloat16);
         else STORE(uint16_t, round_to_float16);
@@ -47,7 +48,9 @@ static PyObject *sum_operands(PyObject *module, PyObject *arguments) {
     Py_buffer output;
     Operands operands;
     int format, divisor;
-    if (!PyArg_ParseTuple(arguments, "O!w*ii", &PyList_Type, &list, &output, &format, &divisor))
+    float factor = 1.0f;
+    if (!PyArg_ParseTuple(arguments, "O!w*ii|f", &PyList_Type, &list, &output, &format, &divisor,
+                          &factor))
         return NULL;
     if (acquire_operands(list, &operands)) {
         bool is_valid = operands.count > 0 && (unsigned)format < FORMAT_COUNT;
@@ -61,7 +64,7 @@ static PyObject *sum_operands(PyObject *module, PyObject *arguments) {
         if (is_valid) {
             PyThreadState *thread = release_gil(output.len * operands.count);
             if (format == FLOAT64) sum_in_float64(&operands, output.buf, length, divisor);
-            else sum_in_float32(&operands, output.buf, format, length, divisor);
+            else sum_in_float32(&operands, output.buf, format, length, divisor, factor);
             restore_gil(thread);
         } else {
             PyErr_SetString(PyExc_ValueError, "operands and output differ in length or format");

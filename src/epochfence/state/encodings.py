@@ -34,6 +34,32 @@ class Encoding:
         _sums.sum_operands(pairs, output.view(np.uint8), NATIVE_FORMATS[output.dtype], divisor or 1)
 
 
+@dataclass(frozen=True)
+class MaximumEncoding(Encoding):
+    """For byte strings, of which the update has the largest."""
+
+    def sum_operands(self, operands: Sequence[Array], output: Array, divisor: int | None) -> None:
+        output[:] = list(map(max, zip(*operands, strict=True)))
+
+
+def scale_values(values: Array, factor: float) -> Array:
+    """Return `factor` times the numbers in `values`. float16 and integers are widened."""
+    if values.dtype.kind == "S" or (
+        factor == 1 and values.dtype.kind not in "biu" and values.dtype != np.float16
+    ):
+        return values
+    if values.dtype not in NATIVE_FORMATS or values.dtype == np.float64:
+        return np.multiply(
+            values, factor, dtype=np.float64 if values.dtype.kind in "biu" else values.dtype
+        )
+    output = np.empty(values.shape, np.float32 if values.dtype == np.float16 else values.dtype)
+    operand = (values.ravel().view(np.uint8), NATIVE_FORMATS[values.dtype])
+    _sums.sum_operands(
+        [operand], output.ravel().view(np.uint8), NATIVE_FORMATS[output.dtype], 1, factor
+    )
+    return output
+
+
 FLOAT64_ENCODING = Encoding(*[np.dtype(np.float64)] * 3)
 
 

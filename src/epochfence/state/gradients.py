@@ -12,7 +12,7 @@ import numpy as np
 
 from epochfence.errors import ConfigurationError
 from epochfence.state import _small_tensors
-from epochfence.state.encodings import Dtype, Encoding, find_magnitude
+from epochfence.state.encodings import Dtype, Encoding, MaximumEncoding, find_magnitude
 from epochfence.state.layout import copy_elements, group_small_items
 from epochfence.state.manifest import ChunkSet, Manifest, TensorSpec, choose_chunk_bytes
 from epochfence.state.memory import Array, BufferPool, allocate_buffer, map_parallel
@@ -64,6 +64,8 @@ class StoredGradients(NamedTuple):
 @cache
 def _describe_dtype(dtype: Dtype) -> tuple[str, str | None]:
     """Return the name of `dtype`, and that of the dtype in which it is summed if there is one."""
+    if dtype.kind == "S":
+        return str(dtype), str(dtype)
     if dtype.kind in "biu":
         return str(dtype), "float64"
     return str(dtype), next((name for name in _SUM_DTYPES if np.can_cast(dtype, name)), None)
@@ -74,6 +76,8 @@ def _get_encoding(submitted_dtype: str, mean_dtype: str) -> Encoding:
     """A complex value is two elements."""
     if quantized := parse_mean_dtype(mean_dtype)[0]:
         return quantized
+    if np.dtype(mean_dtype).kind == "S":
+        return MaximumEncoding(*[np.dtype(mean_dtype)] * 3)
     sum_dtype = np.empty(0, _describe_dtype(np.dtype(submitted_dtype))[1]).real.dtype
     input_dtype = np.dtype(submitted_dtype) if submitted_dtype in _HALF_DTYPES else sum_dtype
     return Encoding(input_dtype, sum_dtype, np.empty(0, mean_dtype).real.dtype)
@@ -136,7 +140,9 @@ def _get_packing_order(specs: tuple[TensorSpec, TensorSpec]) -> tuple[int, str, 
     submitted, mean = specs
     half_dtype = submitted.dtype if submitted.dtype in _HALF_DTYPES else ""
     name = _DIGITS.sub(lambda match: match[0].zfill(12), submitted.name)
-    return -_get_encoding(submitted.dtype, mean.dtype).output_dtype.alignment, half_dtype, name
+    encoding = _get_encoding(submitted.dtype, mean.dtype)
+    alignment = 0 if isinstance(encoding, QuantizedEncoding) else encoding.output_dtype.alignment
+    return -alignment, half_dtype, name
 
 
 class _Slot(NamedTuple):
@@ -271,7 +277,11 @@ class GradientBuffer:
         elif sparse_slot := self.sparse.slots.get(name):
             expected = (True, sparse_slot.submitted_dtype, sparse_slot.tensor.shape)
         else:
-            raise GradientLayoutError(f"gradient {name!r} was not in the job's first submission")
+            advice = "; pass the weight, and each metric or None, from the first step on"
+            suffix = advice if name.startswith("epochfence.") else ""
+            raise GradientLayoutError(
+                f"gradient {name!r} was not in the job's first submission{suffix}"
+            )
         gradient: Array | SparseGradient
         if isinstance(value, SparseGradient):
             gradient = validate_sparse_gradient(name, value)
@@ -369,7 +379,11 @@ class GradientBuffer:
             with np.errstate(all="ignore"):
                 for run in block.runs:
                     run.store_arrays(values)
-            return find_magnitude(self._get_values(block))
+            return (
+                0.0
+                if isinstance(encoding, MaximumEncoding)
+                else find_magnitude(self._get_values(block))
+            )
 
         piece_count = sum(len(block.pieces) for block in blocks)
         byte_count = sum(self._get_values(block).nbytes for block in blocks)

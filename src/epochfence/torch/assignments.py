@@ -1,4 +1,4 @@
-"""The numbers in `param_groups`, and how a loop's assignments to them travel in the update."""
+"""The numbers in `param_groups` and the schedulers, and how they differ from the saved ones."""
 
 import logging
 import struct
@@ -7,10 +7,10 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import torch
-from torch.optim import Optimizer
 
 from epochfence.errors import ConfigurationError
 from epochfence.state.memory import Array
+from epochfence.torch.optimizers import Optimizers
 from epochfence.torch.scheduler_arguments import (
     ASSIGNABLE_ARGUMENTS,
     list_schedulers,
@@ -21,11 +21,8 @@ logger = logging.getLogger(__name__)
 ASSIGNMENTS_KEY = "assignments"
 _TYPES = (bool, int, float)
 _ENCODING = struct.Struct("<Bd")
-_COLUMN_COUNT = 3 + _ENCODING.size
-"""A flag, the value, the sum of the squares of its encoding's bytes, and those bytes."""
 _MAX_ROUNDING_VARIANCE = 1e-7
 """If one of n contributors differs in a byte, the variance is about 1 / n or more."""
-_MAX_SUMMAND = 1e300
 
 
 class ScalarPath(NamedTuple):
@@ -35,7 +32,7 @@ class ScalarPath(NamedTuple):
     scheduler_name: str | None = None
     """If set, `key` is an attribute, and `group_index` an index into `list_schedulers`."""
 
-    def get_options(self, optimizer: Optimizer, scheduler: object) -> dict[str, Any]:
+    def get_options(self, optimizer: Optimizers, scheduler: object) -> dict[str, Any]:
         if self.scheduler_name is None:
             return optimizer.param_groups[self.group_index]
         attributes: dict[str, Any] = vars(list_schedulers(scheduler)[self.group_index])
@@ -48,7 +45,7 @@ class ScalarPath(NamedTuple):
         return f"param_groups[{self.group_index}][{self.key!r}]{suffix}"
 
 
-def read_scalars(optimizer: Optimizer, scheduler: object) -> dict[ScalarPath, float]:
+def read_scalars(optimizer: Optimizers, scheduler: object) -> dict[ScalarPath, float]:
     """Return the scheduler's assignable numbers, and those in `param_groups`, also if nested."""
     scalars: dict[ScalarPath, float] = {}
     for group_index, group in enumerate(optimizer.param_groups):
@@ -68,7 +65,7 @@ def read_scalars(optimizer: Optimizer, scheduler: object) -> dict[ScalarPath, fl
 
 
 def write_scalars(
-    optimizer: Optimizer, scheduler: object, scalars: Mapping[ScalarPath, float]
+    optimizer: Optimizers, scheduler: object, scalars: Mapping[ScalarPath, float]
 ) -> None:
     """Rebind the options without modifying their objects, which groups may share."""
     for path, value in scalars.items():
@@ -80,21 +77,11 @@ def write_scalars(
         group[key] = items[0] if item_index is None else type(group[key])(items)
 
 
-def pack_assignments(paths: list[ScalarPath], assigned: Mapping[ScalarPath, float]) -> Array:
-    """Return one row per path. A mean of equal floats is inexact, but one of bytes rounds back."""
-    rows = np.zeros((len(paths), _COLUMN_COUNT))
-    for row, path in zip(rows, paths, strict=True):
-        if (value := assigned.get(path)) is not None:
-            if float(value) != value:
-                raise ConfigurationError(f"{path}={value} is not a number that float64 can hold")
-            encoding = _ENCODING.pack(_TYPES.index(type(value)), value)
-            summand = max(-_MAX_SUMMAND, min(value, _MAX_SUMMAND))
-            row[:] = 1, summand, sum(byte * byte for byte in encoding), *encoding
-    return rows
-
-
 def unpack_assignments(paths: list[ScalarPath], rows: Array) -> dict[ScalarPath, float]:
-    """Return each assigned value, or the mean of the assigned values if they differ."""
+    """Return the assignments in an update that 0.3.0 logged, or their means where they differ.
+
+    A row has a flag, the value, the sum of the squares of its encoding's bytes, and those bytes.
+    """
     assigned: dict[ScalarPath, float] = {}
     for index in np.flatnonzero(rows[:, 0]):
         path, row = paths[index], rows[index] / rows[index, 0]
@@ -103,11 +90,6 @@ def unpack_assignments(paths: list[ScalarPath], rows: Array) -> dict[ScalarPath,
             assigned[path] = _TYPES[type_index](value)
         else:
             assigned[path] = float(row[1])
-            logger.warning(
-                "contributors assigned different values to %s; using their mean %r",
-                path,
-                assigned[path],
-            )
     return assigned
 
 
@@ -115,7 +97,7 @@ class ConstructorValues:
     """The numbers that the program created its optimizer with, which a saved state replaces."""
 
     def __init__(
-        self, optimizer: Optimizer, scheduler: object, override_keys: Iterable[str]
+        self, optimizer: Optimizers, scheduler: object, override_keys: Iterable[str]
     ) -> None:
         self._optimizer, self._values = optimizer, read_scalars(optimizer, scheduler)
         self._scheduler, self._fixed_arguments = scheduler, read_fixed_arguments(scheduler)

@@ -102,12 +102,12 @@ def isolate_update(step_index: int, *, is_single_threaded: bool) -> Iterator[Non
             torch.set_num_threads(thread_count)
 
 
-def describe_torch_environment(optimizer: optim.Optimizer) -> dict[str, str]:
+def describe_torch_environment(optimizers: list[optim.Optimizer]) -> dict[str, str]:
     return {
         "torch": str(torch.__version__),
         "torch_cpu_capability": torch.backends.cpu.get_cpu_capability(),
         "torch_threads": str(torch.get_num_threads()),
         "torch_matmul_precision": torch.get_float32_matmul_precision(),
         "torch_mkldnn": str(torch.backends.mkldnn.enabled),
-        "optimizer": type(optimizer).__name__,
+        "optimizer": ", ".join(type(optimizer).__name__ for optimizer in optimizers),
     }

@@ -1,12 +1,11 @@
 """Loads the output of `epochfence export` into a model."""
 
 import logging
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 
 import torch.distributed
 from torch import nn
-from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from epochfence.errors import ConfigurationError
@@ -17,6 +16,7 @@ from epochfence.protocol.inputs import describe_conflicts, find_conflicts
 from epochfence.state.memory import Array
 from epochfence.torch.buffers import ModelBuffers
 from epochfence.torch.layout_inputs import ModelLayout, strip_wrappers
+from epochfence.torch.optimizers import OptimizerArgument, Optimizers
 from epochfence.torch.parameters import MODEL_PREFIX, ModelParameters, unwrap_model
 from epochfence.torch.sharding import Sharding, check_replicas, infer_sharding, join_shards
 from epochfence.torch.tensors import is_distributed
@@ -28,18 +28,19 @@ logger = logging.getLogger(__name__)
 def load_export(
     path: Path | str,
     model: nn.Module,
-    optimizer: Optimizer | None = None,
-    scheduler: LRScheduler | None = None,
+    optimizer: OptimizerArgument | None = None,
+    scheduler: LRScheduler | Sequence[LRScheduler] | None = None,
     *,
     rank: int | None = None,
+    state: Mapping[str, object] | None = None,
 ) -> ExportInfo:
     """Verify the export in directory `path` and load it. Call this before creating a Replica.
 
     With `optimizer`, or with a sharded model, the sharding must be the job's. A plain model alone
     takes the joined shards of all ranks. `rank` selects the state of one rank instead.
     """
-    if scheduler is not None and optimizer is None:
-        raise ConfigurationError("load_export needs the optimizer to load a scheduler")
+    if (scheduler is not None or state) and optimizer is None:
+        raise ConfigurationError("load_export needs the optimizer to load a scheduler or state")
     parameters = ModelParameters(unwrap_model(model))
     if rank is None and any(map(is_distributed, parameters.named.values())):
         rank = torch.distributed.get_rank()
@@ -48,10 +49,10 @@ def load_export(
     if rank is not None or optimizer is not None:
         _check_layout(path, layout.describe_inputs(optimizer), info)
     if optimizer is not None:
-        state = TrainingState(model, optimizer, scheduler)
+        training = TrainingState(model, optimizer, scheduler, objects=state)
         constructed = _describe_options(optimizer)
-        export_file.copy_tensors(path, rank or 0, views, state.arrays)
-        state.load_objects()
+        export_file.copy_tensors(path, rank or 0, views, training.arrays)
+        training.load_objects()
         if layout.parameter_groups_name not in info.inputs:
             _check_group_order(path, constructed, _describe_options(optimizer))
     else:
@@ -74,10 +75,10 @@ def _check_layout(path: Path | str, inputs: dict[str, str], info: ExportInfo) ->
         )
 
 
-def _describe_options(optimizer: Optimizer) -> list[str]:
+def _describe_options(optimizer: OptimizerArgument) -> list[str]:
     return [
         f"lr={group.get('initial_lr', group.get('lr'))} weight_decay={group.get('weight_decay')}"
-        for group in optimizer.param_groups
+        for group in Optimizers(optimizer).param_groups
     ]
 
 

@@ -46,10 +46,10 @@ def _get_storage_address(tensor: Tensor) -> int:
 
 class ExtraState:
     def __init__(
-        self, model: nn.Module, optimizer: Optimizer, untrained: dict[str, Tensor]
+        self, model: nn.Module, optimizers: list[Optimizer], untrained: dict[str, Tensor]
     ) -> None:
         self._untrained = untrained
-        self._model, self._optimizer = model, optimizer
+        self._model, self._optimizers = model, optimizers
         self._has_custom_model = any(map(_has_custom_state, model.modules()))
         self.digests = self._compute_digests()
 
@@ -69,8 +69,8 @@ class ExtraState:
             and not (isinstance(value, Tensor) and _get_storage_address(value) in addresses)
         }
 
-    def _compute_digests(self) -> dict[str, str]:
-        entries, optimizer = self._list_model_entries(), self._optimizer
+    def _list_optimizer_entries(self, optimizer: Optimizer) -> dict[str, Any]:
+        entries = {}
         states: dict[Any, Any] = optimizer.state
         for key, value in states.items():
             if not isinstance(key, Tensor):
@@ -83,6 +83,13 @@ class ExtraState:
             for key, value in optimizer.state_dict().items():
                 if key not in ("state", "param_groups"):
                     entries[f"optimizer.state_dict()[{key!r}]"] = value
+        return entries
+
+    def _compute_digests(self) -> dict[str, str]:
+        entries = self._list_model_entries()
+        for index, optimizer in enumerate(self._optimizers):
+            suffix = f" of optimizer {index}" if index else ""
+            entries |= {k + suffix: v for k, v in self._list_optimizer_entries(optimizer).items()}
         return {name: compute_value_digest(name, value) for name, value in entries.items()}
 
     def check_unmodified(self) -> None:

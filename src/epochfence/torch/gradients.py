@@ -180,6 +180,9 @@ class GradientBuckets:
         ]
         self._parameters = [p for bucket in self.buckets for p in bucket.parameters]
 
+    def list_gradient_keys(self) -> list[str]:
+        return [bucket.key for bucket in self.buckets] + [each.key for each in self._sparse]
+
     def list_bfloat16_keys(self) -> list[str]:
         keys = [b.key for b in self.buckets if b.parameters[0].dtype == torch.bfloat16]
         return keys + [each.key for each in self._sparse if each.parameter.dtype == torch.bfloat16]

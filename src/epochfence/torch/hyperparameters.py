@@ -1,222 +1,276 @@
-"""`param_groups` and the scheduler's state, as JSON in a byte array of fixed capacity."""
+"""`param_groups`, schedulers and other small objects, as JSON in a byte array of fixed capacity.
 
-import copy
-import gc
-import inspect
+A contributor steps the schedulers, proposes what they and its loop have changed, and undoes it.
+The update has one proposal, so a replay calls neither the loop nor a schedule.
+"""
+
 import json
-from collections import Counter
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
-import torch
-from torch.optim import Optimizer
-from torch.optim.lr_scheduler import LRScheduler
 
 from epochfence.errors import ConfigurationError
 from epochfence.state.memory import Array
 from epochfence.torch.assignments import (
-    ScalarPath,
-    pack_assignments,
+    ASSIGNMENTS_KEY,
     read_scalars,
     unpack_assignments,
     write_scalars,
 )
-from epochfence.torch.scheduler_arguments import list_schedulers
+from epochfence.torch.json_values import (
+    decode_value,
+    encode_value,
+    format_json,
+    format_value,
+    parse_value,
+)
+from epochfence.torch.optimizers import Optimizers
+from epochfence.torch.proposals import Proposals
+from epochfence.torch.schedulers import Schedulers
 
 BASE_CAPACITY_BYTES = 64 << 10
 GROUP_CAPACITY_BYTES = 2 << 10
+BASE_PROPOSAL_BYTES = 1 << 10
+OBJECT_PROPOSAL_BYTES = 4 << 10
+GROUP_PROPOSAL_BYTES = 64
+PROPOSAL_KEY = "proposal"
+_SUBJECT = "param_groups or the schedule"
 _LENGTH_BYTES = 4
 _PARAMETER_KEYS = ("params", "param_names")
-_SEQUENCE_TYPES: dict[str, Any] = {"list": list, "tuple": tuple}
+_IMMUTABLE_TYPES = (type(None), bool, int, float, str)
+_Changes = list[tuple[int, str, Any]]
+"""Group index, key and encoded value."""
 
 
-def _encode_value(value: Any) -> Any:
-    """Return a JSON scalar, or a list that starts with the name of the value's type."""
-    if isinstance(value, np.generic):
-        return ["numpy", value.dtype.name, value.item()]
-    if value is None or isinstance(value, bool | int | float | str):
-        return value
-    if isinstance(value, list | tuple):
-        return ["list" if isinstance(value, list) else "tuple", *map(_encode_value, value)]
-    if isinstance(value, dict):
-        # Functions are code, not state. Loading leaves them in place.
-        keys = sorted((key for key in value if not callable(value[key])), key=repr)
-        items = ([_encode_value(key), _encode_value(value[key])] for key in keys)
-        return ["counter" if isinstance(value, Counter) else "dict", *items]
-    if isinstance(value, torch.Tensor):
-        return ["tensor", str(value.dtype).removeprefix("torch."), value.tolist()]
-    if isinstance(value, torch.dtype):
-        return ["dtype", str(value).removeprefix("torch.")]
-    raise ConfigurationError(
-        f"param_groups or the scheduler's state_dict() holds a {type(value).__name__}; expected "
-        "numbers, strings, tensors, functions, and lists, tuples or dicts of them"
-    )
+def _get_options(group: dict[str, Any]) -> dict[str, Any]:
+    return {k: v for k, v in group.items() if k not in _PARAMETER_KEYS and not callable(v)}
 
 
-def _decode_value(value: Any) -> Any:
-    match value:
-        case ["numpy", dtype, item]:
-            return np.dtype(dtype).type(item)
-        case ["tensor", dtype, items]:
-            return torch.tensor(items, dtype=getattr(torch, dtype))
-        case ["dtype", dtype]:
-            return getattr(torch, dtype)
-        case ["dict" | "counter" as kind, *items]:
-            mapping = {_decode_value(key): _decode_value(item) for key, item in items}
-            return Counter(mapping) if kind == "counter" else mapping
-        case [kind, *items]:
-            return _SEQUENCE_TYPES[kind](map(_decode_value, items))
-    return value
+def _check_type(name: str, previous: object, value: object) -> None:
+    """Raise on one member what would otherwise end the update on all of them."""
+    if type(previous) is float and not hasattr(value, "__float__"):
+        raise ConfigurationError(f"{name}={value!r} replaces a float; assign only numbers to it")
 
 
-def _validate_scheduler(scheduler: LRScheduler, optimizer: Optimizer) -> None:
-    name = type(scheduler).__name__
-    for method in ("step", "state_dict", "load_state_dict"):
-        if not callable(getattr(scheduler, method, None)):
-            raise ConfigurationError(f"scheduler is a {name}, which has no method {method}")
-    if getattr(scheduler, "optimizer", optimizer) is not optimizer:
-        raise ConfigurationError(f"scheduler {name} belongs to another optimizer")
-    try:
-        inspect.signature(scheduler.step).bind()
-    except TypeError as error:
-        raise ConfigurationError(
-            f"scheduler {name} cannot be replayed: its step needs an argument that is not part "
-            f"of the update ({error})"
-        ) from None
+def _get_object_state(value: Any) -> Any:
+    return value if isinstance(value, dict) else value.state_dict()
 
 
-def _set_base_lr(scheduler: object, group_index: int, value: object) -> None:
-    """A scheduler copies `initial_lr` only when it is created."""
-    for child in list_schedulers(scheduler):
-        if base_lrs := getattr(child, "base_lrs", None):
-            base_lrs[group_index] = value
-
-
-def _find_unsaved_schedulers(optimizer: Optimizer, scheduler: object) -> list[LRScheduler]:
-    """An optimizer has no reference to its schedulers, but each of them sets `initial_lr`."""
-    is_wrapper = scheduler is not None and not isinstance(scheduler, LRScheduler)
-    if is_wrapper or "initial_lr" not in optimizer.param_groups[0]:
-        return []
-    saved = list_schedulers(scheduler)
-    saved_ids = {id(value) for child in saved for value in (child, *vars(child).values())}
-    return [
-        value
-        for value in gc.get_objects()
-        if issubclass(type(value), LRScheduler)
-        and getattr(value, "optimizer", None) is optimizer
-        and id(value) not in saved_ids
-    ]
+def _validate_objects(objects: Mapping[str, Any]) -> None:
+    if not isinstance(objects, Mapping) or not all(isinstance(name, str) for name in objects):
+        raise ConfigurationError(f"state={objects!r} is not a mapping from names to objects")
+    for name, value in objects.items():
+        if not (
+            isinstance(value, dict)
+            or (hasattr(value, "state_dict") and hasattr(value, "load_state_dict"))
+        ):
+            raise ConfigurationError(
+                f"state[{name!r}] is a {type(value).__name__}, expected a dict or an object with "
+                "state_dict and load_state_dict"
+            )
 
 
 class Hyperparameters:
-    def __init__(self, optimizer: Optimizer, scheduler: LRScheduler | None) -> None:
-        if scheduler is not None:
-            _validate_scheduler(scheduler, optimizer)
-        self._optimizer, self._scheduler = optimizer, scheduler
-        capacity = BASE_CAPACITY_BYTES + GROUP_CAPACITY_BYTES * len(optimizer.param_groups)
-        self._array = np.zeros(capacity, np.uint8)
+    def __init__(
+        self, optimizers: Optimizers, scheduler: object, objects: Mapping[str, Any], group: int
+    ) -> None:
+        _validate_objects(objects)
+        self._optimizers, self._objects = optimizers, dict(objects)
+        self.schedulers = Schedulers(scheduler, optimizers.members, self._objects.values())
+        group_count = len(optimizers.param_groups)
+        self.proposals = Proposals(group)
+        self._proposal_bytes = BASE_PROPOSAL_BYTES + GROUP_PROPOSAL_BYTES * group_count
+        self._array = np.zeros(BASE_CAPACITY_BYTES + GROUP_CAPACITY_BYTES * group_count, np.uint8)
         self.arrays = {"hyperparameters": self._array}
         self.requires_grad_mask: str | None = None
-        self._loaded_encoding = self._live_encoding = b""
-        self._paths = list(read_scalars(optimizer, scheduler))
-        self._unsaved_schedulers = [
-            (other, getattr(other, "last_epoch", None))
-            for other in _find_unsaved_schedulers(optimizer, scheduler)
-        ]
+        self.metrics: dict[str, float] = {}
+        self._initial_objects = self.format_objects()
+        # These are stored as the update had them, since programs may differ in a rolling restart.
+        self._saved_objects = dict(self._initial_objects)
+        self._saved_schedule = encode_value(self.schedulers.get_state())
+        self._final_changes: _Changes = []
         self.store_state()
 
-    def _check_unsaved_schedulers(self) -> None:
-        for other, last_epoch in self._unsaved_schedulers:
-            if getattr(other, "last_epoch", None) != last_epoch:
+    def format_objects(self) -> dict[str, str]:
+        return {name: format_value(_get_object_state(o)) for name, o in self._objects.items()}
+
+    def format_schedule(self) -> str:
+        return format_value(self.schedulers.get_state())
+
+    def format_live_state(self) -> str:
+        groups = list(map(_get_options, self._optimizers.param_groups))
+        return format_value([groups, self.format_schedule(), self.format_objects()])
+
+    def _format_automatic_schedule(self) -> str:
+        return format_value([scheduler.state_dict() for scheduler in self.schedulers.automatic])
+
+    def _record_options(self) -> None:
+        self._options = list(map(_get_options, self._optimizers.param_groups))
+        self._mutable_texts = {
+            (index, key): format_value(value)
+            for index, options in enumerate(self._options)
+            for key, value in options.items()
+            if type(value) not in _IMMUTABLE_TYPES
+        }
+
+    def _record_live_state(self) -> None:
+        self._record_options()
+        self._automatic_schedule = self._format_automatic_schedule()
+        self._live_objects, self._live_schedule = self.format_objects(), self.format_schedule()
+        scalars = read_scalars(self._optimizers, self.schedulers.automatic)
+        self._arguments = {path: value for path, value in scalars.items() if path.scheduler_name}
+
+    def _take_changes(self) -> _Changes:
+        """Another object counts even if it is equal, or two constants would win in turn."""
+        changes = []
+        for index, group in enumerate(self._optimizers.param_groups):
+            previous = self._options[index]
+            if removed := previous.keys() - group.keys():
                 raise ConfigurationError(
-                    f"scheduler {type(other).__name__} stepped, but is not saved; pass the "
-                    "scheduler to Replica and do not call scheduler.step(). Combine several "
-                    "schedulers with SequentialLR or ChainedScheduler"
+                    f"param_groups[{index}][{min(removed)!r}] was deleted outside the update"
                 )
+            for key, value in _get_options(group).items():
+                text = self._mutable_texts.get((index, key))
+                if previous.get(key, group) is not value or (text and text != format_value(value)):
+                    _check_type(f"param_groups[{index}][{key!r}]", previous.get(key), value)
+                    changes.append((index, key, encode_value(value)))
+        if changes:
+            self._record_options()
+        return sorted(changes)
 
-    def _encode_state(self) -> bytes:
-        self._check_unsaved_schedulers()
-        groups = [
-            {key: value for key, value in group.items() if key not in _PARAMETER_KEYS}
-            for group in self._optimizer.param_groups
-        ]
-        schedule = None if self._scheduler is None else self._scheduler.state_dict()
-        masks = [] if self.requires_grad_mask is None else [self.requires_grad_mask]
-        return json.dumps(_encode_value([groups, schedule, *masks]), separators=(",", ":")).encode()
+    def _check_automatic_schedulers(self) -> None:
+        """The loop may assign their arguments, as `override_hyperparameters` does."""
+        if self._format_automatic_schedule() == self._automatic_schedule:
+            return
+        owners = (self._optimizers, self.schedulers.automatic)
+        assigned = {p: v for p, v in read_scalars(*owners).items() if p in self._arguments}
+        write_scalars(*owners, self._arguments)
+        if self._format_automatic_schedule() != self._automatic_schedule:
+            raise ConfigurationError(
+                "the scheduler changed outside the update; do not call scheduler.step(), since "
+                "submit_gradients() does. To step it in the loop, put it in state= instead"
+            )
+        write_scalars(*owners, assigned)
 
-    def _get_options(self, path: ScalarPath) -> dict[str, Any]:
-        return path.get_options(self._optimizer, self._scheduler)
-
-    def _record_scalars(self) -> None:
-        self._scalars = read_scalars(self._optimizer, self._scheduler)
-        self._options = {p: copy.deepcopy(self._get_options(p)[p.key]) for p in self._scalars}
-
-    def revert_assignments(self) -> dict[ScalarPath, float]:
-        """Undo the loop's assignments and return them. Raises after any other change."""
-        live, assigned = read_scalars(self._optimizer, self._scheduler), {}
-        if self._encode_state() == self._live_encoding:
-            return {}
-        if live.keys() == self._scalars.keys():
-            for path in live.keys() & self._paths:
-                option = copy.deepcopy(self._options[path])
-                self._get_options(path)[path.key] = option
-                if live[path] != self._scalars[path]:
-                    assigned[path] = live[path]
-        self.check_unmodified()
-        return assigned
-
-    def collect_assignments(self) -> Array:
-        return pack_assignments(self._paths, self.revert_assignments())
-
-    def apply_assignments(self, rows: Array) -> None:
-        assigned = unpack_assignments(self._paths, rows)
-        write_scalars(self._optimizer, self._scheduler, assigned)
-        for index, key, *_ in assigned:
+    def collect_proposals(self) -> dict[str, Array]:
+        """Return the changes of the loop and of the schedulers' next step, and undo them."""
+        self._check_automatic_schedulers()
+        assigned, saved = self._take_changes(), self._loaded_encoding
+        change_count = len(assigned) + (self.format_schedule() != self._live_schedule)
+        for index, key, _ in assigned:
             if key == "initial_lr":
-                _set_base_lr(self._scheduler, index, self._optimizer.param_groups[index][key])
+                self.schedulers.set_base_lr(self._optimizers.param_groups[index])
+        self.schedulers.step_automatic()
+        proposal = [assigned, self._take_changes(), encode_value(self.schedulers.get_state())]
+        pack = self.proposals.pack_proposal
+        arrays = {PROPOSAL_KEY: pack(_SUBJECT, proposal, change_count, saved, self._proposal_bytes)}
+        for name, text in self.format_objects().items():
+            is_changed = text != self._live_objects[name]
+            arrays[f"{PROPOSAL_KEY}.{name}"] = pack(
+                f"state[{name!r}]",
+                text if is_changed else None,
+                is_changed,
+                saved,
+                OBJECT_PROPOSAL_BYTES,
+            )
+        if assigned or self.schedulers.members or self._objects:
+            self._load_encoding(saved)
+        return arrays
 
-    def _read_array(self) -> bytes:
-        length = int.from_bytes(self._array[:_LENGTH_BYTES].tobytes(), "little")
-        return self._array[_LENGTH_BYTES:][:length].tobytes()
+    def _write_changes(self, changes: _Changes) -> None:
+        groups = self._optimizers.param_groups
+        for index, key, value in changes:
+            groups[index][key] = decode_value(value)
+
+    def begin_update(self, update: Mapping[str, Any]) -> None:
+        """Make the loop's changes, which the optimizers read."""
+        self.load_state()
+        # An update may be repeated inside a step, which is then discarded.
+        live = (self.format_schedule(), self.format_objects())
+        if self._take_changes() or live != (self._live_schedule, self._live_objects):
+            self._load_encoding(self._loaded_encoding)
+        if ASSIGNMENTS_KEY in update:  # Logged by 0.3.0.
+            owners = (self._optimizers, self.schedulers.members)
+            scalars = unpack_assignments(list(read_scalars(*owners)), update[ASSIGNMENTS_KEY])
+            write_scalars(*owners, scalars)
+            for path in (path for path in scalars if path.key == "initial_lr"):
+                self.schedulers.set_base_lr(self._optimizers.param_groups[path.group_index])
+        if PROPOSAL_KEY not in update:
+            return
+        unpack, saved = self.proposals.unpack_proposal, self._loaded_encoding
+        assigned, self._final_changes, self._saved_schedule = unpack(
+            _SUBJECT, update[PROPOSAL_KEY], saved
+        )
+        self._write_changes(assigned)
+        for key in (key for key in update if key.startswith(f"{PROPOSAL_KEY}.")):
+            name = key.partition(".")[2]
+            if text := unpack(f"state[{name!r}]", update[key], saved):
+                self._saved_objects[name] = text
+        self._load_objects()
+
+    def store_object(self, name: str, state: object) -> None:
+        self._saved_objects[name] = format_value(state)
+
+    def finish_update(self, update: Mapping[str, Any]) -> None:
+        """Make the schedulers' changes, and keep those that step hooks have made to objects."""
+        live = self.format_objects().items()
+        self._saved_objects |= {n: text for n, text in live if text != self._live_objects[n]}
+        self._load_objects()
+        if PROPOSAL_KEY in update:
+            self.schedulers.load_state(decode_value(self._saved_schedule))
+            self._write_changes(self._final_changes)
+        else:  # An update that was logged before 0.4.0 replays through the scheduler.
+            self.schedulers.step_automatic()
+            self._saved_schedule = encode_value(self.schedulers.get_state())
 
     def store_state(self) -> None:
-        encoding = self._encode_state()
+        groups = encode_value(list(map(_get_options, self._optimizers.param_groups)))
+        entries = ["list", groups, self._saved_schedule]
+        if self._saved_objects or self.metrics:
+            entries += [
+                self.requires_grad_mask,
+                *map(encode_value, (self._saved_objects, self.metrics)),
+            ]
+        elif self.requires_grad_mask is not None:
+            entries.append(self.requires_grad_mask)
+        encoding = format_json(entries).encode()
         content = len(encoding).to_bytes(_LENGTH_BYTES, "little") + encoding
         if len(content) > len(self._array):
             raise ConfigurationError(
-                f"param_groups and the scheduler's state need {len(content)} bytes, "
+                f"param_groups, the schedulers and state= need {len(content)} bytes, "
                 f"more than the capacity of {len(self._array)}"
             )
         self._array[: len(content)] = np.frombuffer(content, np.uint8)
         self._array[len(content) :] = 0
-        self._loaded_encoding = self._live_encoding = encoding
-        self._record_scalars()
+        self._loaded_encoding = encoding
+        self._record_live_state()
 
     def load_state(self) -> None:
         """Load the array if a rollback or a heal has changed it."""
-        if (encoding := self._read_array()) == self._loaded_encoding:
-            return
-        groups, schedule, *masks = _decode_value(json.loads(encoding))
-        self.requires_grad_mask = masks[0] if masks else None
-        if (schedule is None) != (self._scheduler is None):
-            raise ConfigurationError(
-                f"the saved state has {'no' if schedule is None else 'a'} scheduler, "
-                f"but scheduler={self._scheduler!r}"
-            )
-        if self._scheduler is not None:
-            self._scheduler.load_state_dict(schedule)
-        for group, options in zip(self._optimizer.param_groups, groups, strict=True):
-            for key in group.keys() - options.keys() - set(_PARAMETER_KEYS):
-                if not callable(group[key]):
-                    del group[key]
-            group.update(options)
-        self._loaded_encoding, self._live_encoding = encoding, self._encode_state()
-        self._record_scalars()
+        length = int.from_bytes(self._array[:_LENGTH_BYTES].tobytes(), "little")
+        if (encoding := self._array[_LENGTH_BYTES:][:length].tobytes()) != self._loaded_encoding:
+            self._load_encoding(encoding)
 
-    def check_unmodified(self) -> None:
-        if self._encode_state() != self._live_encoding:
-            raise ConfigurationError(
-                "param_groups or the scheduler changed outside the update, which a heal cannot "
-                "replay; pass the scheduler to Replica and do not call scheduler.step(). A step "
-                "may assign only numbers that param_groups held when the Replica was created"
-            )
+    def _load_objects(self) -> None:
+        for name, value in self._objects.items():
+            state = parse_value(self._saved_objects.get(name, self._initial_objects[name]))
+            if isinstance(value, dict):
+                value.clear()
+                value.update(state)
+            else:
+                value.load_state_dict(state)
+        self._live_objects = self.format_objects()
+
+    def _load_encoding(self, encoding: bytes) -> None:
+        _, groups, self._saved_schedule, *optional = json.loads(encoding)
+        values: list[Any] = [*map(decode_value, optional), *(None, {}, {})[len(optional) :]]
+        self.requires_grad_mask, self._saved_objects, self.metrics = values
+        self.schedulers.load_state(decode_value(self._saved_schedule))
+        self._load_objects()
+        for group, options in zip(self._optimizers.param_groups, decode_value(groups), strict=True):
+            for key in _get_options(group).keys() - options.keys():
+                del group[key]
+            group.update(options)
+        self._loaded_encoding = encoding
+        self._record_live_state()

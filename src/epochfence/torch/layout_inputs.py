@@ -6,9 +6,9 @@ from itertools import groupby
 import msgspec
 import xxhash
 from torch import Tensor, nn
-from torch.optim import Optimizer
 
 from epochfence.protocol.inputs import LAYOUT_PREFIX
+from epochfence.torch.optimizers import OptimizerArgument, Optimizers
 from epochfence.torch.parameters import MODEL_PREFIX, unwrap_model
 from epochfence.torch.sharding import Sharding, describe_sharding
 
@@ -47,7 +47,7 @@ class ModelLayout:
         self._sharding_name = f"{LAYOUT_PREFIX}sharding.{self.digest}"
         self.parameter_groups_name = f"{LAYOUT_PREFIX}parameter_groups.{self.digest}"
 
-    def describe_inputs(self, optimizer: Optimizer | None) -> dict[str, str]:
+    def describe_inputs(self, optimizer: OptimizerArgument | None) -> dict[str, str]:
         shardings = list(map(describe_sharding, self._tensors.values()))
         distinct = list(dict.fromkeys(shardings))
         runs = [(distinct.index(sharding), len(list(run))) for sharding, run in groupby(shardings)]
@@ -56,9 +56,9 @@ class ModelLayout:
             inputs[self.parameter_groups_name] = self._describe_parameter_groups(optimizer)
         return inputs
 
-    def _describe_parameter_groups(self, optimizer: Optimizer) -> str:
+    def _describe_parameter_groups(self, optimizer: OptimizerArgument) -> str:
         descriptions = []
-        for group in optimizer.param_groups:
+        for group in Optimizers(optimizer).param_groups:
             ids = set(map(id, group["params"]))
             names = [name for name, tensor in self._tensors.items() if id(tensor) in ids]
             suffix = f" and {len(names) - 1} more ({_compute_digest(names)})" if names[1:] else ""

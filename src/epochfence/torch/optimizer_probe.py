@@ -33,10 +33,6 @@ class _CollectiveGuard(TorchDispatchMode):  # type: ignore[no-untyped-call]
 
 
 def validate_optimizer(optimizer: Optimizer) -> None:
-    if not isinstance(optimizer, Optimizer):
-        raise ConfigurationError(
-            f"optimizer is a {type(optimizer).__name__}, expected torch.optim.Optimizer"
-        )
     closure = inspect.signature(type(optimizer).step).parameters.get("closure")
     if closure is not None and closure.default is inspect.Parameter.empty:
         raise create_refusal(optimizer, "its step evaluates the model through a closure")

@@ -67,6 +67,7 @@ class OptimizerState:
         optimizer: Optimizer,
         parameters: dict[str, Tensor],
         sparse_names: Collection[str] = (),
+        optimizer_index: int = 0,
     ) -> None:
         """The optimizer gets sparse gradients for the parameters `sparse_names`."""
         self._optimizer = optimizer
@@ -107,8 +108,9 @@ class OptimizerState:
             self._slots.append((name, parameter, slots))
             # Moving existing state at once keeps one parameter's worth of it duplicated at most.
             self._move_tensors(name, parameter, slots)
-        self._kinds = self.arrays["optimizer_state_kinds"] = np.zeros(slot_count, np.uint8)
-        self._scalars = self.arrays["optimizer_state_scalars"] = np.zeros(slot_count)
+        suffix = f".{optimizer_index}" if optimizer_index else ""
+        self._kinds = self.arrays[f"optimizer_state_kinds{suffix}"] = np.zeros(slot_count, np.uint8)
+        self._scalars = self.arrays[f"optimizer_state_scalars{suffix}"] = np.zeros(slot_count)
         self._parameter_ids = list(map(id, parameters.values()))
         self._store_entries()
 

@@ -93,6 +93,6 @@ class ModelParameters:
         )
         raise ConfigurationError(
             f"parameter {name!r} was modified or reallocated outside the update, which a heal "
-            "cannot replay; modify it in place in optimizer.register_step_post_hook. A second "
-            "optimizer is not supported: the Replica's optimizer must own every trained parameter"
+            "cannot replay; modify it in place in optimizer.register_step_post_hook. Pass a "
+            "second optimizer to the Replica in a list"
         )

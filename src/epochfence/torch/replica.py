@@ -1,20 +1,20 @@
 """The core Replica, with a model, an optimizer and a scheduler as its state."""
 
 import threading
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from types import TracebackType
-from typing import TYPE_CHECKING, Any, Self, Unpack
+from typing import TYPE_CHECKING, Any, Self, SupportsFloat, Unpack
 
 import torch
 from torch import nn
-from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 from torch.optim.optimizer import register_optimizer_step_post_hook
 from torch.utils.data import IterableDataset
 
 from epochfence.errors import ConfigurationError
 from epochfence.healing.export.loaded import add_destinations
+from epochfence.member.metrics import Metrics
 from epochfence.member.replica import Replica as CoreReplica
 from epochfence.member.settings import SettingKeywords, load_settings
 from epochfence.protocol.steps import JobRollback, SavedStep, Step
@@ -26,6 +26,8 @@ from epochfence.torch.heap import disable_heap_trimming
 from epochfence.torch.layout_inputs import ModelLayout
 from epochfence.torch.loader import BatchLoader
 from epochfence.torch.loader_inputs import LoaderInputs
+from epochfence.torch.loss_scaling import OVERFLOW_KEY
+from epochfence.torch.optimizers import OptimizerArgument
 from epochfence.torch.parallelism import UnshardedReplicas, validate_parallelism
 from epochfence.torch.sampling import SampleOrder
 from epochfence.torch.streaming import GradientStream
@@ -44,14 +46,16 @@ class Replica:
     members. `on_saved` runs while the model equals the step that it is told of, and `on_rollback`
     before this member's first step after a rollback.
     `override_hyperparameters` lists keys of `param_groups` whose values replace the saved ones.
+    `state` names further small objects to save: dicts, or those with a `state_dict`.
     """
 
     def __init__(
         self,
         model: nn.Module,
-        optimizer: Optimizer,
-        scheduler: LRScheduler | None = None,
+        optimizer: OptimizerArgument,
+        scheduler: LRScheduler | Sequence[LRScheduler] | None = None,
         *,
+        state: Mapping[str, object] | None = None,
         max_grad_norm: float | None = None,
         seed: int = 0,
         override_hyperparameters: Iterable[str] = (),
@@ -66,35 +70,52 @@ class Replica:
                 raise ConfigurationError(f"{name} is a {type(callback).__name__}, not callable")
         self.settings = load_settings(**settings)
         group_size = self.settings.group_size
-        state = self._state = TrainingState(model, optimizer, scheduler, max_grad_norm, group_size)
+        training = self._state = TrainingState(
+            model,
+            optimizer,
+            scheduler,
+            max_grad_norm,
+            group_size,
+            objects=state,
+            group=self.settings.group,
+        )
+        optimizers = self._optimizers = training.optimizers.members
         validate_parallelism(model, group_size, max_grad_norm)
-        self._constructor_values = ConstructorValues(optimizer, scheduler, override_hyperparameters)
-        self._expected_values = state.describe_assignable(includes_flags=False)
+        self._constructor_values = ConstructorValues(
+            training.optimizers,
+            training.hyperparameters.schedulers.members,
+            override_hyperparameters,
+        )
+        self._expected_values = training.describe_assignable(includes_flags=False)
         """What must not change until the next step begins. Empty inside a step."""
-        self._optimizer, self._seed, self._on_saved = optimizer, seed, on_saved
+        self._submitted_index = self._step_index = 0
+        self._seed, self._on_saved = seed, on_saved
         self._on_rollback = on_rollback
-        exports = add_destinations([*model.modules()], [*state.arrays.values()])
+        exports = add_destinations([*model.modules()], [*training.arrays.values()])
         self._core = CoreReplica(
-            state.arrays,
-            state.apply_update,
-            update_only=state.update_only_names,
-            rounded_means=state.gradients.list_bfloat16_keys(),
-            compressible=[b.key for b in state.gradients.buckets if len(b.parameters) == 1],
+            training.arrays,
+            self._apply_update,
+            weighted=training.gradients.list_gradient_keys(),
+            update_only=training.update_only_names,
+            rounded_means=training.gradients.list_bfloat16_keys(),
+            compressible=[b.key for b in training.gradients.buckets if len(b.parameters) == 1],
             on_saved=self._announce_saved_step if on_saved else None,
             on_rollback=self._announce_rollback,
-            compute_summand=state.gradients.compute_squared_norm if max_grad_norm else None,
+            compute_summand=training.compute_summand
+            if max_grad_norm or training.loss_scaling
+            else None,
             environment={
-                **describe_torch_environment(optimizer),
+                **describe_torch_environment(optimizers),
                 "max_grad_norm": str(max_grad_norm),
                 **(environment or {}),
             },
             **settings,
         )
-        self._stream = GradientStream(self._core, model, state.gradients)
+        self._stream = GradientStream(self._core, model, training.gradients)
         layout = ModelLayout(model)
         self.declare_inputs = self._core.declare_inputs
         self.declare_inputs(seed=seed, **layout.describe_inputs(optimizer))
-        self.declare_inputs(**state.describe_inputs(self.settings.rank))
+        self.declare_inputs(**training.describe_inputs(self.settings.rank))
         self._loaders = LoaderInputs(self.declare_inputs, exports)
         partition = self._partition = find_data_partition(model, group_size, data_mesh)
         self._unsharded = UnshardedReplicas(model, is_data_parallel=partition.count > 1)
@@ -102,9 +123,10 @@ class Replica:
         is_batch_shared = partition.count < group_size
         self._seed_key = f"{partition.index}{layout.digest if is_batch_shared else ''}"
         self._contribution: dict[str, Array] | None = None
-        self._optimizer_guard = StepCallGuard(optimizer, lambda: state.is_updating)
+        self._optimizer_guard = StepCallGuard(optimizers, lambda: training.is_updating)
         self._resources = ExitStack()
-        self._resources.enter_context(optimizer.register_load_state_dict_pre_hook(_refuse_loading))
+        for member in optimizers:
+            self._resources.enter_context(member.register_load_state_dict_pre_hook(_refuse_loading))
         self.extend_deadline = self._core.extend_deadline
         self.predict_batch_indexes = self._core.predict_batch_indexes
         self.request_drain = self._core.request_drain
@@ -114,9 +136,10 @@ class Replica:
         self._core.__enter__()
         self._resources.enter_context(disable_heap_trimming())
         self._resources.callback(self._state.load_objects)
-        self._resources.enter_context(
-            self._optimizer.register_step_pre_hook(self._optimizer_guard.check_caller)
-        )
+        for optimizer in self._optimizers:
+            self._resources.enter_context(
+                optimizer.register_step_pre_hook(self._optimizer_guard.check_caller)
+            )
         self._resources.enter_context(
             register_optimizer_step_post_hook(self._optimizer_guard.check_optimizer)
         )
@@ -136,6 +159,21 @@ class Replica:
         """The norm before clipping in the last applied update. None without `max_grad_norm`."""
         return self._state.gradient_norm
 
+    @property
+    def metrics(self) -> dict[str, float]:
+        """The means in the last applied update. They are state, so a heal restores them."""
+        return dict(self._state.hyperparameters.metrics)
+
+    def _apply_update(self, arrays: object, update: Any, step_index: int) -> object:
+        proposals = self._state.hyperparameters.proposals
+        proposals.begin_update(is_contributed=step_index == self._submitted_index)
+        result = self._state.apply_update(arrays, update, step_index, self._core.update_metrics)
+        differences = (
+            f"{s} differs from group {g}'s, which is used" for s, g in proposals.overruled.items()
+        )
+        self._core.set_status_warning("; ".join(differences))
+        return result
+
     @contextmanager
     def _expose_state(self) -> Iterator[None]:
         """Let user code run the model on the state, with no effect on the step in progress."""
@@ -154,7 +192,13 @@ class Replica:
     def _announce_saved_step(self, saved: SavedStep) -> None:
         assert self._on_saved is not None
         with self._expose_state():
+            expected = self._state.hyperparameters.format_live_state()
             self._on_saved(saved)
+            if self._state.hyperparameters.format_live_state() != expected:
+                raise ConfigurationError(
+                    "on_saved changed param_groups, a scheduler or state=, which no update "
+                    "records; change it in the next step, which can read replica.metrics"
+                )
 
     @property
     def job_id(self) -> str | None:
@@ -196,7 +240,7 @@ class Replica:
         if step is not None:
             if not step.is_warmup:
                 self._constructor_values.assign_overrides(step.index)
-            self._loaders.current_batch_index = step.batch_index
+            self._loaders.current_batch_index, self._step_index = step.batch_index, step.index
             self._seed_step(step)
         return step
 
@@ -261,21 +305,30 @@ class Replica:
 
         return map(load_batch, self.iter_steps(steps))
 
-    def backward(self, loss: torch.Tensor) -> None:
+    def backward(self, loss: torch.Tensor, *, weight: SupportsFloat | None = None) -> None:
         """Run the step's last backward pass, and all-reduce each gradient once it is finished."""
+        if weight is not None:
+            self._core.set_gradient_weight(weight)
         self._stream.run_backward(loss)
 
-    def submit_gradients(self) -> None:
+    def submit_gradients(
+        self, *, metrics: Metrics | None = None, weight: SupportsFloat | None = None
+    ) -> None:
         """Contribute the parameters' gradients, and return once the next step can be computed.
 
+        `weight` is the gradient's share in the mean. With `backward`, pass it there.
         After a StepRefusedError, call this again or go on iterating.
         """
         self._optimizer_guard.check_hooks()
         if self._contribution is None:
             self._stream.check_unmodified()
             self._unsharded.check_gradients()
-            self._contribution = self._stream.select_remainder(self._state.collect_contribution())
-        self._core.submit_gradients(self._contribution)
+            contribution = self._state.collect_contribution()
+            if contribution.get(OVERFLOW_KEY):
+                self._stream.withdraw_parts()
+            self._contribution = self._stream.select_remainder(contribution)
+            self._submitted_index = self._step_index
+        self._core.submit_gradients(self._contribution, metrics=metrics, weight=weight)
         self._contribution = None
         self._state.load_objects()
         self._expected_values = self._state.describe_assignable(includes_flags=True)

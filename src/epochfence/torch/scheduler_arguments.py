@@ -14,9 +14,11 @@ _PROGRESS_ARGUMENTS = {"self", "optimizer", "schedulers", "last_epoch"}
 
 def list_schedulers(scheduler: object) -> list[Any]:
     """Return `scheduler` and those that it contains."""
+    if isinstance(scheduler, list):
+        return [descendant for member in scheduler for descendant in list_schedulers(member)]
     children = getattr(scheduler, "_schedulers", ())
     descendants = [descendant for child in children for descendant in list_schedulers(child)]
-    return [] if scheduler is None else [scheduler, *descendants]
+    return [scheduler, *descendants]
 
 
 @cache

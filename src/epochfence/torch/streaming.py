@@ -90,6 +90,11 @@ class GradientStream:
                 )
         self._final_gradients = {}
 
+    def withdraw_parts(self) -> None:
+        if self._checksums:
+            self._core.withdraw_partial_gradients()
+            self._checksums = {}
+
     def select_remainder(self, contribution: dict[str, Array]) -> dict[str, Array]:
         """Return the part of `contribution` that the core does not have."""
         sent, self._checksums = self._checksums, {}

@@ -1,37 +1,30 @@
-"""A model, its optimizer and its scheduler as the core's state and `apply_update`."""
+"""A model, its optimizers and its schedulers as the core's state and `apply_update`."""
 
 import math
 from collections.abc import Mapping
-from contextlib import nullcontext
 from typing import Any
 
 from torch import Tensor, nn
-from torch.optim import Optimizer
-from torch.optim.lr_scheduler import LRScheduler
 
 from epochfence.errors import ConfigurationError
 from epochfence.state.gradients import Gradients
 from epochfence.state.memory import Array
 from epochfence.state.sparse import ChangedRows
 from epochfence.state.update import GROUP_SUM_KEY
-from epochfence.torch.assignments import ASSIGNMENTS_KEY, read_scalars
+from epochfence.torch.assignments import read_scalars
 from epochfence.torch.buffers import ModelBuffers
 from epochfence.torch.determinism import (
     has_step_hooks,
-    is_thread_invariant,
-    isolate_update,
     keeps_gradients_unmodified,
-    use_exact_square_roots,
 )
 from epochfence.torch.extra_state import ExtraState, compute_value_digest
 from epochfence.torch.gradients import GradientBuckets
 from epochfence.torch.hyperparameters import Hyperparameters
-from epochfence.torch.optimizer_probe import validate_optimizer
-from epochfence.torch.optimizer_state import OptimizerState
-from epochfence.torch.parameters import MODEL_PREFIX, ModelParameters, unwrap_model
+from epochfence.torch.loss_scaling import OVERFLOW_KEY, OVERFLOW_SUMMAND, LossScaling
+from epochfence.torch.optimizer_step import OptimizerStep
+from epochfence.torch.optimizers import OptimizerArgument, Optimizers
+from epochfence.torch.parameters import ModelParameters, unwrap_model
 from epochfence.torch.requires_grad import REQUIRES_GRAD_KEY, RequiresGradFlags
-from epochfence.torch.sparse_support import SparseSupport
-from epochfence.torch.unsaved_state import UnsavedStateGuard
 
 CLIPPING_EPSILON = 1e-6
 """As in torch.nn.utils.clip_grad_norm_."""
@@ -41,41 +34,53 @@ class TrainingState:
     def __init__(
         self,
         model: nn.Module,
-        optimizer: Optimizer,
-        scheduler: LRScheduler | None = None,
+        optimizer: OptimizerArgument,
+        scheduler: object = None,
         max_grad_norm: float | None = None,
         group_size: int = 1,
+        *,
+        objects: Mapping[str, Any] | None = None,
+        group: int = 0,
     ) -> None:
         if max_grad_norm is not None and not max_grad_norm > 0:
             raise ConfigurationError(f"max_grad_norm={max_grad_norm} is not a positive number")
-        validate_optimizer(optimizer)
-        model = unwrap_model(model)
-        self._optimizer, self._scheduler, self._max_grad_norm = optimizer, scheduler, max_grad_norm
+        self.optimizers, objects = Optimizers(optimizer), {} if objects is None else objects
+        model, self._max_grad_norm = unwrap_model(model), max_grad_norm
         self.parameters = ModelParameters(model)
         self.buffers = ModelBuffers(model)
-        optimized = _find_optimized_parameters(self.parameters.named, optimizer)
-        self._optimized_ids = _list_parameter_ids(optimizer)
+        shares = self.optimizers.assign_parameters(self.parameters.named)
+        optimized: dict[str, Tensor] = {
+            n: p for n, p in self.parameters.named.items() if any(n in s for s in shares)
+        }
+        self._optimized_ids = self.optimizers.list_parameter_ids()
         trainable = {name: p for name, p in optimized.items() if p.requires_grad}
         self._frozen = {name: p for name, p in optimized.items() if not p.requires_grad}
-        sparse = self._sparse = SparseSupport(model, optimizer, trainable)
-        self.gradients = GradientBuckets(trainable, group_size, sparse.names, sparse.masked_names)
-        self._hyperparameters = Hyperparameters(optimizer, scheduler)
-        self._optimizer_state = OptimizerState(optimizer, trainable, sparse.list_sparse_inputs())
-        self._is_single_threaded = not is_thread_invariant(optimizer)
+        self.hyperparameters = Hyperparameters(self.optimizers, scheduler, objects, group)
+        self.loss_scaling = LossScaling.find_scaler(objects)
+        self._steps = [
+            OptimizerStep(model, member, shares[index], index)
+            for index, member in enumerate(self.optimizers.members)
+        ]
+        self.gradients = GradientBuckets(
+            trainable,
+            group_size,
+            frozenset(name for step in self._steps for name in step.sparse.names),
+            {name for step in self._steps for name in step.sparse.masked_names},
+        )
+        optimizer_arrays = {k: v for step in self._steps for k, v in step.state.arrays.items()}
         self.arrays: dict[str, Array] = {
             **self.parameters.arrays,
             **self.buffers.arrays,
-            **self._optimizer_state.arrays,
-            **self._hyperparameters.arrays,
+            **optimizer_arrays,
+            **self.hyperparameters.arrays,
         }
-        self.update_only_names = list(self._optimizer_state.arrays)
+        self.update_only_names = list(optimizer_arrays)
         self._optimized = optimized
         self._unowned: dict[str, Tensor] = {
             n: p for n, p in self.parameters.named.items() if n not in optimized
         }
         self._flags = RequiresGradFlags(trainable)
-        self._extra_state = ExtraState(model, optimizer, self._unowned | self._frozen)
-        self._unsaved_state = UnsavedStateGuard(model, optimizer)
+        self._extra_state = ExtraState(model, self.optimizers.members, self._unowned | self._frozen)
         self.is_updating = False
         self.gradient_norm: float | None = None
 
@@ -83,11 +88,12 @@ class TrainingState:
         """Bring everything that does not share memory with `arrays` up to date with them."""
         self.parameters.reshard_modules()
         self.buffers.load_buffers()
-        self._optimizer_state.load_state()
-        self._hyperparameters.load_state()
+        for step in self._steps:
+            step.state.load_state()
+        self.hyperparameters.load_state()
 
     def load_requires_grad(self) -> None:
-        self._flags.load_mask(self._hyperparameters.requires_grad_mask)
+        self._flags.load_mask(self.hyperparameters.requires_grad_mask)
 
     def clear_gradients(self) -> None:
         """Like `optimizer.zero_grad`, so that a second optimizer's step has a detectable effect."""
@@ -106,8 +112,12 @@ class TrainingState:
             **{f"buffer {name!r}": value for name, value in self.buffers.compute_digests().items()},
             **{
                 str(path): repr(value)
-                for path, value in read_scalars(self._optimizer, self._scheduler).items()
+                for path, value in read_scalars(
+                    self.optimizers, self.hyperparameters.schedulers.members
+                ).items()
             },
+            "the scheduler": self.hyperparameters.format_schedule(),
+            **{f"state[{n!r}]": text for n, text in self.hyperparameters.format_objects().items()},
             **({REQUIRES_GRAD_KEY: self._flags.read_flags()} if includes_flags else {}),
             **({"a parameter's grad": has_gradient} if includes_flags else {}),
         }
@@ -123,9 +133,10 @@ class TrainingState:
         self.parameters.reshard_modules()
         self.parameters.check_unmodified()
         self.buffers.check_names()
-        self._optimizer_state.check_unmodified()
+        for step in self._steps:
+            step.state.check_unmodified()
         self._extra_state.check_unmodified()
-        if _list_parameter_ids(self._optimizer) != self._optimized_ids:
+        if self.optimizers.list_parameter_ids() != self._optimized_ids:
             raise ConfigurationError(
                 "the optimizer's parameters changed after the Replica was created; to train a "
                 "parameter later, add it first, create the Replica and then freeze it"
@@ -135,11 +146,11 @@ class TrainingState:
         """Take the gradients from the parameters, and add the step's other changes."""
         self.check_unmodified()
         for name, parameter in self._unowned.items():
-            if parameter.grad is not None and has_step_hooks(self._optimizer):
+            if parameter.grad is not None and any(map(has_step_hooks, self.optimizers.members)):
                 raise ConfigurationError(
                     f"parameter {name!r} is not in the optimizer, so a step hook would see a "
                     "gradient that is not averaged; add it to the optimizer, or set "
-                    "requires_grad=False. A second optimizer is not supported"
+                    "requires_grad=False"
                 )
         for name, parameter in self._frozen.items():
             if parameter.grad is not None:
@@ -147,81 +158,86 @@ class TrainingState:
                     f"parameter {name!r} has a gradient, but had requires_grad=False when the "
                     "Replica was created; create the Replica first and freeze it afterwards"
                 )
-        for name in sorted(self._sparse.names):
-            self._sparse.check_gradient(name, self._optimized[name].grad)
-        contribution = self.gradients.collect_gradients() | self.buffers.collect_changes()
-        contribution[ASSIGNMENTS_KEY] = self._hyperparameters.collect_assignments()
+        for step in self._steps:
+            for name in sorted(step.sparse.names):
+                step.sparse.check_gradient(name, self._optimized[name].grad)
+        contribution: dict[str, Any] = self.hyperparameters.collect_proposals()
+        if self.loss_scaling:
+            contribution[OVERFLOW_KEY] = self.loss_scaling.discard_overflow(
+                self._optimized.values()
+            )
+        contribution |= self.gradients.collect_gradients() | self.buffers.collect_changes()
         contribution[REQUIRES_GRAD_KEY] = self._flags.pack_flags()
         self.clear_gradients()
         return contribution
 
-    def apply_update(self, _: object, update: Gradients, step_index: int) -> ChangedRows:
-        self._hyperparameters.revert_assignments()
-        self._hyperparameters.load_state()
-        self._optimizer_state.load_state()
-        self.buffers.apply_changes(update)
-        # An update logged by 0.2.0 has no assignments, and must replay to that version's checksum.
-        is_current_format = ASSIGNMENTS_KEY in update
-        if is_current_format:
-            self.buffers.load_buffers()
-            self._hyperparameters.apply_assignments(update[ASSIGNMENTS_KEY])
-            mask = self._hyperparameters.requires_grad_mask
-            self._flags.apply_changes(update[REQUIRES_GRAD_KEY], mask)
+    def compute_summand(self, update: Gradients) -> float:
+        """Safe on any thread."""
+        if update.get(OVERFLOW_KEY):
+            return OVERFLOW_SUMMAND
+        return self.gradients.compute_squared_norm(update) if self._max_grad_norm else 0.0
+
+    def _find_gradient_scale(self, update: Gradients) -> float | None:
+        """Return the factor that unscales and clips the mean, or None to skip the optimizers."""
         scale = 1.0
+        if (scaling := self.loss_scaling) and OVERFLOW_KEY in update:
+            has_overflow, scale = bool(update[GROUP_SUM_KEY] < 0), 1 / scaling.scaler.get_scale()
+            self.hyperparameters.store_object(
+                scaling.name, scaling.compute_next_state(has_overflow=has_overflow)
+            )
+            if has_overflow:
+                self.gradient_norm = self._max_grad_norm and math.inf
+                return None
         if self._max_grad_norm is not None:
-            self.gradient_norm = math.sqrt(update[GROUP_SUM_KEY])
-            scale = min(1.0, self._max_grad_norm / (self.gradient_norm + CLIPPING_EPSILON))
-        is_read_only = keeps_gradients_unmodified(self._optimizer)
-        inputs = self._sparse.list_sparse_inputs()
+            self.gradient_norm = math.sqrt(update[GROUP_SUM_KEY]) * scale
+            scale *= min(1.0, self._max_grad_norm / (self.gradient_norm + CLIPPING_EPSILON))
+        return scale
+
+    def _step_optimizers(self, update: Gradients, scale: float, step_index: int) -> ChangedRows:
+        members = self.optimizers.members
+        is_read_only = all(map(keeps_gradients_unmodified, members))
+        inputs = {name for step in self._steps for name in step.sparse.list_sparse_inputs()}
         rows = self.gradients.assign_gradients(update, scale, inputs, is_read_only=is_read_only)
-        changed_rows = self._predict_changes(rows)
+        if any(map(has_step_hooks, members)):  # A hook may write any optimizer's parameter.
+            rows = {}
+        changed = {k: v for step in self._steps for k, v in step.predict_changes(rows).items()}
         self.is_updating = True
         try:
-            with isolate_update(step_index, is_single_threaded=self._is_single_threaded):
-                with (
-                    use_exact_square_roots(self._optimizer) if is_current_format else nullcontext(),
-                    self._unsaved_state.check_step() if is_current_format else nullcontext(),
-                ):
-                    self._optimizer.step()
-                if self._scheduler is not None:
-                    self._scheduler.step()
+            for step in self._steps:
+                step.run_step(step_index, is_current_format=REQUIRES_GRAD_KEY in update)
         finally:
             self.is_updating = False
             self.clear_gradients()
+        return ChangedRows(changed)
+
+    def apply_update(
+        self,
+        _: object,
+        update: Gradients,
+        step_index: int,
+        metrics: Mapping[str, float] | None = None,
+    ) -> ChangedRows:
+        hyperparameters = self.hyperparameters
+        hyperparameters.begin_update(update)
+        for step in self._steps:
+            step.state.load_state()
+        self.buffers.apply_changes(update)
+        # An update logged by 0.2.0 has no flags, and must replay to that version's checksum.
+        if is_current_format := REQUIRES_GRAD_KEY in update:
+            self.buffers.load_buffers()
+            self._flags.apply_changes(update[REQUIRES_GRAD_KEY], hyperparameters.requires_grad_mask)
+        scale = self._find_gradient_scale(update)
+        changed_rows = (
+            ChangedRows({}) if scale is None else self._step_optimizers(update, scale, step_index)
+        )
+        hyperparameters.finish_update(update)
         if is_current_format:
             self._extra_state.check_unmodified()
             self.buffers.store_buffers()
-            self._hyperparameters.requires_grad_mask = self._flags.encode_mask()
-        self._optimizer_state.store_state()
-        self._hyperparameters.store_state()
+            hyperparameters.requires_grad_mask = self._flags.encode_mask()
+        for step in self._steps:
+            step.state.store_state()
+        hyperparameters.metrics = dict(metrics or {})
+        hyperparameters.store_state()
         self.parameters.record_versions()
         return changed_rows
-
-    def _predict_changes(self, rows: Mapping[str, Array]) -> ChangedRows:
-        """Return what the next step writes, given the `rows` of each parameter's gradient."""
-        changed: dict[str, Array] = {}
-        for name, indexes in rows.items() if rows and self._sparse.is_row_wise() else ():
-            state_names = self._optimizer_state.row_array_names[name]
-            # A step that creates the state writes an initial value to every row.
-            has_state = bool(self._optimizer.state.get(self._optimized[name]))
-            changed |= dict.fromkeys(
-                [MODEL_PREFIX + name, *(state_names if has_state else ())], indexes
-            )
-        return ChangedRows(changed)
-
-
-def _list_parameter_ids(optimizer: Optimizer) -> list[list[int]]:
-    return [list(map(id, group["params"])) for group in optimizer.param_groups]
-
-
-def _find_optimized_parameters(
-    named: Mapping[str, Tensor], optimizer: Optimizer
-) -> dict[str, Tensor]:
-    optimized_ids = {id(p) for group in optimizer.param_groups for p in group["params"]}
-    optimized = {name: p for name, p in named.items() if id(p) in optimized_ids}
-    if foreign_count := len(optimized_ids) - len(optimized):
-        raise ConfigurationError(
-            f"{foreign_count} parameters of the optimizer are not in the model; create the "
-            "optimizer after fully_shard, and put several modules into one torch.nn.ModuleList"
-        )
-    return optimized

@@ -187,18 +187,21 @@ def is_user_hook(hook: object) -> bool:
 
 
 class StepCallGuard:
-    """The adapter's own step hooks: only the update may step, and only the Replica's optimizer."""
+    """The adapter's step hooks: only the update may step, and only the Replica's optimizers."""
 
-    def __init__(self, optimizer: Optimizer, is_updating: Callable[[], bool]) -> None:
-        self._optimizer, self._is_updating = optimizer, is_updating
+    def __init__(self, optimizers: list[Optimizer], is_updating: Callable[[], bool]) -> None:
+        self._optimizers, self._is_updating = optimizers, is_updating
         self.loop_thread: threading.Thread | None = None
         """None outside the loop, and while user code evaluates a saved state."""
         self._hook_ids: list[int] | None = None
 
     def check_hooks(self) -> None:
         """Raise if the step hooks differ from those of the first call."""
-        optimizer = self._optimizer
-        hook_ids = [*optimizer._optimizer_step_pre_hooks, *optimizer._optimizer_step_post_hooks]
+        hook_ids = [
+            key
+            for optimizer in self._optimizers
+            for key in (*optimizer._optimizer_step_pre_hooks, *optimizer._optimizer_step_post_hooks)
+        ]
         if self._hook_ids not in (None, hook_ids):
             raise ConfigurationError(
                 "a step hook was registered or removed after the loop began, so a restarted member "
@@ -211,19 +214,23 @@ class StepCallGuard:
             raise RuntimeError("do not call optimizer.step(); submit_gradients() calls it")
 
     def check_optimizer(self, other: Optimizer, *_: object) -> None:
-        optimizer = self._optimizer
-        if other is optimizer or threading.current_thread() is not self.loop_thread:
+        if other in self._optimizers or threading.current_thread() is not self.loop_thread:
             return
-        owned_ids = {id(p) for group in optimizer.param_groups for p in group["params"]}
+        owners = {
+            id(p): each
+            for each in self._optimizers
+            for group in each.param_groups
+            for p in group["params"]
+        }
         is_wrapped = self._is_updating() and all(
-            id(p) in owned_ids
-            and (not other.state.get(p) or other.state[p] is optimizer.state.get(p))
+            id(p) in owners
+            and (not other.state.get(p) or other.state[p] is owners[id(p)].state.get(p))
             for group in other.param_groups
             for p in group["params"]
         )
         if not is_wrapped:
             raise ConfigurationError(
                 f"a second optimizer, {type(other).__name__}, stepped in the loop, but only the "
-                "Replica's optimizer has averaged gradients and saved state; it must own every "
-                "trained parameter and its state. Train a probe inside use_saved_state()"
+                "Replica's optimizers have averaged gradients and saved state; pass all of them "
+                "in a list. Train a probe inside use_saved_state()"
             )

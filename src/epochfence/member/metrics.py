@@ -1,0 +1,99 @@
+"""Metrics and gradient weights, which travel as reserved tensors of the update."""
+
+import math
+from collections.abc import Collection, Mapping
+from typing import Any, SupportsFloat
+
+import numpy as np
+
+from epochfence.errors import ConfigurationError
+from epochfence.state.encodings import scale_values
+from epochfence.state.gradients import Gradients
+from epochfence.state.memory import Array
+from epochfence.state.sparse import SparseGradient
+
+RESERVED_PREFIX = "epochfence."
+WEIGHT_KEY = f"{RESERVED_PREFIX}weight"
+METRIC_PREFIX = f"{RESERVED_PREFIX}metric."
+MAX_WEIGHT = 1e12
+_UNIT = 2.0**-600
+"""An exact factor, which keeps a metric from counting as the largest value of its gradient."""
+_MAX_FINITE_METRIC = 1e30
+
+Metrics = Mapping[str, SupportsFloat | None]
+
+
+def _convert_number(name: str, value: Any) -> float:
+    try:
+        if not isinstance(value, str | bytes):
+            return float(value.item() if hasattr(value, "item") else value)
+    except (TypeError, ValueError, RuntimeError, OverflowError):
+        pass
+    raise ConfigurationError(f"{name}={value!r} is not one real number")
+
+
+def validate_weight(weight: SupportsFloat) -> float:
+    if not 0 <= (value := _convert_number("weight", weight)) <= MAX_WEIGHT:
+        raise ConfigurationError(f"weight={value} is outside 0..{MAX_WEIGHT:g}")
+    return value
+
+
+def pack_metrics(metrics: Metrics, weight: float) -> dict[str, Array]:
+    """A value that is not finite is only counted, so that it does not reject the gradient."""
+    if not isinstance(metrics, Mapping) or not all(isinstance(name, str) for name in metrics):
+        raise ConfigurationError(f"metrics={metrics!r} is not a mapping from names to numbers")
+    arrays = {WEIGHT_KEY: np.array([weight * _UNIT])}
+    for name, metric in metrics.items():
+        row = arrays[METRIC_PREFIX + name] = np.zeros(7)
+        if metric is not None:
+            value = _convert_number(f"metrics[{name!r}]", metric)
+            signs = (not value < _MAX_FINITE_METRIC, not value > -_MAX_FINITE_METRIC)
+            value = 0.0 if any(signs) else value
+            counts = [sign and weight > 0 for sign in signs]
+            row[:] = 1, value, weight, weight * value, not value.is_integer(), *counts
+            row *= _UNIT
+    return arrays
+
+
+class StepMetrics:
+    """Those of one update."""
+
+    def __init__(self, gradients: dict[str, Any]) -> None:
+        """Removes the reserved tensors from `gradients`."""
+        self.mean_weight = 1.0
+        self.means: dict[str, float] = {}
+        self._totals: dict[str, tuple[float, bool]] = {}
+        if WEIGHT_KEY not in gradients:
+            return
+        self.mean_weight = float(gradients.pop(WEIGHT_KEY)[0]) / _UNIT
+        for key in [key for key in gradients if key.startswith(METRIC_PREFIX)]:
+            row = (gradients.pop(key) / _UNIT).tolist()
+            count, total, weight, weighted_total, is_fraction, is_high, is_low = row
+            if count:
+                excess = (math.inf if is_high else 0.0) - (math.inf if is_low else 0.0)
+                name = key.removeprefix(METRIC_PREFIX)
+                self.means[name] = (weighted_total / weight if weight else total / count) + excess
+                self._totals[name] = (total + excess, not (is_fraction or excess))
+
+    def compute_sums(self, contributor_count: int) -> dict[str, float]:
+        """A sum of integers is exact."""
+        return {
+            name: float(round(mean * contributor_count) if is_integer else mean * contributor_count)
+            for name, (mean, is_integer) in self._totals.items()
+        }
+
+
+def scale_gradients(
+    gradients: Gradients, factor: float, names: Collection[str] | None
+) -> dict[str, Any]:
+    """Multiply the gradients in `names`, or all. float16 becomes float32, which cannot overflow."""
+    scaled: dict[str, Any] = dict(gradients)
+    for name, gradient in scaled.items():
+        if name.startswith(RESERVED_PREFIX) or (names is not None and name not in names):
+            continue
+        if isinstance(gradient, SparseGradient):
+            values = scale_values(np.asarray(gradient.values), factor)
+            scaled[name] = SparseGradient(gradient.indexes, values, gradient.shape)
+        else:
+            scaled[name] = scale_values(np.asarray(gradient), factor)
+    return scaled
