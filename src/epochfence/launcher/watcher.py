@@ -10,7 +10,7 @@ from contextlib import closing, suppress
 
 from epochfence.errors import RefusedError
 from epochfence.launcher.locator import ServiceLocator
-from epochfence.protocol.records import Address, parse_address
+from epochfence.protocol.records import Address, get_lineage_id, parse_address
 from epochfence.protocol.service_messages import FromService, ToService
 from epochfence.protocol.status import GroupState, LauncherStatus, Subscribe, get_refresh_seconds
 from epochfence.transport.connection import Connection, request_answer
@@ -55,6 +55,12 @@ class StatusWatcher:
         """A program may iterate again after its final step, so a group must also have left."""
         status = self.status
         return status is not None and status.is_finished and "finished" in status.all_states
+
+    def is_surplus(self, group: int) -> bool:
+        """Return whether `group` is outside the recorded and the requested configuration."""
+        return (
+            self.status is not None and self.status.has_epoch and group >= self.status.group_limit
+        )
 
     def get_all_states(self) -> frozenset[GroupState]:
         return self.status.all_states if self.status else frozenset()
@@ -113,7 +119,8 @@ class StatusWatcher:
                     "standbys of the quorum service: %s", ", ".join(answer.standbys) or "none"
                 )
             self.status, self.requested_at = answer, requested_at
-            self.credentials.learn_job_id(answer.job_id if answer.has_epoch else None)
+            if answer.job_id and answer.has_epoch:
+                self.credentials.learn_job_id(get_lineage_id(answer.job_id))
             self.was_unfinished |= not self.is_job_finished
 
     async def wait_for_status(self) -> LauncherStatus:

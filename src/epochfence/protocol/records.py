@@ -3,6 +3,7 @@
 A checksum is the hex XXH3-128 of a manifest. A `Checksums` tuple has one entry per rank.
 """
 
+import re
 from collections.abc import Iterable
 from typing import Literal
 
@@ -90,6 +91,11 @@ class Fork(Record, frozen=True):
 
 def format_job_id(job_id: str, fork_epoch: int) -> str:
     return f"{job_id}-r{fork_epoch}" if fork_epoch else job_id
+
+
+def get_lineage_id(full_id: str) -> str:
+    """Return the id that a job shares with its rollbacks."""
+    return re.sub(r"-r[0-9]+$", "", full_id)
 
 
 class JobRecord(Record, frozen=True):

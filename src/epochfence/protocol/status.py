@@ -113,6 +113,10 @@ class Status(Message, frozen=True, omit_defaults=False):
     """The half-open ranges that rollbacks have left out."""
     operation: str | None = None
     """The running resize or rollback, and what it waits for."""
+    group_limit: int = 0
+    """`group_count`, or the higher count of a requested resize."""
+    waiting_group_limit: int = 0
+    """The groups below this index may connect, and wait for a resize that adds them."""
     suggestions: tuple[str, ...] = ()
     """Settings that would make the job faster."""
     refusals: tuple[RefusalStatus, ...] = ()
@@ -130,7 +134,7 @@ class LauncherStatus(Message, frozen=True, rename={
     "group_count": "n", "group_size": "z", "min_replicas": "m", "all_states": "a",
     "group_states": "g", "heal_progress": "h", "standbys": "b", "drained_groups": "d",
     "has_run_ended": "o",
-    "exporting_group": "x",
+    "exporting_group": "x", "group_limit": "l", "waiting_group_limit": "w",
 }):  # fmt: skip
     """The part of a Status that concerns one launcher. Thousands get it, so its keys are short."""
 
@@ -149,6 +153,8 @@ class LauncherStatus(Message, frozen=True, rename={
     drained_groups: tuple[int, ...] = ()
     has_run_ended: bool = False
     exporting_group: int | None = None
+    group_limit: int = 0
+    waiting_group_limit: int = 0
 
 
 def get_refresh_seconds(group_count: int) -> float:

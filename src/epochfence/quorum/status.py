@@ -250,6 +250,8 @@ def create_status(state: JobState) -> Status:
         retained_checkpoints=tuple(map(_create_checkpoint_status, state.restore_points.points)),
         parent_job_id=job.parent_id if job else None,
         skipped_batches=state.schedule.skipped if epoch else (),
+        group_limit=state.group_limit,
+        waiting_group_limit=state.waiting_group_limit,
         operation=_describe_operation(state),
         counters={counter.value: count for counter, count in state.counters.items()},
     )

@@ -42,6 +42,7 @@ class Subscriptions:
         self._progress = {transfer.group: transfer.progress for transfer in status.transfers}
         self._job_key = (
             *(status.job_id, status.epoch > 0, bool(status.saved_step), status.standbys),
+            *(status.group_count, status.group_limit, status.min_replicas),
             *(status.is_finished, "finished" in self._all_states, status.stall_kind == "standby"),
         )
 
@@ -75,6 +76,8 @@ class Subscriptions:
             status.standbys,
             tuple(g for g in states if g in self._drained),
             has_run_ended=status.has_run_ended,
+            group_limit=status.group_limit,
+            waiting_group_limit=status.waiting_group_limit,
             exporting_group=status.exporting_group,
         )
 
