@@ -175,6 +175,25 @@ def test_flipped_bit_in_an_overwritten_copy_reaches_no_saved_step(create_job, fl
     job.check_saved_steps()
 
 
+class PendingCommitTrainer(HalfPrecisionTrainer):
+    """Group 1 has no `on_saved`, and submits while the other groups still apply an update."""
+
+    def create_replica(self):
+        return Trainer.create_replica(self, **({"on_saved": None} if self.group == 1 else {}))
+
+    def apply_update(self, state, gradients, step_index):
+        time.sleep(0 if self.group == 1 else 5 * self.compute_seconds)
+        super().apply_update(state, gradients, step_index)
+
+
+def test_verification_that_overlaps_a_commit_detects_a_flipped_bit(create_job):
+    job = create_job(PendingCommitTrainer, flipped_step=6)
+    job.start_all()
+    job.wait_for_success()
+    assert job.require_status().counters["checksum_mismatches"] == 1
+    job.check_saved_steps()
+
+
 @pytest.mark.parametrize("update_only", ["weights", ["momentum"], 3])
 def test_update_only_must_name_state_tensors(update_only):
     with pytest.raises(ConfigurationError, match="update_only"):

@@ -363,6 +363,8 @@ class Replica:
     def _finish_submission(self, command: Compute, gradients: Gradients) -> None:
         executor = self._executor
         compute_seconds = time.monotonic() - self._step_started_at
+        # `on_saved` runs during the wait, and a later verification must detect its writes.
+        verification = None if self._on_saved else executor.start_early_verification(command)
         try:
             # The one gradient buffer holds the previous step's gradient until that is saved.
             self._wait_for_outcome()
@@ -374,7 +376,7 @@ class Replica:
             raise
         self._refused_gradients = None
         if not executor.trainer.queue.is_discarded(command):
-            executor.submit_gradients(gradients, command, compute_seconds)
+            executor.submit_gradients(gradients, command, compute_seconds, verification)
         self._unsubmitted = None
 
     def _wait_for_outcome(self) -> None:

@@ -25,7 +25,7 @@ from epochfence.rank import effects as work
 from epochfence.rank.job_identity import JobIdentity
 from epochfence.rank.machine import RankMachine
 from epochfence.rank.runner import RankRunner
-from epochfence.rank.state_worker import Callbacks, State, StateWorker
+from epochfence.rank.state_worker import Callbacks, EarlyVerification, State, StateWorker
 from epochfence.rank.stripe_copier import StripeCopier
 from epochfence.rank.stripe_writer import StripeWriter
 from epochfence.rank.threads import RankThreads
@@ -240,16 +240,28 @@ class RankExecutor:
                 self.trainer.put_item(partial(self._raise_released, effect.reason))
                 self.released.set()
 
+    def start_early_verification(self, command: ranks.Compute) -> EarlyVerification | None:
+        """Overlap the verification with the previous step's commit, if that is still pending."""
+        if self.trainer.is_base_saved(command) or self.trainer.queue.is_discarded(command):
+            return None
+        return self._states.start_early_verification()
+
     def submit_gradients(
-        self, gradients: Gradients, command: ranks.Compute, seconds: float
+        self,
+        gradients: Gradients,
+        command: ranks.Compute,
+        seconds: float,
+        verification: EarlyVerification | None = None,
     ) -> None:
         """Copy `gradients`, which took `seconds` to compute, on the training thread."""
         self._states.guard.check_bindings()
-        verify_state = partial(self._states.verify_state, command.request_id)
-        self.threads.read_state(verify_state)
+        if verification is None:
+            self._states.verify_state(command.request_id)
         self._writer.record_computation(seconds)
         with self._report_layout_mismatch():
             self._updates.finish_gradients(gradients, command, seconds)
+        if verification is not None:
+            self._states.finish_early_verification(verification, command.request_id)
 
     def submit_partial_gradients(self, gradients: Gradients, command: ranks.Compute) -> None:
         may_store = self.trainer.is_base_saved(command)

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, MutableMapping
+from concurrent.futures import Future
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -22,6 +23,8 @@ from epochfence.state.saved_copy import RowChanges
 from epochfence.state.sparse import ChangedRows
 
 State = MutableMapping[str, Array]
+MAX_VERIFICATION_AGE_SECONDS = 1.0
+"""After a longer wait for the commit, another verification costs little and may find a bit flip."""
 
 
 @dataclass(frozen=True)
@@ -32,6 +35,14 @@ class Callbacks:
     update_only: frozenset[str] = frozenset()
     describe_layout: Callable[[Gradients], Manifest] = describe_gradients
     on_rollback: Callable[[JobRollback], object] | None = None
+
+
+@dataclass(frozen=True)
+class EarlyVerification:
+    """Compares what a computation has read with the applied step, before that is saved."""
+
+    is_match: Future[bool]
+    start_time: float
 
 
 class StateWorker:
@@ -48,6 +59,8 @@ class StateWorker:
         self._state, self._shard, self._callbacks = state, shard, callbacks
         self._catalog, self._writer = catalog, writer
         self._threads, self._complete = threads, complete
+        self._applied_digests: dict[int, bytes] = {}
+        """Of the chunks that a computation can read, after the last update."""
         self.guard = StateGuard(state, shard, callbacks.update_only)
         self.initial_state = InitialState(state, shard)
 
@@ -64,7 +77,24 @@ class StateWorker:
             self._restore_state(task)
 
     def verify_state(self, request_id: int) -> None:
-        self._complete(work.VerificationEnded(request_id, *self.guard.verify_state()))
+        self._threads.read_state(
+            lambda: self._complete(work.VerificationEnded(request_id, *self.guard.verify_state()))
+        )
+
+    def start_early_verification(self) -> EarlyVerification | None:
+        if self.guard.has_last_verification_failed:
+            return None
+        expected = self._applied_digests
+        is_match = self._threads.run_in_pool(lambda: self._shard.hash_exposed_chunks() == expected)
+        return EarlyVerification(is_match, time.monotonic())
+
+    def finish_early_verification(self, verification: EarlyVerification, request_id: int) -> None:
+        """Runs on the training thread, once the applied step is saved."""
+        age_seconds = time.monotonic() - verification.start_time
+        if age_seconds <= MAX_VERIFICATION_AGE_SECONDS and verification.is_match.result():
+            self._complete(work.VerificationEnded(request_id, is_intact=True))
+        else:
+            self.verify_state(request_id)
 
     def call_apply_update(self, update: Update, link: UpdateLink) -> object:
         with self.guard.allow_writes():
@@ -80,7 +110,7 @@ class StateWorker:
         result = self.call_apply_update(held.update, link)
         apply_seconds = time.monotonic() - start_time
         # Hashed later, they could include a write of the loop that no replay repeats.
-        exposed_digests = self._shard.hash_exposed_chunks()
+        exposed_digests = self._applied_digests = self._shard.hash_exposed_chunks()
 
         def seal_and_store() -> None:
             if held.seal_update(link):

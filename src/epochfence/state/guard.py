@@ -56,7 +56,7 @@ class StateGuard:
         locked = (array for name, array in arrays.items() if name not in self._replaced)
         # A view becomes writable only after its base.
         self._locked = sorted(locked, key=lambda array: array.base is not None)
-        self._has_last_verification_failed = False
+        self.has_last_verification_failed = False
         self._tensor_digests: dict[str, str] | None = None
         """Of the state before the current computation, if the last one changed it."""
         self.set_write_access(False)
@@ -87,7 +87,7 @@ class StateGuard:
 
     def prepare_computation(self) -> None:
         """After a failed verification, record what identifies the tensor of a second one."""
-        if self._has_last_verification_failed:
+        if self.has_last_verification_failed:
             self._tensor_digests = self._shard.compute_tensor_digests()
 
     def verify_state(self) -> tuple[bool, StateModified | None]:
@@ -100,7 +100,7 @@ class StateGuard:
             return False, None
         expected, self._tensor_digests = self._tensor_digests, None
         suspects = self._shard.find_suspect_tensors()
-        self._has_last_verification_failed = bool(suspects)
+        self.has_last_verification_failed = bool(suspects)
         if suspects and expected:
             digests = self._shard.compute_tensor_digests()
             if names := [name for name in suspects if digests[name] != expected[name]]:
