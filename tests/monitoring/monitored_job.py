@@ -14,6 +14,7 @@ from jobs.support import TIMEOUT_SECONDS, iter_free_ports, wait_for_result
 from prometheus_client.parser import text_string_to_metric_families
 
 EPOCHFENCE = [sys.executable, "-c", "from epochfence.cli import main; main()"]
+MEMBER_COMMAND = [sys.executable, Path(__file__).with_name("monitored_member.py")]
 MARKUP_NAME = "<img src=x onerror=alert(1)>[/bold][red]\x1b[2J"
 
 
@@ -46,6 +47,14 @@ def parse_metrics(body):
         for family in text_string_to_metric_families(body.decode())
         for sample in family.samples
     }
+
+
+def run_command(job, *arguments):
+    """Run an operator's command against a `jobs.job.Job`."""
+    quorum = ",".join(map(str, job.addresses))
+    variables = {"EPOCHFENCE_QUORUM": quorum, "EPOCHFENCE_TOKEN": job.token, "COLUMNS": "500"}
+    command = [*EPOCHFENCE, *arguments]
+    return subprocess.run(command, env=os.environ | variables, capture_output=True, text=True)
 
 
 class MonitoredJob:
@@ -82,10 +91,9 @@ class MonitoredJob:
         return process
 
     def start_member(self, group, tensor_name="weights", increment=1, **environment):
-        program = Path(__file__).with_name("monitored_member.py")
         return self.start_process(
             f"group-{group}",
-            [sys.executable, program, tensor_name, str(increment)],
+            [*MEMBER_COMMAND, tensor_name, str(increment)],
             EPOCHFENCE_QUORUM=self.quorum,
             EPOCHFENCE_GROUP=str(group),
             EPOCHFENCE_DATA_DIR=str(self.directory / "members"),
@@ -101,7 +109,7 @@ class MonitoredJob:
 
     def run_status(self, *options):
         command = [*EPOCHFENCE, "status", "--quorum", self.quorum, *options]
-        environment = self.environment | {"COLUMNS": "200"}
+        environment = self.environment | {"COLUMNS": "500"}
         return subprocess.run(command, env=environment, capture_output=True, text=True)
 
     def fetch_json(self, path):

@@ -3,6 +3,7 @@
 import os
 import sys
 import time
+from pathlib import Path
 
 import numpy as np
 
@@ -20,5 +21,7 @@ def apply_update(state, gradients, step_index):
 initial_state = {tensor_name: np.random.default_rng().random(1 << 20, np.float32)}
 with Replica(initial_state, apply_update) as replica:
     for _ in replica.iter_steps(10_000):
+        if (flag_path := os.environ.get("FINISH_FLAG_PATH")) and Path(flag_path).exists():
+            break
         time.sleep(0.05)
         replica.submit_gradients({"gradient": np.ones(4, np.float32)})

@@ -4,8 +4,9 @@ from pathlib import Path
 
 from monitoring.monitored_job import parse_metrics, send_request, wait_until
 
+from epochfence.monitoring.advice import GROUP_STATE_TEXTS, STALL_ADVICE, STALL_TITLES
 from epochfence.monitoring.metrics import COUNTER_DESCRIPTIONS, encode_metrics
-from epochfence.monitoring.summary import GROUP_STATES, STALL_ADVICE, STALL_KINDS, create_summary
+from epochfence.monitoring.summary import GROUP_STATES, STALL_KINDS, create_summary
 from epochfence.protocol.status import Status
 from epochfence.quorum.state import Counter
 
@@ -35,7 +36,8 @@ def test_every_metric_field_and_state_is_documented(create_initial_status):
 def test_every_stall_kind_has_advice():
     manual = (DOCS_DIRECTORY / "stalls.md").read_text()
     assert [kind for kind in STALL_KINDS if f"### `{kind}`" not in manual] == []
-    assert STALL_ADVICE.keys() == set(STALL_KINDS)
+    assert STALL_ADVICE.keys() == STALL_TITLES.keys() == set(STALL_KINDS)
+    assert GROUP_STATE_TEXTS.keys() == set(GROUP_STATES)
 
 
 def test_goodput_excludes_spares(job):

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from rich.console import Console
 
 from epochfence.cli.errors import ExitCode
-from epochfence.monitoring.summary import STALL_ADVICE
+from epochfence.monitoring.advice import STALL_ADVICE
 from epochfence.monitoring.terminal import render_status
 from epochfence.protocol.records import HealProgress
 from epochfence.protocol.status import Status, TransferStatus

@@ -119,7 +119,9 @@ class _RequestHandler:
             response = _create_text_response(
                 401, "send the job's token as a Bearer token, or as the password of any user name"
             )
-            response.headers["WWW-Authenticate"] = 'Basic realm="epochfence", charset="UTF-8"'
+            # A browser holds a poll with a Basic challenge for its prompt, until it times out.
+            scheme = "Bearer" if request.path == "/api/dashboard" else "Basic"
+            response.headers["WWW-Authenticate"] = f'{scheme} realm="epochfence", charset="UTF-8"'
             return response
         if get_document := SAMPLE_ROUTES.get(request.path):
             if self._sampler.sample is None:

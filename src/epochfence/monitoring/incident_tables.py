@@ -7,12 +7,11 @@ from rich.console import Console, Group, RenderableType
 from rich.table import Table
 from rich.text import Text
 
+from epochfence.monitoring.summary import describe_totals
 from epochfence.monitoring.text import escape_control_characters, format_duration
 from epochfence.protocol.incidents import (
     HostTotal,
     Incident,
-    IncidentKind,
-    IncidentTotal,
     rank_hosts,
     sum_incidents,
 )
@@ -41,15 +40,6 @@ def create_table(
 
 def format_time(time: datetime) -> str:
     return f"{time.astimezone():%Y-%m-%d %H:%M:%S}"
-
-
-def describe_totals(totals: dict[IncidentKind, IncidentTotal]) -> str:
-    counts = [
-        f"{total.count} {kind.replace('_', ' ')}{'s' * (total.count != 1)}".replace("rys", "ries")
-        for kind, total in totals.items()
-    ]
-    seconds = sum(total.seconds_lost for total in totals.values())
-    return f"{', '.join(counts)}; {format_duration(seconds)} lost" if counts else "no incidents"
 
 
 def create_incident_table(title: str, incidents: Sequence[Incident]) -> list[RenderableType]:

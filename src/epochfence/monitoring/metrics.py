@@ -1,17 +1,19 @@
 """Prometheus metrics. No label holds a group id or job text, so the series count is constant."""
 
 from collections.abc import Iterator
+from typing import get_args
 
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from epochfence.monitoring.summary import ACTIVE_STATES, STALL_KINDS, Summary
+from epochfence.protocol.incidents import IncidentKind, IncidentTotal
 from epochfence.protocol.status import Status
 
 COUNTER_DESCRIPTIONS = {
     "commits": "Saved steps.",
-    "contributed_batches": "Batches in saved steps. Its rate is the goodput.",
+    "contributed_batches": "Batches in saved steps. Its rate is the throughput.",
     "epochs": "Epochs started.",
     "aborted_attempts": "Attempts at a step that were aborted.",
     "removals": "Groups removed from an epoch after a failure.",
@@ -40,7 +42,8 @@ def _list_gauges(status: Status, summary: Summary) -> list[tuple[str, float | No
         ("consumed_batches", status.batch_count, "Batches in all saved steps of the job."),
         ("quarantined_batches", len(status.quarantined_batches), "Batches that are left out."),
         ("step_seconds", status.step_seconds, "Median of the recent intervals between commits."),
-        ("finished", status.is_finished, "1 once the final step is saved."),
+        ("finished", summary.phase == "finished", "1 once the final step is saved."),
+        ("goodput_ratio", status.incidents.goodput, "Share of the job's time that was not lost."),
         ("configured_groups", status.group_count, "The value of --groups."),
         ("min_replicas", status.min_replicas, "The value of --min-replicas."),
         ("group_size", status.group_size, "Members per group."),
@@ -77,6 +80,19 @@ def _list_gauges(status: Status, summary: Summary) -> list[tuple[str, float | No
     ]
 
 
+def _iter_incident_metrics(status: Status) -> Iterator[Metric]:
+    counts = CounterMetricFamily("epochfence_incidents", "Incidents of the job.", labels=["kind"])
+    seconds = CounterMetricFamily("epochfence_lost_seconds", "Time lost to them.", labels=["kind"])
+    for kind in get_args(IncidentKind):
+        total = status.incidents.totals.get(kind, IncidentTotal())
+        counts.add_metric([kind], total.count)
+        seconds.add_metric([kind], total.seconds_lost)
+    yield from (counts, seconds)
+    yield CounterMetricFamily(
+        "epochfence_training_seconds", "Time that was not lost.", status.incidents.training_seconds
+    )
+
+
 class _StatusCollector(Collector):
     def __init__(self, status: Status, summary: Summary) -> None:
         self._status, self._summary = status, summary
@@ -89,13 +105,14 @@ class _StatusCollector(Collector):
 
         stalled = GaugeMetricFamily("epochfence_stalled", "1 during a stall.", labels=["kind"])
         for kind in STALL_KINDS:
-            stalled.add_metric([kind], kind == status.stall_kind)
+            stalled.add_metric([kind], kind == status.stall_kind and bool(summary.advice))
         yield stalled
 
         groups = GaugeMetricFamily("epochfence_groups", "Groups by state.", labels=["state"])
         for state, count in summary.state_counts.items():
             groups.add_metric([state], count)
         yield groups
+        yield from _iter_incident_metrics(status)
 
         for name, count in status.counters.items():
             description = COUNTER_DESCRIPTIONS.get(name, name)

@@ -8,6 +8,7 @@ from functools import cached_property
 
 import msgspec
 
+from epochfence.monitoring.advice import GROUP_STATE_TEXTS
 from epochfence.monitoring.metrics import encode_metrics
 from epochfence.monitoring.series import ProgressSeries
 from epochfence.monitoring.summary import Summary, create_summary, select_transfers
@@ -35,7 +36,10 @@ class Sample:
 
     def __init__(self, status: Status, series: ProgressSeries) -> None:
         self._status, self._series = status, series
-        self.is_final = status.is_finished or status.has_run_ended
+
+    @property
+    def is_final(self) -> bool:
+        return self._summary.phase in ("finished", "stopped")
 
     @cached_property
     def _summary(self) -> Summary:
@@ -53,6 +57,7 @@ class Sample:
             "status": msgspec.structs.replace(self._status, transfers=transfers),
             "transfer_count": len(self._status.transfers),
             "summary": self._summary,
+            "state_texts": GROUP_STATE_TEXTS,
             "points": self._series.get_points(),
             "stalls": list(self._series.stalls),
         }

@@ -1,15 +1,23 @@
-"""The status as a Rich renderable. Job text enters only through `_create_text`, never as markup."""
+"""The status as a Rich renderable. Job text enters only through `create_text`, never as markup."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
+from datetime import datetime
 
 from rich.console import Console, Group, RenderableType
 from rich.live import Live
 from rich.panel import Panel
-from rich.table import Table
 from rich.text import Text
 
+from epochfence.monitoring.advice import GROUP_STATE_TEXTS
+from epochfence.monitoring.incident_tables import (
+    create_host_table,
+    create_incident_table,
+    create_table,
+    create_text,
+    format_time,
+)
 from epochfence.monitoring.summary import JobPhase, Summary, create_summary, select_transfers
-from epochfence.monitoring.text import escape_control_characters, format_bytes, format_duration
+from epochfence.monitoring.text import format_bytes, format_duration
 from epochfence.protocol.status import GroupState, Status, TransferStatus
 
 MAX_TABLE_ROWS = 5
@@ -19,6 +27,7 @@ CELLS_PER_ROW = 64
 MAX_LISTED_SOURCES = 4
 PHASE_STYLES: dict[JobPhase, str] = {
     "training": "green", "starting": "cyan", "stalled": "red", "finished": "blue",
+    "rolling back": "cyan", "standby": "yellow", "stopped": "blue",
 }  # fmt: skip
 # In order of priority, since a cell that covers several groups shows the first of their states.
 GROUP_SYMBOLS: dict[GroupState, tuple[str, str]] = {
@@ -40,49 +49,34 @@ GROUP_SYMBOLS: dict[GroupState, tuple[str, str]] = {
 }
 
 
-def _create_text(text: object, style: str = "") -> Text:
-    return Text(escape_control_characters(str(text)), style)
-
-
-def _create_table(
-    title: str, headers: Sequence[str], rows: Sequence[Iterable[object]], total_count: int = 0
-) -> list[RenderableType]:
-    if not rows:
-        return []
-    table = Table(box=None, pad_edge=False, header_style="dim")
-    for header in headers:
-        table.add_column(header, overflow="fold")
-    for row in rows[:MAX_TABLE_ROWS]:
-        table.add_row(*map(_create_text, row))
-    total_count = max(total_count, len(rows))
-    suffix = f" ({MAX_TABLE_ROWS} of {total_count})" if total_count > MAX_TABLE_ROWS else ""
-    return [Text(f"\n{title}{suffix}", "bold"), table]
-
-
 def _render_header(status: Status, summary: Summary) -> list[RenderableType]:
     saved_step = "none" if status.saved_step is None else status.saved_step
     headline = Text.assemble(
         (summary.phase.upper(), f"bold {PHASE_STYLES[summary.phase]}"),
         f"  saved step {saved_step}  epoch {status.epoch}  term {status.term}  ",
-        _create_text(f"job {status.job_id or 'not started'}", "dim"),
+        create_text(f"job {status.job_id or 'not started'}", "dim"),
     )
     lines: list[RenderableType] = [
         headline,
+        Text(f"{summary.headline}.", "bold"),
         Text(
             f"{summary.active_group_count} of {status.group_count} groups active "
             f"(minimum {status.min_replicas}), {status.batch_count} batches saved"
         ),
     ]
-    lines += [Text(f"Suggestion: {suggestion}", "yellow") for suggestion in status.suggestions]
-    if count := len(status.quarantined_batches):
-        lines.append(Text(f"{count} batches quarantined; see `epochfence batches`", "yellow"))
     if status.saved_step_age_seconds is not None:
         age = format_duration(status.saved_step_age_seconds)
         lines.append(Text(f"step time {format_duration(status.step_seconds)}, saved {age} ago"))
-    if status.stall_reason:
-        body = Group(_create_text(status.stall_reason, "bold"), _create_text(summary.advice or ""))
-        title = f"Stalled: {status.stall_kind}"
-        lines.append(Panel(body, title=title, title_align="left", border_style="red"))
+    if summary.advice:
+        body = Group(
+            create_text(status.stall_reason, "bold"), Text(f"What to do: {summary.advice}")
+        )
+        lines.append(Panel(body, border_style=PHASE_STYLES[summary.phase]))
+    lines += [create_text(f"Warning: {warning}", "yellow") for warning in summary.warnings]
+    lines += map(create_text, summary.notes)
+    goodput = status.incidents.goodput
+    suffix = "" if goodput is None else f" Goodput of the whole job: {goodput:.1%}."
+    lines.append(Text(f"Last 24 h: {summary.last_day}.{suffix}"))
     return lines
 
 
@@ -136,18 +130,33 @@ def render_status(status: Status) -> RenderableType:
     return Group(
         *_render_header(status, summary),
         *_render_groups(status, summary),
-        *_create_table(
+        *create_table(
             "Transfers",
             ("group", "snapshot", "sources", "rate", "ETA", "progress"),
             [_describe_transfer(transfer) for transfer in select_transfers(status, MAX_TABLE_ROWS)],
             len(status.transfers),
         ),
-        *_create_table(
+        *create_table(
             "Groups that are not training",
-            ("group", "state", "host", "last removal"),
-            [(g.group, g.state, g.host or "-", g.detail or "-") for g in inactive],
+            ("group", "state", "host", "meaning", "last cause"),
+            [
+                (g.group, g.state, g.host or None, GROUP_STATE_TEXTS[g.state], g.detail or None)
+                for g in inactive[:MAX_TABLE_ROWS]
+            ],
+            len(inactive),
         ),
-        *_create_table(
+        *create_incident_table("Latest incidents", status.incidents.recent[-MAX_TABLE_ROWS:]),
+        *create_host_table(status.incidents.hosts),
+        *create_table(
+            "Checkpoints for a rollback",
+            ("step", "time"),
+            [
+                (checkpoint.step, format_time(datetime.fromisoformat(checkpoint.time)))
+                for checkpoint in status.retained_checkpoints[-MAX_TABLE_ROWS:]
+            ],
+            len(status.retained_checkpoints),
+        ),
+        *create_table(
             "Epochs",
             ("epoch", "age", "step", "groups", "cause"),
             [
@@ -155,7 +164,7 @@ def render_status(status: Status) -> RenderableType:
                 for e in status.recent_epochs[::-1][:MAX_TABLE_ROWS]
             ],
         ),
-        *_create_table(
+        *create_table(
             f"Slowest members (median {format_duration(summary.median_compute_seconds)})",
             ("group", "rank", "compute", "disk sync", "leader host"),
             [
@@ -174,8 +183,10 @@ def render_status(status: Status) -> RenderableType:
 
 def render_unreachable(reason: str, last_status: Status | None) -> RenderableType:
     """Render a failed status request, with the last known position of the job."""
+    if last_status and create_summary(last_status).phase in ("finished", "stopped"):
+        return Group(render_status(last_status), Text("\nThe service has exited.", "dim"))
     lines = [
-        _create_text(reason, "bold"),
+        create_text(reason, "bold"),
         Text("No step is saved while the members cannot reach the service. Retrying."),
     ]
     if last_status is not None:

@@ -14,19 +14,38 @@ const SAMPLE_URL = new URL("api/dashboard", location.origin + location.pathname)
 const UNREACHABLE_ADVICE =
   "Check that `epochfence serve` runs and that this browser can reach it. While the service is " +
   "down, members wait and no saved step is lost. This page reconnects by itself.";
+// The service answers these requests, so they say nothing about the job.
+const HTTP_FAILURES = {
+  401: ["unauthorized", "This page needs the job's token",
+    "Reload the page, and enter the token as the password, with any user name."],
+  403: ["forbidden", "The service does not accept this host name",
+    "Open the page by localhost, an IP address or the host of --http."],
+};
+const ENDED_PHASES = ["finished", "stopped"];
 const main = document.querySelector("main");
 let lastResponseAt = null;
+let lastSummary = null;
 
-function renderPhase(phase, alert) {
-  const badge = document.getElementById("phase");
-  setText(badge, phase);
-  badge.dataset.state = phase;
+function renderList(id, texts) {
+  const list = document.getElementById(id);
+  while (list.children.length > texts.length) list.lastChild.remove();
+  texts.forEach((text, index) => {
+    setText(list.children[index] ?? list.appendChild(document.createElement("li")), text);
+  });
+}
+
+function renderOverview({ phase, headline, duration, reason, advice, warnings = [], notes = [] }) {
+  const overview = document.getElementById("overview");
+  const texts = {
+    phase, headline, "stall-duration": duration, "alert-reason": reason, "alert-advice": advice,
+  };
+  for (const [id, text] of Object.entries(texts)) setText(document.getElementById(id), text ?? "");
+  overview.hidden = false;
+  overview.dataset.state = document.getElementById("phase").dataset.state = phase;
   document.title = `${phase} · epochfence`;
-  document.getElementById("alert").hidden = !alert;
-  for (const [name, text] of Object.entries(alert ?? {})) {
-    setText(document.getElementById(`alert-${name}`), text);
-  }
-  main.classList.toggle("stale", phase === "unreachable");
+  document.getElementById("alert").hidden = !advice;
+  renderList("warnings", warnings);
+  renderList("notes", notes);
 }
 
 function renderFigure(id, value, note) {
@@ -38,9 +57,11 @@ function renderFigure(id, value, note) {
 function renderFigures(sample) {
   const { status, summary } = sample;
   const { counters, saved_step_age_seconds: age } = status;
-  const goodput = getRecentGoodput(sample);
+  const throughput = getRecentGoodput(sample);
+  const { goodput, totals } = status.incidents;
+  const lostSeconds = Object.values(totals).reduce((sum, total) => sum + total.seconds_lost, 0);
   const checkpoint = `checkpoint ${formatCount(status.checkpoint_step)}`;
-  const removals = formatQuantity(counters.removals, "removal");
+  const faults = formatQuantity(totals.fault?.count ?? 0, "fault");
   renderFigure(
     "saved-step",
     formatCount(status.saved_step),
@@ -48,7 +69,12 @@ function renderFigures(sample) {
   );
   renderFigure(
     "goodput",
-    goodput === null ? "–" : formatRate(goodput),
+    goodput === null ? "–" : `${(100 * goodput).toFixed(1)}%`,
+    `of the job's time · ${formatDuration(lostSeconds)} lost`,
+  );
+  renderFigure(
+    "throughput",
+    throughput === null ? "–" : formatRate(throughput),
     `batches/s · ${formatCount(status.batch_count)} in total` +
       (status.quarantined_batches.length
         ? ` · ${formatCount(status.quarantined_batches.length)} quarantined`
@@ -67,20 +93,18 @@ function renderFigures(sample) {
   renderFigure(
     "epoch",
     formatCount(status.epoch),
-    `${removals} · ${formatQuantity(counters.transfers_completed, "heal")}`,
+    `${faults} · ${formatQuantity(totals.heal?.count ?? 0, "heal")}`,
   );
 }
 
 function renderSample(sample) {
   const { status, summary, stalls } = sample;
-  let alert = null;
-  if (status.stall_reason !== null) {
-    const seconds = Math.floor(status.uptime_seconds - stalls.at(-1).started_at);
-    const title = `Stalled${seconds ? ` for ${formatDuration(seconds)}` : ""}: ${status.stall_kind}`;
-    alert = { title, reason: status.stall_reason, advice: summary.advice };
-  }
+  const seconds = summary.advice && Math.floor(status.uptime_seconds - stalls.at(-1).started_at);
+  const duration = seconds ? `for ${formatDuration(seconds)}` : "";
+  lastSummary = summary;
   main.hidden = false;
-  renderPhase(summary.phase, alert);
+  main.classList.remove("stale");
+  renderOverview({ ...summary, duration, reason: status.stall_reason });
   const members = formatQuantity(status.group_count * status.group_size, "member");
   const job = status.job_id ? `job ${status.job_id} · ${members}` : "no job yet";
   setText(document.getElementById("job"), `${job} · term ${status.term}`);
@@ -91,16 +115,29 @@ function renderSample(sample) {
 }
 
 function renderFailure(error) {
+  const httpFailure = HTTP_FAILURES[error.cause];
+  if (!httpFailure && ENDED_PHASES.includes(lastSummary?.phase)) {
+    renderOverview({ ...lastSummary, notes: ["The service has exited. This was its last status."] });
+    return;
+  }
+  main.classList.add("stale");
+  if (httpFailure) {
+    const [phase, headline, advice] = httpFailure;
+    const reason = `The service runs, but answers with ${error.message}.`;
+    renderOverview({ phase, headline, reason, advice });
+    return;
+  }
   const age = lastResponseAt && formatAge((performance.now() - lastResponseAt) / 1000);
   const note = age ? ` The data below arrived ${age}.` : "";
   const cause = error.name === "TimeoutError" ? "the request timed out" : error.message;
   const reason = `The quorum service does not answer (${cause}).${note}`;
-  renderPhase("unreachable", { title: "Service unreachable", reason, advice: UNREACHABLE_ADVICE });
+  const headline = "Service unreachable";
+  renderOverview({ phase: "unreachable", headline, reason, advice: UNREACHABLE_ADVICE });
 }
 
 async function fetchSample() {
   const response = await fetch(SAMPLE_URL, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  if (!response.ok) throw new Error(`HTTP status ${response.status}`);
+  if (!response.ok) throw new Error(`HTTP status ${response.status}`, { cause: response.status });
   const sample = await response.json();
   lastResponseAt = performance.now();
   return sample;

@@ -1,6 +1,10 @@
 // Number formats, and the only way in which text enters the page.
 
 const MAX_LISTED_RANGES = 3;
+const TIME_FORMAT = new Intl.DateTimeFormat("en-US", {
+  month: "short", day: "numeric", hour: "2-digit", minute: "2-digit", second: "2-digit",
+  hourCycle: "h23",
+});
 
 /** Set plain text. Unchanged text is left alone, so that a selection survives a refresh. */
 export function setText(element, text) {
@@ -30,6 +34,10 @@ export function formatDuration(seconds) {
 
 export function formatAge(seconds) {
   return seconds < 1 ? "just now" : `${formatDuration(Math.floor(seconds))} ago`;
+}
+
+export function formatTime(isoTime) {
+  return TIME_FORMAT.format(new Date(isoTime));
 }
 
 export function formatBytes(byteCount) {

@@ -1,19 +1,22 @@
-// The tables of transfers, inactive groups, epochs and slowest members.
+// The tables of transfers, inactive groups, incidents, hosts, checkpoints, epochs and slowest members.
 
 import {
   formatAge, formatBytes, formatCount, formatDuration, formatGroups, formatQuantity,
-  listGroupRanges, setText,
+  formatTime, listGroupRanges, setText,
 } from "./format.js";
+import { explainState } from "./groups.js";
 
 const MAX_INACTIVE_ROWS = 100;
 const EXPECTED_STATES = ["training", "spare", "finished"];
+const INCIDENT_STATES = { fault: "hung", stall: "silent", heal: "healing", refusal: "refused" };
 const SLOW_FACTOR = 1.5;
 
 /** A cell is a plain value, or {text, title, state, fraction, isProse}. */
-function renderCell(element, content) {
+function renderCell(element, content, label) {
   const cell = typeof content === "object" ? content : { text: content };
   const hasBar = cell.fraction !== undefined;
   setText(element, cell.text);
+  element.dataset.label = label;
   element.title = cell.title ?? "";
   element.className = hasBar ? "bar" : cell.isProse ? "prose" : "";
   if (hasBar) element.style.setProperty("--fraction", `${100 * cell.fraction}%`);
@@ -24,11 +27,14 @@ function renderCell(element, content) {
 function renderTable(sectionId, subtitle, rows) {
   const section = document.getElementById(sectionId);
   const body = section.querySelector("tbody");
+  const labels = [...section.querySelectorAll("th")].map((header) => header.textContent);
   setText(section.querySelector("small"), subtitle);
   while (body.rows.length > rows.length) body.deleteRow(-1);
   rows.forEach((cells, rowIndex) => {
     const row = body.rows[rowIndex] ?? body.insertRow();
-    cells.forEach((cell, index) => renderCell(row.cells[index] ?? row.insertCell(), cell));
+    cells.forEach((cell, index) => {
+      renderCell(row.cells[index] ?? row.insertCell(), cell, labels[index]);
+    });
   });
 }
 
@@ -61,7 +67,7 @@ function createTransferRow(transfer, savedStep) {
   ];
 }
 
-function renderInactiveGroups(status) {
+function renderInactiveGroups(status, stateTexts) {
   const groups = status.group_details.filter((group) => !EXPECTED_STATES.includes(group.state));
   // Healing groups come last, since the transfers list them too.
   groups.sort((a, b) => (a.state === "healing") - (b.state === "healing"));
@@ -69,10 +75,40 @@ function renderInactiveGroups(status) {
     group.group,
     { text: group.state, state: group.state },
     group.host || "–",
-    group.failure_count,
-    { text: group.detail || "–", isProse: true },
+    { text: explainState(group, stateTexts), isProse: true },
   ]);
   renderTable("inactive", describeRowCount(rows.length, groups.length), rows);
+}
+
+function renderIncidents({ recent, hosts }, lastDay) {
+  const rows = recent.toReversed().map((incident) => [
+    { text: formatTime(incident.time), title: incident.time },
+    { text: incident.kind.replace("_", " "), state: INCIDENT_STATES[incident.kind] },
+    incident.group ?? "–",
+    incident.rank ?? "–",
+    incident.host ?? "–",
+    formatDuration(incident.seconds_lost) + (incident.is_ongoing ? " so far" : ""),
+    { text: incident.cause, isProse: true },
+  ]);
+  const scope = rows.length ? ` · newest ${rows.length} shown; “epochfence incidents” lists all` : "";
+  renderTable("incidents", `last 24 h: ${lastDay}${scope}`, rows);
+  const hostRows = hosts.map((host) => [
+    host.host,
+    host.fault_count,
+    formatDuration(host.seconds_lost),
+    formatTime(host.last_time),
+    { text: host.last_cause, isProse: true },
+  ]);
+  renderTable("hosts", hosts.length ? "most faults first" : "none", hostRows);
+}
+
+function renderCheckpoints(checkpoints) {
+  const rows = checkpoints.toReversed().map((checkpoint) => [
+    checkpoint.step,
+    formatTime(checkpoint.time),
+    { text: checkpoint.batch_position, isProse: true },
+  ]);
+  renderTable("checkpoints", rows.length ? "newest first" : "none", rows);
 }
 
 function renderEpochs(status) {
@@ -100,10 +136,13 @@ function renderSlowestMembers({ slowest_groups: groups, median_compute_seconds: 
   renderTable("slowest", rows.length ? `last step; median ${formatDuration(median)}` : "none", rows);
 }
 
-export function renderTables({ status, summary, transfer_count: transferCount }) {
+export function renderTables(sample) {
+  const { status, summary, transfer_count: transferCount, state_texts: stateTexts } = sample;
   const transferRows = status.transfers.map((t) => createTransferRow(t, status.saved_step));
   renderTable("transfers", describeRowCount(transferRows.length, transferCount), transferRows);
-  renderInactiveGroups(status);
+  renderInactiveGroups(status, stateTexts);
+  renderIncidents(status.incidents, summary.last_day);
+  renderCheckpoints(status.retained_checkpoints);
   renderEpochs(status);
   renderSlowestMembers(summary);
 }

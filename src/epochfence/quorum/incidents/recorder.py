@@ -72,7 +72,10 @@ class IncidentRecorder:
 
     def extend_status(self, status: Status) -> Status:
         roster = self._history.roster
-        groups = (self._refusals.explain_absence(group, roster) for group in status.group_details)
+        groups = (
+            self._refusals.explain_absence(group, roster, status.has_run_ended)
+            for group in status.group_details
+        )
         return replace(
             status,
             group_details=tuple(groups),

@@ -57,7 +57,9 @@ class RefusalTable:
     def list_refusals(self) -> tuple[RefusalStatus, ...]:
         return (*self._by_group.values(), *self._others.values())[:MAX_LISTED_REFUSALS]
 
-    def explain_absence(self, group: GroupStatus, roster: GroupRoster) -> GroupStatus:
+    def explain_absence(
+        self, group: GroupStatus, roster: GroupRoster, has_run_ended: bool
+    ) -> GroupStatus:
         if group.state not in ("absent", "silent", "finished"):
             return group
         host = group.host or roster.hosts.get(group.group, "")
@@ -66,4 +68,4 @@ class RefusalTable:
             return replace(group, state="refused", host=refusal.host or host, detail=detail)
         if group.group in roster.drained_groups:
             return replace(group, state="drained", host=host, detail=DRAIN_CAUSE)
-        return replace(group, host=host)
+        return replace(group, state="finished" if has_run_ended else group.state, host=host)

@@ -1,0 +1,126 @@
+"""What each stall and group state means for an operator, and what to do about it."""
+
+from epochfence.protocol.status import STARTING_REASON, GroupState, StallKind
+
+_FORCE_WARNING = (
+    "Only if those disks are permanently lost, run `epochfence recover`, which changes nothing and "
+    "prints what --force would abandon. Forcing can discard saved steps."
+)
+STALL_TITLES: dict[StallKind, str] = {
+    "recovering": "The service waits for the groups' reports",
+    "below_minimum": "Too few groups are available",
+    "missing_data": "No running group has the data of a step",
+    "unconfirmed_epoch": "Too few groups have confirmed a membership change",
+    "checksum_mismatch": "The groups compute different states",
+    "non_finite_gradients": "The gradients are NaN or infinite",
+    "bad_batches": "Too many batches fail",
+    "standby": "Only a standby answers",
+    "no_storage": "Too few disks can be written",
+    "blocked": "The step waits for slow or hung groups",
+    "rolling_back": "A rollback is loading its checkpoint",
+}
+STALL_ADVICE: dict[StallKind, str] = {
+    "recovering": f"Start the named groups with their data directories. {_FORCE_WARNING}",
+    "below_minimum": (
+        "Restart, resume or reconnect the groups that the job waits for. Training continues by "
+        "itself once enough groups are healthy, and no saved step is lost."
+    ),
+    "missing_data": (
+        f"Start the absent groups with their data directories, and delete none. {_FORCE_WARNING}"
+    ),
+    "unconfirmed_epoch": (
+        "Check that the running groups' disks are writable, and start the named groups with their "
+        f"data directories. {_FORCE_WARNING}"
+    ),
+    "checksum_mismatch": (
+        "Make apply_update deterministic for the listed tensors, and use the same library "
+        "versions, thread counts and processor type in every group. Then restart the members."
+    ),
+    "non_finite_gradients": (
+        "The job retries with other batches. If the saved state has diverged or is not finite, a "
+        "restart does not help: choose a checkpoint from `epochfence rollback --list`, and run "
+        "`epochfence rollback --to-step STEP`. If the program or its input is at fault, fix it and "
+        "restart the members."
+    ),
+    "bad_batches": (
+        "`epochfence batches` lists them. Fix the program or the data, restart the members, then "
+        "run `epochfence batches --requeue-all`. If the saved state has diverged or is not finite, "
+        "see `epochfence rollback --list` instead."
+    ),
+    "standby": (
+        "It takes over by itself once enough groups ask it to and prove the job's history. Start "
+        "the groups that it waits for."
+    ),
+    "no_storage": (
+        "Free space in, or repair, the file system of the named group's data directory, but delete "
+        "nothing in that directory. The job retries every 2 s."
+    ),
+    "blocked": (
+        "These groups are alive, but have not finished the step. The service removes them after "
+        "--progress-timeout, or after at least 40 s if most groups hang (30 min in a first "
+        "computation). They then log their stacks, and `epochfence run` restarts them. To end the "
+        "wait sooner, restart their processes."
+    ),
+    "rolling_back": "Nothing. Training continues once enough groups have loaded the checkpoint.",
+}
+_REASON_ADVICE: dict[StallKind, dict[str, str]] = {
+    "recovering": {
+        "no group has reported": "Start the members, and check their service address and token.",
+        "a new job starts only": (
+            "Start the named groups. If you expected an existing job to resume, check the data "
+            "directories."
+        ),
+        "neither has a majority": "Restart the groups that have the wrong program or group size.",
+        "belong to job": (
+            "Start that job's other groups, or its service, with their data directories. A new "
+            "job needs new data directories."
+        ),
+        "to confirm their reports": "If this lasts, resume or reconnect the named groups.",
+    },
+    "below_minimum": {
+        STARTING_REASON: "Nothing. Training starts once these groups hold the saved state.",
+        "initial state of": "Start the named groups, or wait until they have entered their loops.",
+    },
+    "missing_data": {
+        "cannot be rebuilt": (
+            "Start the absent groups with their data directories, and delete none. If they are "
+            "permanently lost, start a new job from your last export."
+        ),
+    },
+    "checksum_mismatch": {
+        "only the reduced gradients differ": "Test the memory of the named groups' machines.",
+        "no group reproduces": (
+            "Restore the program that saved this step. Otherwise `epochfence recover` prints what "
+            "--force would abandon. Forcing can discard a saved step."
+        ),
+    },
+    "standby": {
+        "no group asks": (
+            "Either the groups use another service, whose status you should read, or they are down."
+        ),
+        "enough groups ask": "Nothing. It is taking over.",
+        "never creates one": "Start `epochfence serve` without --standby, or launcher 0.",
+    },
+}
+GROUP_STATE_TEXTS: dict[GroupState, str] = {
+    "training": "contributes to the steps",
+    "spare": "follows the steps, and replaces a contributor that fails",
+    "starting": "waits for its ranks, its data or the job's start",
+    "healing": "copies the saved state",
+    "ready": "holds the saved state, and waits for its admission",
+    "backoff": "waits after repeated failures, or cannot reach some groups",
+    "silent": "sends no heartbeat: it is frozen, unreachable or down",
+    "late": "was too slow for a step, and rejoins once it responds",
+    "hung": "makes no progress in the program's code",
+    "draining": "leaves on request at a step boundary",
+    "drained": "has left on request",
+    "finished": "has ended its loop",
+    "surplus": "is outside the configuration, and waits for a resize or its release",
+    "refused": "does not fit the job",
+    "absent": "is not connected",
+}
+
+
+def select_advice(kind: StallKind, reason: str) -> str:
+    specific = (text for part, text in _REASON_ADVICE.get(kind, {}).items() if part in reason)
+    return next(specific, STALL_ADVICE[kind])
