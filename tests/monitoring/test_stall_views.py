@@ -169,13 +169,15 @@ SCENARIOS = {
 
 
 @pytest.mark.parametrize("kind", STALL_KINDS)
-def test_stall_is_explained_and_its_advice_ends_it(create_job, page, tmp_path, kind):
+def test_stall_is_explained_and_its_advice_ends_it(page, tmp_path, request, kind):
     from playwright.sync_api import expect  # The members import this module too.
 
     address = f"127.0.0.1:{next(iter_free_ports())}"
 
     def create_monitored_job(**keywords) -> Job:
-        return create_job(FaultyTrainer, service_options={"http": address}, **keywords)
+        job = Job(tmp_path, FaultyTrainer, service_options={"http": address}, **keywords)
+        request.addfinalizer(job.close)
+        return job
 
     run_scenario, expected_advice = SCENARIOS[kind]
     for job in run_scenario(create_monitored_job):
@@ -191,3 +193,4 @@ def test_stall_is_explained_and_its_advice_ends_it(create_job, page, tmp_path, k
         assert page.evaluate("document.documentElement.scrollWidth") <= 360
     job.wait_until(lambda status: status.stall_kind is None and status.saved_step is not None)
     assert job.wait_for_more_steps().stall_kind is None
+    assert job.unexpected_exits == []

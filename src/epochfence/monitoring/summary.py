@@ -96,7 +96,8 @@ def _iter_warnings(status: Status, phase: JobPhase, active_count: int) -> Iterat
     if count := len(status.quarantined_batches):
         yield f"{count} batches quarantined; see `epochfence batches`."
     # With a single host, there is no other machine to compare it with.
-    if status.incidents.hosts and len({g.host for g in status.group_details if g.host}) > 1:
+    host_count = len({group.host for group in status.group_details if group.host})
+    if phase == "training" and status.incidents.hosts and host_count > 1:
         recent_hosts = {incident.host for incident in status.incidents.recent}
         worst, *others = status.incidents.hosts
         threshold = max(MIN_SUSPECT_FAULT_COUNT, 2 * others[0].fault_count if others else 0)

@@ -30,8 +30,7 @@ def handle_rejected_gradient(state: JobState, group: Group, message: GradientRej
     state.attempt.record_rejection(group.id, state.now)
     cause = f"had {'an outlying' if message.is_outlier else 'a non-finite'} gradient in step {step}"
     state.add_notice(f"{cause}, on batch {get_batch_index(state.schedule, step, group.id)}", group)
-    if state.attempt.stall is None:
-        state.add_incident("rejected_gradient", cause, group)
+    state.add_incident("rejected_gradient", cause, group)
     if not record_fault(state, group, "outlier" if message.is_outlier else "non_finite"):
         group.steps.set_rejection_count(group.steps.rejected_gradient_count + 1)
     members, settings = state.get_members(), state.settings

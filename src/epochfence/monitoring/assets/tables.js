@@ -80,7 +80,7 @@ function renderInactiveGroups(status, stateTexts) {
   renderTable("inactive", describeRowCount(rows.length, groups.length), rows);
 }
 
-function renderIncidents({ recent, hosts }, lastDay) {
+function renderIncidents({ recent, hosts, totals }, lastDay) {
   const rows = recent.toReversed().map((incident) => [
     { text: formatTime(incident.time), title: incident.time },
     { text: incident.kind.replace("_", " "), state: INCIDENT_STATES[incident.kind] },
@@ -90,7 +90,8 @@ function renderIncidents({ recent, hosts }, lastDay) {
     formatDuration(incident.seconds_lost) + (incident.is_ongoing ? " so far" : ""),
     { text: incident.cause, isProse: true },
   ]);
-  const scope = rows.length ? ` · newest ${rows.length} shown; “epochfence incidents” lists all` : "";
+  const count = Object.values(totals).reduce((sum, total) => sum + total.count, 0);
+  const scope = rows.length < count ? ` · newest ${rows.length}; see epochfence incidents` : "";
   renderTable("incidents", `last 24 h: ${lastDay}${scope}`, rows);
   const hostRows = hosts.map((host) => [
     host.host,

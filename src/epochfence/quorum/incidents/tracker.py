@@ -19,7 +19,7 @@ from epochfence.protocol.incidents import (
     TrainingClock,
     Version,
 )
-from epochfence.protocol.status import DRAIN_CAUSE, StallKind
+from epochfence.protocol.status import DRAIN_CAUSE, STARTING_REASON, StallKind
 from epochfence.quorum.effects import IncidentEvent
 from epochfence.quorum.incidents.history import IncidentHistory
 from epochfence.quorum.state import JobState
@@ -76,16 +76,20 @@ class IncidentTracker:
         self._follow_term(state)
         if not self.open_incidents:
             self._advance_mark(state, before=state.now)
+        if event.kind == "rejected_gradient" and any(
+            opened.entry.incident.kind == event.kind for opened in self.open_incidents
+        ):
+            return  # One bad step can have thousands, which would evict all other incidents.
         entry = self._create_entry(state, event, state.now + self._clock_offset)
         is_full = len(self.open_incidents) >= MAX_OPEN_INCIDENTS
         if not event.delays_step or self._mark is None or is_full:
             self._history.store_record(entry)
             return
-        if event.kind == "fault" and self._get_stall_kind() == "blocked":
+        stall = self._get_open_stall() if event.kind == "fault" else None
+        if stall and stall.stall_kind == "blocked":
             # The wait for a group that is then removed is the cost of that fault.
-            blocked = next(o for o in reversed(self.open_incidents) if o.stall_kind)
-            self.open_incidents.remove(blocked)
-            entry = replace(entry, incident_id=blocked.entry.incident_id)
+            self.open_incidents.remove(stall)
+            entry = replace(entry, incident_id=stall.entry.incident_id)
         self._open_incident(state, entry)
 
     def observe_state(self, state: JobState | None) -> None:
@@ -104,7 +108,7 @@ class IncidentTracker:
         if is_over:
             self._mark, self._event_at = None, state.now
             self._store_clock(state, None)
-        elif self._mark:
+        elif self._mark and len(self.open_incidents) <= MAX_OPEN_INCIDENTS:
             self._detect_stall(state, self._mark)
 
     def update_roster(self, state: JobState) -> None:
@@ -223,19 +227,26 @@ class IncidentTracker:
         if not is_ongoing:
             self.open_incidents, self._mark = [], shifted
 
-    def _get_stall_kind(self) -> StallKind | None:
-        return next((o.stall_kind for o in reversed(self.open_incidents) if o.stall_kind), None)
+    def _get_open_stall(self) -> _OpenIncident | None:
+        return next((opened for opened in reversed(self.open_incidents) if opened.stall_kind), None)
+
+    def _is_new_stall(self, kind: StallKind, reason: str) -> bool:
+        """A rollback has its own incident, and the groups' return belongs to the stall it ends."""
+        previous = self._get_open_stall()
+        if previous is None or kind == "rolling_back":
+            return kind != "rolling_back"
+        was_starting = previous.entry.incident.cause.startswith(STARTING_REASON)
+        is_starting = reason.startswith(STARTING_REASON)
+        return not is_starting and (was_starting or kind != previous.stall_kind)
 
     def _detect_stall(self, state: JobState, mark: StepMark) -> None:
         if state.now + self._clock_offset - mark.time < mark.step_seconds + MIN_STALL_SECONDS:
             return
         stall = find_stall(state)
-        if stall is None or stall[0] in ("rolling_back", self._get_stall_kind()):
+        if stall is None or not self._is_new_stall(*stall):
             return
         kind, reason = stall
         members = state.get_members()
-        if self._get_stall_kind() == "recovering" and kind == "below_minimum":
-            return  # The groups' return is a part of the outage.
         event = IncidentEvent("stall", reason)
         if kind in ("below_minimum", "blocked"):
             awaited = {g.id for g in members if g.blocking_since or not state.is_responsive(g)}
@@ -248,3 +259,4 @@ class IncidentTracker:
                 event = IncidentEvent("stall", reason, host=hosts.pop())
         entry = self._create_entry(state, event, state.now + self._clock_offset)
         self._open_incident(state, entry, kind)
+        self._charge_gap(state, state.now, is_ongoing=True)
