@@ -78,7 +78,7 @@ def export_step(
     """Write a saved step as safetensors, from a running job or a stopped job's disks."""
     from epochfence.healing import export
     from epochfence.monitoring.logs import configure_logging
-    from epochfence.protocol.records import parse_addresses
+    from epochfence.protocol.records import get_lineage_id, parse_addresses
     from epochfence.transport.credentials import Credentials
     from epochfence.transport.handshake import load_token
 
@@ -100,7 +100,7 @@ def export_step(
         raise ConfigurationError("--apply-update and --allow-older need --data-dir")
     addresses, token = (
         parse_addresses(quorum),
-        Credentials(load_token(token_file=token_file), job_id=job_id),
+        Credentials(load_token(token_file=token_file), job_id=job_id and get_lineage_id(job_id)),
     )
     if interval is None:
         options.require_positive("--timeout", timeout)

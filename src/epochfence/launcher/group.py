@@ -119,6 +119,12 @@ class GroupSupervisor:
             self._log_event(logging.WARNING, f"{cause}; not restarting, since the job has finished")
             has_left = watcher.get_group_state(self.group) == "finished"
             return Outcome.FAILED_AFTER_LEAVING if has_left else Outcome.STOPPED
+        # The job may need the stripes of a surplus group that it has accepted.
+        if watcher.is_surplus(self.group) and not self.health.has_connected:
+            self._log_event(
+                logging.WARNING, f"{cause}; not restarting, since it is outside the job"
+            )
+            return Outcome.STOPPED
         if max_restarts is not None and self.failures.total_count > max_restarts:
             self._log_event(logging.ERROR, f"{cause}; --max-restarts={max_restarts} is reached")
             return Outcome.ABANDONED

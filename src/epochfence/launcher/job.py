@@ -22,8 +22,9 @@ from epochfence.launcher.errors import CommandError, ExitCode
 from epochfence.launcher.exports import export_while_elected
 from epochfence.launcher.group import CHECK_SECONDS, GroupSupervisor, Outcome
 from epochfence.launcher.locator import ServiceLocator
-from epochfence.launcher.placement import Assignment, assign_groups, assign_members
+from epochfence.launcher.placement import Assignment
 from epochfence.launcher.policy import find_crash_loop
+from epochfence.launcher.resizing import GroupSelection, assign_ranks
 from epochfence.launcher.service import (
     ServiceSupervisor,
     create_export_directory,
@@ -45,6 +46,9 @@ LATE_GROUP_SECONDS = 3.0
 RELAUNCH_SECONDS = 60.0
 """The same limit if the job was finished from the start, since the members may extend it."""
 IDLE_SERVICE_SECONDS = 60.0
+HANDOVER_DELAY_SECONDS = 2.0
+"""Lets the standbys of other released machines end first."""
+HANDOVER_TIMEOUT_SECONDS = 15.0
 _WILDCARD_HOSTS = {"0.0.0.0": LOOPBACK_HOST, "::": "::1"}
 
 
@@ -72,6 +76,8 @@ class Launcher:
         self._credentials = Credentials(settings.token, settings.run_id, find_job_id)
         self._watcher = StatusWatcher(settings.quorum, self._credentials)
         self._standby = settings.standby and StandbySupervisor(settings, settings.standby)
+        self._selection = GroupSelection(settings, self._watcher)
+        self._launcher_id = secrets.token_hex(8)
         self._groups: dict[GroupSupervisor, asyncio.Task[Outcome]] = {}
         self._background: list[asyncio.Task[Any]] = []
         self._signals: list[int] = []
@@ -143,33 +149,30 @@ class Launcher:
     async def _supervise_job(self) -> None:
         settings, watcher = self._settings, self._watcher
         if settings.group_count is not None:
-            self._assign_members(settings.group_count)  # Fails before anything starts.
+            assign_ranks(settings, settings.group_count)  # Fails before anything starts.
+        run_service: Callable[[], Coroutine[Any, Any, None]] | None = None
         if settings.service:
             service = ServiceSupervisor(settings, settings.service)
-            self._start_task(service.supervise_service())
+            run_service = service.supervise_service
+            service_task = self._start_task(run_service())
             await self._wait_until(service.listening.is_set)
             host, port = service.address.host, service.address.port
             quorum = settings.quorum or (Address(_WILDCARD_HOSTS.get(host, host), port),)
             watcher.locator = ServiceLocator(quorum, self._credentials)
         if self._standby:
-            self._start_task(self._run_standby(self._standby))
+            run_service = partial(self._run_standby, self._standby)
+            service_task = self._start_task(run_service())
         self._start_task(watcher.watch_status())
         await self._wait_for_service()
-        group_count = self._get_status().group_count
-        if (settings.group_count or 0) > group_count:
-            raise ConfigurationError(
-                f"--groups={settings.group_count}, but the quorum service has {group_count} groups"
-            )
         status = self._get_status()
         if status.group_size not in (0, settings.group_size):  # 0 stands for an unknown size.
             raise ConfigurationError(
                 f"--group-size={settings.group_size}, but job {status.job_id} has "
                 f"--group-size={status.group_size}"
             )
-        assignments = self._assign_members(settings.group_count or group_count)
+        assignments = self._selection.select_initial_groups(status)
         watcher.watch_groups(assignment.group for assignment in assignments)
         await self._wait_until(self._start_task(watcher.refresh_status()).done)
-        member_count = sum(len(assignment.ranks) for assignment in assignments)
         exporter = None
         led_groups = [each.group for each in assignments if 0 in each.ranks]
         if led_groups and (directory := settings.export_directory):
@@ -177,12 +180,13 @@ class Launcher:
             exporter = self._start_task(
                 export_while_elected(settings, watcher, min(led_groups), directory)
             )
-        self._start_groups(assignments, member_count)
-        await self._wait_until(self._check_groups)
+        await self._supervise_groups(assignments)
         await self._wait_until(self._start_task(watcher.refresh_status()).done)
-        is_whole_job = member_count == group_count * settings.group_size
-        if not is_whole_job and await self._has_service():
-            await self._wait_until(self._start_task(self._serve_other_launchers()).done)
+        self._record_releases()
+        is_whole_job = self._selection.is_whole_job
+        if run_service and not is_whole_job and await self._has_service():
+            serving = self._start_task(self._hand_over_or_serve(service_task, run_service))
+            await self._wait_until(serving.done)
         await _cancel_tasks([exporter] if exporter else [])
         self._check_outcomes()
         if watcher.is_job_finished:
@@ -214,24 +218,47 @@ class Launcher:
         assert self._watcher.status is not None
         return self._watcher.status
 
-    def _assign_members(self, group_count: int) -> list[Assignment]:
-        settings = self._settings
-        if settings.groups:
-            assignments = assign_groups(settings.groups, group_count, settings.group_size)
-        else:
-            assignments = assign_members(settings.position, group_count, settings.group_size)
-        if settings.restart_scope is RestartScope.GROUP:
-            return assignments
-        return [
-            Assignment(whole.group, range(rank, rank + 1), whole.first_local_index + offset)
-            for whole in assignments
-            for offset, rank in enumerate(whole.ranks)
-        ]
+    async def _supervise_groups(self, assignments: list[Assignment]) -> None:
+        # Added groups get the same thread count, on which the result of an update may depend.
+        member_count = sum(len(assignment.ranks) for assignment in assignments)
+        environment = create_job_environment(self._settings, member_count or 1)
+        self._start_groups(assignments, environment)
+        job_id = self._get_status().job_id
 
-    def _start_groups(self, assignments: list[Assignment], member_count: int) -> None:
+        def follow_job() -> bool:
+            nonlocal job_id
+            status = self._get_status()
+            if status.job_id and status.has_epoch and status.job_id != job_id:
+                job_id = status.job_id
+                for group in self._groups if job_id != self._credentials.job_id else ():
+                    group.failures.record_rollback()
+            self._record_releases()
+            if not self._watcher.is_job_finished and (
+                added := self._selection.select_added_groups(status)
+            ):
+                self._watcher.watch_groups(self._selection.selected)
+                self._start_groups(added, environment)
+            return self._check_groups()
+
+        await self._wait_until(follow_job)
+
+    def _record_releases(self) -> None:
+        self._selection.record_releases(
+            {group.group for group, task in self._groups.items() if not task.done()},
+            {group.group for group in self._find_groups(Outcome.SUCCEEDED)},
+        )
+        for group in [g for g in self._groups if g.group not in self._selection.selected]:
+            del self._groups[group]
+            self._departure_times.pop(group.group, None)
+
+    def _start_groups(self, assignments: list[Assignment], environment: dict[str, str]) -> None:
         settings = self._settings
-        environment = create_job_environment(settings, member_count)
-        launcher_id = secrets.token_hex(8)
+        if settings.restart_scope is RestartScope.RANK:
+            assignments = [
+                Assignment(whole.group, range(rank, rank + 1), whole.first_local_index + offset)
+                for whole in assignments
+                for offset, rank in enumerate(whole.ranks)
+            ]
         led_groups = {each.group for each in assignments if 0 in each.ranks}
         for assignment in assignments:
             group = GroupSupervisor(
@@ -239,7 +266,7 @@ class Launcher:
                 assignment,
                 environment,
                 self._watcher,
-                launcher_id,
+                self._launcher_id,
                 has_leader=assignment.group in led_groups,
             )
             self._groups[group] = asyncio.create_task(group.supervise_ranks())
@@ -325,6 +352,24 @@ class Launcher:
             raise CommandError(message, ExitCode.MEMBERS_FAILED)
         if not self._watcher.is_job_finished and (failed := self._find_groups(Outcome.ABANDONED)):
             raise self._create_abandonment_error(failed[0])
+
+    async def _hand_over_or_serve(
+        self, service_task: asyncio.Task[None], run_service: Callable[[], Coroutine[Any, Any, None]]
+    ) -> None:
+        """A released machine stops its service, and restarts it if no other one takes over."""
+        watcher, is_released = self._watcher, not self._selection.selected
+        await asyncio.sleep(HANDOVER_DELAY_SECONDS if is_released else 0)
+        if is_released and not watcher.is_job_finished and await watcher.locator.has_standby():
+            logger.info("handing the quorum service over to a standby")
+            await _cancel_tasks([service_task])
+            stopped_at = time.monotonic()
+            while time.monotonic() < stopped_at + HANDOVER_TIMEOUT_SECONDS:
+                await asyncio.sleep(CHECK_SECONDS)
+                await watcher.refresh_status()
+                if watcher.requested_at > stopped_at:
+                    return
+            self._start_task(run_service())
+        await self._serve_other_launchers()
 
     async def _serve_other_launchers(self) -> None:
         """Keep the service until the other groups are gone and their launchers have seen that."""

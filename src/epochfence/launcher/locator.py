@@ -20,6 +20,12 @@ class ServiceLocator:
         self.address = quorum[0] if quorum else None
         """The preferred one of the services that answered last. It may be a standby."""
 
+    async def has_standby(self) -> bool:
+        addresses = self.known.get_addresses()
+        queries = (fetch_service_info(each, self._token, GetServiceInfo()) for each in addresses)
+        answers = await asyncio.gather(*queries, return_exceptions=True)
+        return any(isinstance(info, ServiceInfo) and not info.is_active for info in answers)
+
     async def locate_service(self) -> None:
         """Update `address`. It stays if no service answers."""
         if len(self.known.get_addresses()) == 1:

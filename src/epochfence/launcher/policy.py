@@ -14,7 +14,9 @@ STABLE_SECONDS = 60.0
 MAX_START_FAILURES_OF_ALL = 3
 MAX_START_FAILURES_OF_ONE = 7
 MAX_STALLED_FAILURES_OF_ALL = 6
-CONNECTED_STATES = frozenset({"training", "spare", "draining", "healing", "ready", "backoff"})
+CONNECTED_STATES = frozenset(
+    {"training", "spare", "draining", "healing", "ready", "backoff", "surplus"}
+)
 
 
 class HealthMonitor:
@@ -48,6 +50,9 @@ class FailureHistory:
     saved_step: int = 0
     count_at_saved_step: int = 0
     last_cause: str = ""
+
+    def record_rollback(self) -> None:
+        self.saved_step = self.count_at_saved_step = 0
 
     def record_failure(self, cause: str, run_seconds: float, saved_step: int = 0) -> float:
         """Return the seconds to wait before the restart."""

@@ -22,7 +22,7 @@ from epochfence.launcher.process import (
 )
 from epochfence.launcher.settings import LauncherSettings, ServiceSettings
 from epochfence.launcher.shutdown import SERVICE_STOP_SIGNAL
-from epochfence.protocol.records import parse_address
+from epochfence.protocol.records import get_lineage_id, parse_address
 from epochfence.protocol.status import LauncherStatus
 
 logger = logging.getLogger(__name__)
@@ -150,14 +150,15 @@ async def export_final_step(settings: LauncherSettings, status: LauncherStatus) 
     from epochfence.healing.export.file import read_job_id  # It imports numpy.
 
     default_output = output = settings.export_directory / f"final-step-{status.saved_step or 0}"
-    if output.exists() and read_job_id(output) != status.job_id:
+    stored_id = read_job_id(output) if output.exists() else status.job_id
+    if stored_id != status.job_id:
         # The scheduler may wipe the data directory, so the result is stored before the error.
         output = output.with_name(f"{output.name}-{status.job_id}")
     arguments = [f"--data-dir={settings.data_directory}", f"--output={output}"]
     if not output.exists() and (exit_code := await _run_export(settings, arguments)):
         message = f"the job finished, but the export to {output} failed"
         raise CommandError(message, max(exit_code, ExitCode.FAILURE))
-    if output != default_output:
+    if get_lineage_id(stored_id or "") != get_lineage_id(status.job_id or ""):
         raise ConfigurationError(
             f"the job finished, but {default_output} is not an export of job {status.job_id}; "
             f"its final step is in {output}"

@@ -35,8 +35,8 @@ class StandbySupervisor:
                 find_local_host, settings.quorum, settings.token
             )
             with ExitStack() as stack:
-                port = listen.port
-                if not self.is_listed:
+                port = self._address.port if self._address else listen.port
+                if not port:
                     port = stack.enter_context(reserve_port(settings.ports)).getsockname()[1]
                 self._address = Address(host, port)
                 service = ServiceSettings(

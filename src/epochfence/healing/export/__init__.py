@@ -33,7 +33,7 @@ from epochfence.healing.export.stopped_job import StoppedJob, open_stopped_job
 from epochfence.healing.fetcher import Fetcher, FetchScope, MissingDataError, Transfer
 from epochfence.healing.history import History
 from epochfence.healing.messages import TransferTag
-from epochfence.protocol.records import Address, Snapshot
+from epochfence.protocol.records import Address, Snapshot, format_job_id, get_lineage_id
 from epochfence.protocol.service_messages import CommandResult, RequestSnapshot, SnapshotGrant
 from epochfence.state import Manifest, Shard
 from epochfence.state.manifest import split_chunks
@@ -56,7 +56,7 @@ logger = logging.getLogger(__name__)
 EXPORT_TIMEOUT_SECONDS = 60.0
 POLL_SECONDS = 0.1
 ApplyUpdate = Callable[[dict[str, Array], dict[str, Array], int], Any]
-_PERIODIC_NAME = re.compile(r"step-\d{10,}")
+_PERIODIC_NAME = re.compile(r"step-(?:r\d{10,}-)?\d{10,}")
 
 
 def _check_output(output: Path) -> None:
@@ -136,7 +136,7 @@ class _Lease:
         self._thread.start()
         snapshot = grant.snapshot
         return ExportInfo(
-            grant.job_id,
+            format_job_id(grant.job_id, grant.fork_epoch),
             snapshot.step,
             snapshot.checksums,
             grant.batch_count,
@@ -165,7 +165,10 @@ class _Lease:
             # The thread waits on the event and not in the socket, so that `close` wakes it.
             while not self._scope.cancelled.wait(POLL_SECONDS):
                 while (grant := self._receive_grant(timeout=0)) is not None:
-                    if grant.snapshot != self._grant.snapshot:
+                    if (grant.snapshot, grant.fork_epoch) != (
+                        self._grant.snapshot,
+                        self._grant.fork_epoch,
+                    ):
                         raise _SnapshotReplacedError
                     self._grant = grant
                     self._select_sources()
@@ -250,9 +253,9 @@ def export_periodically(
     created: list[Path] = []
 
     def choose_output(info: ExportInfo) -> Path | None:
-        output = output_directory / f"step-{info.step:010d}"
-        others = {read_job_id(path) for path in _list_exports(output_directory)} - {info.job_id}
-        if others:
+        output = output_directory / f"{_get_name_prefix(info)}-{info.step:010d}"
+        job_ids = map(read_job_id, _list_exports(output_directory))
+        if others := [i for i in job_ids if get_lineage_id(i) != get_lineage_id(info.job_id)]:
             raise ConfigurationError(
                 f"{output_directory} holds exports of job {min(others)}, not of {info.job_id}"
             )
@@ -263,8 +266,10 @@ def export_periodically(
         start_time = time.monotonic()
         try:
             info = _export_leased(addresses, token, choose_output, EXPORT_TIMEOUT_SECONDS)
-            token.learn_job_id(info.job_id)
-            for path in _list_exports(output_directory)[:-keep_count]:
+            token.learn_job_id(get_lineage_id(info.job_id))
+            # A parent's exports are the only copies of its abandoned steps.
+            paths, prefix = _list_exports(output_directory), _get_name_prefix(info)
+            for path in [p for p in paths if p.name.rpartition("-")[0] == prefix][:-keep_count]:
                 _delete_atomically(path)
         except (OSError, StorageError) as error:
             logger.warning("export failed; the next one is in %g s: %s", interval_seconds, error)
@@ -272,6 +277,12 @@ def export_periodically(
             for path in created:
                 on_export(path, info)
         stopped.wait(start_time + interval_seconds - time.monotonic())
+
+
+def _get_name_prefix(info: ExportInfo) -> str:
+    """The names of a rollback's exports sort after those of its parent."""
+    fork_epoch = info.job_id.removeprefix(get_lineage_id(info.job_id)).removeprefix("-r")
+    return f"step-r{fork_epoch:0>10}" if fork_epoch else "step"
 
 
 def _list_exports(directory: Path) -> list[Path]:
@@ -309,7 +320,7 @@ def _write_from_disks(
     with _create_atomically(output) as directory:
         for rank in range(len(snapshot.checksums)):
             fetcher = Fetcher("", job.stores.get(rank, []))
-            fetcher.transfer = Transfer(TransferTag(info.job_id, job.epoch.number, ""), ())
+            fetcher.transfer = Transfer(TransferTag(job.epoch.job.job_id, job.epoch.number, ""), ())
             try:
                 if apply_update is None:
                     state, manifest = _fetch_state(fetcher, snapshot, rank, scope)

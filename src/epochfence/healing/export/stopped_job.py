@@ -46,7 +46,7 @@ class StoppedJob:
         is_scheduled = next_step >= schedule.first_step
         position = find_batch_position(schedule, next_step) if is_scheduled else None
         return ExportInfo(
-            self.epoch.job.job_id,
+            self.epoch.job.full_id,
             snapshot.step,
             snapshot.checksums,
             position.batch_count if position else None,

@@ -1,0 +1,116 @@
+"""Decides which groups a launcher starts, given the job's recorded configuration."""
+
+import logging
+from collections.abc import Collection
+from contextlib import suppress
+from os.path import exists
+from pathlib import Path
+
+from epochfence.errors import ConfigurationError
+from epochfence.launcher.placement import Assignment, assign_groups, assign_members
+from epochfence.launcher.settings import LauncherSettings
+from epochfence.launcher.watcher import StatusWatcher
+from epochfence.protocol.member_settings import DEFAULT_DATA_DIRECTORY
+from epochfence.protocol.records import MAX_GROUP_COUNT
+from epochfence.protocol.status import LauncherStatus
+from epochfence.system.group_directories import iter_stored_groups
+
+logger = logging.getLogger(__name__)
+
+
+def assign_ranks(settings: LauncherSettings, group_count: int) -> list[Assignment]:
+    if settings.groups:
+        return assign_groups(settings.groups, group_count, settings.group_size)
+    return assign_members(settings.position, group_count, settings.group_size)
+
+
+class GroupSelection:
+    """A file marks each released group, whose directory the job then no longer needs."""
+
+    def __init__(self, settings: LauncherSettings, watcher: StatusWatcher) -> None:
+        self._settings, self._watcher = settings, watcher
+        self._directory = settings.data_directory or DEFAULT_DATA_DIRECTORY
+        self.is_whole_job = False
+        self.selected: set[int] = set()
+        self._leaving: set[int] = set()
+
+    def _get_marker_path(self, group: int) -> Path:
+        return self._directory / f"group-{group}" / "released"
+
+    def _select_groups(self, assignments: list[Assignment]) -> list[Assignment]:
+        for assignment in assignments:
+            self.selected.add(assignment.group)
+            with suppress(OSError):  # The member reports a failed disk.
+                self._get_marker_path(assignment.group).unlink()
+        return assignments
+
+    def _assign_whole_groups(self, groups: Collection[int]) -> list[Assignment]:
+        size = self._settings.group_size
+        return self._select_groups([Assignment(g, range(size), g * size) for g in sorted(groups)])
+
+    def select_initial_groups(self, status: LauncherStatus) -> list[Assignment]:
+        settings, count = self._settings, self._settings.group_count
+        if count and count > status.waiting_group_limit and not status.has_epoch:
+            raise ConfigurationError(
+                f"--groups={count}, but the quorum service has {status.group_count} groups"
+            )
+        if count not in (None, status.group_limit) and status.has_epoch and not settings.service:
+            text = "--groups=%d, but job %s has %d groups; `epochfence resize` changes that"
+            logger.warning(text, count, status.job_id, status.group_count)
+        is_alone = settings.position.count == 1 and not settings.groups
+        if is_alone and (settings.service or (count or status.group_count) >= status.group_count):
+            assign_ranks(settings, status.group_count)  # Validates the position.
+            self.is_whole_job = True
+            # They have a history that the service has lost, or stripes that have not moved yet.
+            stored = iter_stored_groups(self._directory) if settings.data_directory else ()
+            surplus = [g for g in stored if g >= status.group_limit]
+            unreleased = [g for g in surplus if not exists(self._get_marker_path(g))]
+            return self.select_added_groups(status) + self._assign_whole_groups(unreleased)
+        return self._select_groups(self._assign_part(status))
+
+    def _assign_part(self, status: LauncherStatus) -> list[Assignment]:
+        settings, assignments = self._settings, []
+        has_fixed_groups = settings.groups or settings.position.count is None
+        count = settings.group_count or (
+            MAX_GROUP_COUNT if has_fixed_groups else status.group_limit
+        )
+        for assignment in assign_ranks(settings, count):
+            group, marker_path = assignment.group, self._get_marker_path(assignment.group)
+            if self._watcher.is_surplus(group) and exists(marker_path):
+                logger.warning("group %d: not starting, since a resize has released it", group)
+            elif group < status.waiting_group_limit or any(marker_path.parent.glob("rank-*/job")):
+                assignments.append(assignment)
+            else:
+                subject = (
+                    f"--group={group}" if settings.groups else f"this launcher's group {group}"
+                )
+                advice = "; to add groups, run `epochfence resize` first" * status.has_epoch
+                raise ConfigurationError(
+                    f"{subject} is outside 0..{status.group_limit - 1}{advice}"
+                )
+        return assignments
+
+    def select_added_groups(self, status: LauncherStatus) -> list[Assignment]:
+        """Return the groups that a launcher of the whole job has yet to start."""
+        added = set(range(status.group_limit if self.is_whole_job else 0)) - self.selected
+        if not status.has_epoch:
+            # The limit is that of the service's options.
+            added = {group for group in added if not exists(self._get_marker_path(group))}
+        return self._assign_whole_groups(added)
+
+    def record_releases(self, active: Collection[int], succeeded: Collection[int]) -> None:
+        watcher = self._watcher
+        for group in sorted(self.selected):
+            if watcher.is_surplus(group):
+                self._leaving.add(group)
+            elif watcher.get_group_state(group) in ("training", "spare"):
+                self._leaving.discard(group)
+            if group in self._leaving and group not in active:
+                self._leaving.remove(group)
+                self.selected.remove(group)
+                # The end of a run also releases groups whose stripes have not moved.
+                is_training = "training" in watcher.get_all_states()
+                if group in succeeded and is_training:
+                    logger.info("group %d: released by a resize", group)
+                    with suppress(OSError):
+                        self._get_marker_path(group).touch()
