@@ -5,11 +5,11 @@ from contextlib import closing
 
 import numpy as np
 import pytest
-from collective.cluster import Cluster
+from collective.cluster import Cluster, wait_until
 from jobs.support import TIMEOUT_SECONDS
 
 from epochfence.collective import Topology, Tuning
-from epochfence.collective.reduction import Segment
+from epochfence.collective.reduction import InputProgress, Segment
 from epochfence.collective.topology import get_plan
 from epochfence.state.quantization import QUANTIZED_ENCODINGS, UNIT_LENGTH
 
@@ -44,6 +44,19 @@ def test_error_does_not_grow_with_the_group_count(group_count, unit_count):
 
 def test_third_level_would_exceed_the_error_bound():
     assert measure_error(27, 257, Tuning(Topology.THREE_LEVEL)) > MAX_ERROR
+
+
+def test_tensor_is_reduced_before_the_next_is_ready():
+    unit_count, groups, futures = (1 << 18) // UNIT_LENGTH, frozenset(range(8)), []
+    inputs, outputs = np.zeros((2, len(groups), 2 * unit_count), ENCODING.output_dtype)
+    with closing(Cluster(groups)) as cluster:
+        cluster.set_epoch(1)
+        for group, member in cluster.members.items():
+            segment = Segment(ENCODING, inputs[group], outputs[group], [unit_count, 2 * unit_count])
+            progress = InputProgress([(0, unit_count, 2 * unit_count)])
+            futures.append(member.start_reduce(1, 0, [segment], groups, "layout", progress))
+        wait_until(lambda: sum(span.element_count for span in member.finished_spans) == unit_count)
+        assert not any(future.done() for future in futures)
 
 
 def count_sums_per_element(plan):

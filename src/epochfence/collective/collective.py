@@ -236,10 +236,13 @@ class Collective:
         blocks = []
         byte_count = sum(segment.output.nbytes for segment in segments)
         max_bytes = self._tuning.get_block_bytes(topology, self._groups)
-        min_bytes = max(int(MIN_BLOCK_FRACTION * max_bytes), byte_count // TARGET_BLOCK_COUNT)
+        min_bytes = int(MIN_BLOCK_FRACTION * max_bytes)
         max_bytes = min(max_bytes, -(-byte_count // lane_count))
         for index, (encoding, source, output, tensor_ends) in enumerate(segments):
-            lengths = (max(1, limit // output.itemsize) for limit in (min_bytes, max_bytes))
+            target_length = byte_count // TARGET_BLOCK_COUNT // output.itemsize
+            # Compression must not make a block wait for more of the backward pass.
+            min_length = max(1, target_length, min_bytes // encoding.decoded_item_bytes)
+            lengths = min_length, max(1, max_bytes // output.itemsize)
             for span in _iter_block_ranges(len(output), tensor_ends, *lengths):
                 start, stop = span.start, span.stop
                 plan = get_plan(

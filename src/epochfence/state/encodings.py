@@ -28,6 +28,10 @@ class Encoding:
     partial_dtype: Dtype
     output_dtype: Dtype
 
+    @property
+    def decoded_item_bytes(self) -> int:
+        return self.output_dtype.itemsize
+
     def sum_operands(self, operands: Sequence[Array], output: Array, divisor: int | None) -> None:
         """Add in the given order. With `divisor`, write the mean, which is rounded once."""
         pairs = [(operand.view(np.uint8), NATIVE_FORMATS[operand.dtype]) for operand in operands]

@@ -21,6 +21,10 @@ COMPRESSIBLE_DTYPES = ("float32", "bfloat16", "float16")
 class QuantizedEncoding(Encoding):
     bit_count: int
 
+    @property
+    def decoded_item_bytes(self) -> int:
+        return UNIT_LENGTH * np.dtype(np.float32).itemsize
+
     def sum_operands(self, operands: Sequence[Array], output: Array, divisor: int | None) -> None:
         """Add in float32, and quantize the result."""
         pairs = [(operand.view(np.uint8), self.bit_count) for operand in operands]
