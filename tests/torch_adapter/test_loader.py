@@ -27,7 +27,7 @@ class AugmentedDataset:
         return torch.tensor([index, random.random(), np.random.rand(), torch.rand(())])
 
 
-def create_loader(dataset, batch_size, seed=0, **options):
+def create_loader(dataset, batch_size=1, seed=0, **options):
     model = torch.nn.Linear(1, 1)
     optimizer = torch.optim.SGD(model.parameters())
     replica = Replica(model, optimizer, seed=seed, quorum="127.0.0.1:1", group=0)
@@ -92,9 +92,9 @@ def test_loader_continues_after_a_worker_error():
 @pytest.mark.parametrize(
     ("dataset", "options", "message"),
     [
-        (iter([1]), {}, "expected a map-style dataset"),
+        (iter([1]), {}, "a map-style dataset"),
         ([], {}, r"len\(dataset\)=0"),
-        ([1], {"sampler": [0]}, "does not take sampler="),
+        ([1], {"drop_last": True}, "does not take drop_last="),
     ],
 )
 def test_invalid_arguments_are_refused(dataset, options, message):

@@ -11,5 +11,6 @@ if importlib.util.find_spec("torch") is None:
 from epochfence.torch.export import load_export
 from epochfence.torch.loader import BatchLoader
 from epochfence.torch.replica import Replica
+from epochfence.torch.token_dataset import TokenDataset
 
-__all__ = ["BatchLoader", "Replica", "load_export"]
+__all__ = ["BatchLoader", "Replica", "TokenDataset", "load_export"]

@@ -1,42 +1,65 @@
 """A DataLoader that loads batches by their global index and prefetches a forecast."""
 
+import copy
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import AbstractContextManager, nullcontext
+from functools import partial
 from typing import Any
 
-from torch.utils.data import DataLoader, Dataset, default_collate
+from torch.utils.data import DataLoader, Dataset, default_collate, default_convert
 
 from epochfence.errors import ConfigurationError
 from epochfence.protocol.steps import Step
 from epochfence.torch.determinism import derive_seed, seed_generators
+from epochfence.torch.loader_options import is_stream
 from epochfence.torch.sampling import SampleOrder
-
-_SUPPORTED_OPTIONS = {
-    "collate_fn",
-    "multiprocessing_context",
-    "num_workers",
-    "persistent_workers",
-    "pin_memory",
-    "prefetch_factor",
-    "timeout",
-    "worker_init_fn",
-}
+from epochfence.torch.sequential_source import MAX_STEP_PARTS, SequentialSource
 
 
 class _BatchDataset(Dataset[Any]):
-    def __init__(self, dataset: Any, order: SampleOrder, collate: Callable[[Any], Any]) -> None:
+    def __init__(
+        self,
+        dataset: Any,
+        order: SampleOrder,
+        source: Iterable[Any] | None,
+        collate: Callable[[Any], Any],
+        *,
+        has_batch_sampler: bool,
+    ) -> None:
         self._dataset, self._order, self._collate = dataset, order, collate
+        self._has_batch_sampler = has_batch_sampler
+        self.source = None
+        if source is not None:
+            self.source = SequentialSource(
+                source, order.seed, order.batch_size, order.data_parallel_size
+            )
+
+    def read_part(self, part_index: int) -> list[Any]:
+        """Return the samples of a stream, or else their indexes."""
+        items: list[Any] = (self.source or self._order).read_part(part_index)
+        return list(items[0]) if self._has_batch_sampler else items
+
+    def _load_part(self, part_index: int) -> Any:
+        order, items = self._order, self.read_part(part_index)
+        seed_generators(
+            derive_seed("batch", order.seed, *divmod(part_index, order.data_parallel_size))
+        )
+        if is_stream(self._dataset):
+            return self._collate(copy.deepcopy(items))  # The batch may be loaded again.
+        if get_items := getattr(self._dataset, "__getitems__", None):
+            return self._collate(get_items(items))
+        return self._collate([self._dataset[index] for index in items])
 
     def __getitem__(self, batch_index: int | None) -> Any:
         if batch_index is None:
             return None
-        order = self._order
-        global_index = order.first_batch_index + batch_index
-        seed_generators(derive_seed("batch", order.seed, global_index, order.data_parallel_rank))
-        indexes = order.get_sample_indexes(batch_index)
-        if get_items := getattr(self._dataset, "__getitems__", None):
-            return self._collate(get_items(indexes))
-        return self._collate([self._dataset[index] for index in indexes])
+        parts = list(map(self._load_part, self._order.list_parts(batch_index)))
+        return parts if self._order.micro_batch_count else parts[0]
+
+
+def _convert_only_sample(convert: Callable[[Any], Any], samples: list[Any]) -> Any:
+    return convert(samples[0])
 
 
 def _keep_batch(batch: Any) -> Any:
@@ -66,22 +89,37 @@ class BatchLoader:
         self,
         dataset: Any,
         order: SampleOrder,
+        source: Iterable[Any] | None,
         on_load: Callable[[int], None],
+        extend_deadline: Callable[[], AbstractContextManager[object]],
         /,
+        *,
+        is_batched: bool,
         collate_fn: Callable[[Any], Any] | None = None,
         **options: Any,
     ) -> None:
-        if unsupported := options.keys() - _SUPPORTED_OPTIONS:
-            raise ConfigurationError(
-                f"create_loader does not take {min(unsupported)}=; the DataLoader options are "
-                + ", ".join(sorted(_SUPPORTED_OPTIONS))
-            )
+        """Without `is_batched`, each sample is a batch, as with `DataLoader(batch_size=None)`."""
+        if not is_batched:
+            collate_fn = partial(_convert_only_sample, collate_fn or default_convert)
+        options.pop("sampler", None)
+        has_batch_sampler = options.pop("batch_sampler", None) is not None
+        self._batches = _BatchDataset(
+            dataset,
+            order,
+            source,
+            collate_fn or default_collate,
+            has_batch_sampler=has_batch_sampler,
+        )
+        self._extend_deadline = extend_deadline
+        self._last_batch_index: int | None = None
+        if is_stream(dataset):  # It may divide its samples among the workers.
+            options["num_workers"] = min(1, options.get("num_workers", 0))
         self.dataset, self.order = dataset, order
         self._on_load, self._sampler = on_load, _RequestSampler()
         # The iterator never ends, so its workers persist, and stop when it is dropped.
         options.pop("persistent_workers", None)
         self._loader = DataLoader(
-            _BatchDataset(dataset, order, collate_fn or default_collate),
+            self._batches,
             batch_size=None,
             sampler=self._sampler,
             collate_fn=_keep_batch,
@@ -92,22 +130,42 @@ class BatchLoader:
 
     def get_sample_indexes(self, batch_index: int) -> list[int]:
         """Return the dataset indexes of this rank's part of a batch."""
-        return self.order.get_sample_indexes(batch_index)
+        if is_stream(self.dataset):
+            raise ConfigurationError("the samples of a stream have no indexes")
+        return [
+            i for part in self.order.list_parts(batch_index) for i in self._batches.read_part(part)
+        ]
 
     def count_consumed_samples(self, step: Step) -> int:
         """Return the samples of all groups and ranks in the steps before `step`."""
         order = self.order
         batch_count = order.first_batch_index + step.consumed_batch_count
-        return batch_count * order.batch_size * order.data_parallel_size
+        return (
+            batch_count
+            * (order.micro_batch_count or 1)
+            * order.batch_size
+            * order.data_parallel_size
+        )
 
     def load_batch(self, batch_index: int, forecast: Sequence[int] = ()) -> Any:
         """Return batch `batch_index` and prefetch `forecast`. A wrong forecast costs only time."""
         self._on_load(batch_index)
+        previous, self._last_batch_index = self._last_batch_index, batch_index
+        # After a join or a rollback, a source may be read from its start.
+        is_seeking = self._batches.source and (
+            previous is None or not 0 <= batch_index - previous <= MAX_STEP_PARTS
+        )
+        with self._extend_deadline() if is_seeking else nullcontext():
+            return self._fetch_batch(batch_index, forecast)
+
+    def _fetch_batch(self, batch_index: int, forecast: Sequence[int]) -> Any:
         sampler = self._sampler
         sampler.upcoming = [batch_index, *forecast]
         sampler.loaded = {i: batch for i, batch in sampler.loaded.items() if i in sampler.upcoming}
         try:
             if self._iterator is None:
+                if self._batches.source:
+                    self._batches.source.close()
                 self._iterator = iter(self._loader)
             while batch_index not in sampler.loaded:
                 batch = next(self._iterator)

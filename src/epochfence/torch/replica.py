@@ -2,7 +2,7 @@
 
 import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Self, SupportsFloat, Unpack
 
@@ -10,7 +10,7 @@ import torch
 from torch import nn
 from torch.optim.lr_scheduler import LRScheduler
 from torch.optim.optimizer import register_optimizer_step_post_hook
-from torch.utils.data import IterableDataset
+from torch.utils.data import DataLoader
 
 from epochfence.errors import ConfigurationError
 from epochfence.healing.export.loaded import add_destinations
@@ -26,16 +26,20 @@ from epochfence.torch.heap import disable_heap_trimming
 from epochfence.torch.layout_inputs import ModelLayout
 from epochfence.torch.loader import BatchLoader
 from epochfence.torch.loader_inputs import LoaderInputs
+from epochfence.torch.loader_options import find_sequential_source, is_stream, read_data_loader
 from epochfence.torch.loss_scaling import OVERFLOW_KEY
 from epochfence.torch.optimizers import OptimizerArgument
 from epochfence.torch.parallelism import UnshardedReplicas, validate_parallelism
 from epochfence.torch.sampling import SampleOrder
+from epochfence.torch.sequential_source import compute_order_digest
 from epochfence.torch.streaming import GradientStream
 from epochfence.torch.training_state import TrainingState
 from epochfence.torch.unsaved_state import StepCallGuard
 
 if TYPE_CHECKING:
     from torch.distributed.device_mesh import DeviceMesh
+
+SEEK_TIMEOUT_SECONDS = 1800.0
 
 
 class Replica:
@@ -258,42 +262,78 @@ class Replica:
     def create_loader(
         self,
         dataset: Any,
-        batch_size: int = 1,
+        batch_size: int | None = 1,
         *,
-        shuffle: bool = True,
+        shuffle: bool | None = None,
+        micro_batch_count: int | None = None,
         first_batch_index: int = 0,
         **options: Any,
     ) -> BatchLoader:
         """Return a loader of `batch_size` samples per data-parallel rank.
 
-        `options` go to the DataLoader.
+        `dataset` is map-style, a stream, or a DataLoader whose settings are taken over. `options`
+        are those of a DataLoader. Without a sampler, a map-style dataset is shuffled by default.
+        With `micro_batch_count`, a step gets a list of that many batches.
         `first_batch_index` is an offset that is added to every batch index. To continue an earlier
         job, use the `batch_position` setting instead.
         """
-        if isinstance(dataset, IterableDataset) or not hasattr(dataset, "__len__"):
-            raise ConfigurationError(
-                f"dataset is a {type(dataset).__name__}, expected a map-style dataset with a "
-                "length; for a stream, use iter_steps and read by step.batch_index"
+        if isinstance(dataset, DataLoader):
+            if batch_size != 1 or shuffle is not None:
+                raise ConfigurationError("a DataLoader has its own batch_size and shuffle")
+            options = read_data_loader(dataset) | options
+            dataset, batch_size, shuffle = (
+                dataset.dataset,
+                options.pop("batch_size"),
+                options.pop("shuffle"),
             )
-        if len(dataset) < 1 or batch_size < 1 or first_batch_index < 0:
+        source = find_sequential_source(dataset, batch_size, shuffle, options)
+        length = None if is_stream(dataset) else len(dataset)
+        if first_batch_index < 0 or any(
+            n is not None and n < 1 for n in (length, batch_size, micro_batch_count)
+        ):
             raise ConfigurationError(
-                f"len(dataset)={len(dataset)} and batch_size={batch_size} must be positive, and "
+                f"len(dataset)={length}, batch_size={batch_size} and "
+                f"micro_batch_count={micro_batch_count} must be positive, and "
                 f"first_batch_index={first_batch_index} must not be negative"
             )
-        index, count = self._partition.index, self._partition.count
         order = SampleOrder(
-            len(dataset), batch_size, index, count, self._seed, shuffle, first_batch_index
+            length or 0,
+            batch_size or 1,
+            self._partition.index,
+            self._partition.count,
+            self._seed,
+            source is None if shuffle is None else shuffle,
+            first_batch_index,
+            micro_batch_count,
+            "" if source is None else compute_order_digest(source, self._seed),
         )
-        loader = BatchLoader(dataset, order, self._loaders.record_load, **options)
+        loader = BatchLoader(
+            dataset,
+            order,
+            source,
+            self._loaders.record_load,
+            self._extend_deadline_for_seek,
+            is_batched=batch_size is not None,
+            **options,
+        )
         self._loaders.record_creation(order)
         self._resources.callback(loader.close)
         return loader
 
-    def iter_batches(self, loader: BatchLoader, steps: int) -> Iterator[tuple[Step, Any]]:
+    def _extend_deadline_for_seek(self) -> AbstractContextManager[object]:
+        is_in_loop = self._optimizer_guard.loop_thread is not None
+        return self.extend_deadline(SEEK_TIMEOUT_SECONDS) if is_in_loop else nullcontext()
+
+    def iter_batches(
+        self, loader: BatchLoader | DataLoader[Any], steps: int
+    ) -> Iterator[tuple[Step, Any]]:
         """Yield the steps of `iter_steps(steps)`, each with its batch."""
+        if isinstance(loader, DataLoader):
+            loader = self.create_loader(loader)
         if not isinstance(loader, BatchLoader):
             raise ConfigurationError(
-                f"loader is a {type(loader).__name__}, expected the result of create_loader"
+                f"loader is a {type(loader).__name__}, expected a DataLoader or the result of "
+                "create_loader"
             )
         self._loaders.record_iteration(loader)
 

@@ -52,22 +52,30 @@ class SampleOrder:
     seed: int
     shuffle: bool
     first_batch_index: int
+    micro_batch_count: int | None = None
+    """The consecutive batches that one batch index stands for."""
+    source_digest: str = ""
+    """Of the first items of a sampler or a stream, which then decides the order."""
 
-    def describe_inputs(self) -> dict[str, int]:
+    def describe_inputs(self) -> dict[str, int | str]:
         """Return what determines the samples of a batch, apart from the job's seed."""
         return {
-            "batch_size": self.batch_size,
+            "batch_size": self.batch_size * (self.micro_batch_count or 1),
             "dataset_length": self.sample_count,
             "shuffle": bool(self.shuffle),
             "first_batch_index": self.first_batch_index,
             "data_parallel_size": self.data_parallel_size,
+            **({"sample_order": self.source_digest} if self.source_digest else {}),
         }
 
-    def get_sample_indexes(self, batch_index: int) -> list[int]:
-        batch_index += self.first_batch_index
-        position = (
-            batch_index * self.data_parallel_size + self.data_parallel_rank
-        ) * self.batch_size
+    def list_parts(self, batch_index: int) -> range:
+        """Return this rank's micro-batches, as indexes among those of all ranks and batches."""
+        size = self.data_parallel_size * (self.micro_batch_count or 1)
+        start = (self.first_batch_index + batch_index) * size
+        return range(start + self.data_parallel_rank, start + size, self.data_parallel_size)
+
+    def read_part(self, part_index: int) -> list[int]:
+        position = part_index * self.batch_size
         indexes: list[int] = []
         while remaining_count := self.batch_size - len(indexes):
             pass_index, start = divmod(position + len(indexes), self.sample_count)

@@ -1,0 +1,76 @@
+"""The arguments of `create_loader`, given directly or taken from a DataLoader."""
+
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from torch.utils import data
+
+from epochfence.errors import ConfigurationError
+
+_DATA_LOADER_OPTIONS = (
+    *("collate_fn", "multiprocessing_context", "num_workers", "persistent_workers", "pin_memory"),
+    *("prefetch_factor", "timeout", "worker_init_fn"),
+)
+_SAMPLER_OPTIONS = ("sampler", "batch_sampler")
+
+
+def is_stream(dataset: object) -> bool:
+    return isinstance(dataset, data.IterableDataset) or not hasattr(dataset, "__len__")
+
+
+def read_data_loader(loader: data.DataLoader[Any]) -> dict[str, Any]:
+    """torch's plain samplers become `shuffle`, which needs no pass over the earlier indexes."""
+    options = {name: getattr(loader, name) for name in (*_DATA_LOADER_OPTIONS, "batch_size")}
+    options["shuffle"] = False
+    sampler: Any = loader.sampler
+    if is_stream(loader.dataset):
+        return options
+    if type(loader.batch_sampler) is data.BatchSampler:
+        sampler, options["batch_size"] = (
+            loader.batch_sampler.sampler,
+            loader.batch_sampler.batch_size,
+        )
+    elif loader.batch_sampler is not None:
+        return options | {"batch_sampler": loader.batch_sampler, "batch_size": 1}
+    is_whole = getattr(sampler, "data_source", getattr(sampler, "dataset", None)) is loader.dataset
+    if is_whole and type(sampler) in (data.SequentialSampler, data.DistributedSampler):
+        return options | {"shuffle": getattr(sampler, "shuffle", False)}
+    if (
+        is_whole
+        and type(sampler) is data.RandomSampler
+        and not (sampler.replacement or sampler._num_samples)
+    ):
+        return options | {"shuffle": True}
+    return options | {"sampler": sampler}
+
+
+def find_sequential_source(
+    dataset: Any, batch_size: int | None, shuffle: bool | None, options: dict[str, Any]
+) -> Iterable[Any] | None:
+    """Validate the arguments, and return the sampler or the stream that decides the order."""
+    if unsupported := options.keys() - {*_DATA_LOADER_OPTIONS, *_SAMPLER_OPTIONS}:
+        raise ConfigurationError(
+            f"create_loader does not take {min(unsupported)}=; the DataLoader options are "
+            + ", ".join(sorted(_DATA_LOADER_OPTIONS + _SAMPLER_OPTIONS))
+        )
+    sources: dict[str, Iterable[Any]] = {
+        n: options[n] for n in _SAMPLER_OPTIONS if options.get(n) is not None
+    }
+    sources |= {"dataset": dataset} if is_stream(dataset) else {}
+    if len(sources) + bool(shuffle) > 1 or ("batch_sampler" in sources and batch_size != 1):
+        raise ConfigurationError(
+            "shuffle=True, sampler, batch_sampler and a dataset without a length exclude each "
+            "other, and batch_sampler excludes batch_size"
+        )
+    for name, source in sources.items():
+        if isinstance(source, Iterator) or not isinstance(source, Iterable):
+            raise ConfigurationError(
+                f"{name} is a {type(source).__name__}, expected an object that can be iterated "
+                "again, or a map-style dataset with a length"
+            )
+        if (count := getattr(getattr(source, "sampler", source), "num_replicas", 1)) != 1:
+            raise ConfigurationError(
+                f"{name} has num_replicas={count}; pass num_replicas=1 and rank=0, since the "
+                "loader divides the samples among groups and ranks"
+            )
+    return next(iter(sources.values()), None)

@@ -1,0 +1,126 @@
+"""Random access to a sampler or a stream, which can only be iterated from its start."""
+
+import random
+from bisect import bisect_right
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from itertools import islice
+from typing import Any
+
+import numpy as np
+import torch
+
+from epochfence.errors import ConfigurationError
+from epochfence.torch.determinism import derive_seed, seed_generators
+from epochfence.torch.extra_state import compute_value_digest
+
+DIGEST_ITEM_COUNT = 16
+MIN_WINDOW_PARTS = 64
+WINDOW_STEPS = 16
+"""A failed group's batches are issued again within a few steps."""
+MAX_STEP_PARTS = 4096
+_GeneratorStates = tuple[torch.Tensor, Any, Any]
+
+
+def _get_generator_states() -> _GeneratorStates:
+    return torch.get_rng_state(), random.getstate(), np.random.get_state()
+
+
+def _set_generator_states(states: _GeneratorStates) -> None:
+    torch.set_rng_state(states[0])
+    random.setstate(states[1])
+    np.random.set_state(states[2])
+
+
+@contextmanager
+def _restore_generators() -> Iterator[None]:
+    states = _get_generator_states()
+    try:
+        yield
+    finally:
+        _set_generator_states(states)
+
+
+def _start_pass(source: Iterable[Any], seed: int, pass_index: int) -> Iterator[Any]:
+    seed_generators(seed := derive_seed("pass", seed, pass_index))
+    # A BatchSampler passes neither call on to its sampler.
+    for each in (source, getattr(source, "sampler", None)):
+        if set_epoch := getattr(each, "set_epoch", None):
+            set_epoch(pass_index)
+        if isinstance(generator := getattr(each, "generator", None), torch.Generator):
+            generator.manual_seed(seed)
+    return iter(source)
+
+
+def compute_order_digest(source: Iterable[Any], seed: int) -> str:
+    """Return a digest of the first items. Raises ConfigurationError unless they are repeatable."""
+    name = f"the {type(source).__name__}"
+    with _restore_generators():
+        passes = (list(islice(_start_pass(source, seed, 0), DIGEST_ITEM_COUNT)) for _ in range(2))
+        first, second = (compute_value_digest(f"an item of {name}", items) for items in passes)
+    if first != second:
+        raise ConfigurationError(
+            f"two iterations of {name} differ, so samples would be repeated or skipped; its order "
+            "may depend only on set_epoch(), its `generator` and the global random generators"
+        )
+    return first
+
+
+class SequentialSource:
+    """Splits the passes over `source` into parts. One rank reads every `stride`-th part."""
+
+    def __init__(self, source: Iterable[Any], seed: int, part_size: int, stride: int) -> None:
+        self._source, self._seed, self._part_size, self._stride = source, seed, part_size, stride
+        self._pass_starts = [0]
+        self._iterator: Iterator[Any] | None = None
+        self._generator_states: _GeneratorStates | None = None
+        self._next_part = 0
+        self._recent: dict[int, list[Any]] = {}
+        self._window = MIN_WINDOW_PARTS
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {**vars(self), "_iterator": None, "_recent": {}}
+
+    def close(self) -> None:
+        """Call this before a fork, whose child would share the offsets of open files."""
+        self._iterator = None
+
+    def _iter_items(self, start: int) -> Iterator[Any]:
+        pass_index = bisect_right(self._pass_starts, start) - 1
+        while True:
+            position = self._pass_starts[pass_index]
+            for item in _start_pass(self._source, self._seed, pass_index):
+                if position >= start:
+                    yield item
+                position += 1
+            name, previous_start = type(self._source).__name__, self._pass_starts[pass_index]
+            if (pass_index := pass_index + 1) == len(self._pass_starts):
+                self._pass_starts.append(position)
+            if position == previous_start or position != self._pass_starts[pass_index]:
+                raise ConfigurationError(
+                    f"pass {pass_index - 1} over the {name} is empty, or has changed its length"
+                )
+
+    def read_part(self, index: int) -> list[Any]:
+        if index in self._recent:
+            return self._recent[index]
+        distance = (index - self._next_part) // self._stride + 1
+        if self._iterator is None or index < self._next_part:
+            self._next_part = max(index % self._stride, index - self._window * self._stride)
+            self._iterator = self._iter_items(self._next_part * self._part_size)
+            self._recent = {}
+        elif distance <= MAX_STEP_PARTS:
+            self._window = max(MIN_WINDOW_PARTS, self._window - 1, WINDOW_STEPS * distance)
+        iterator, self._iterator = self._iterator, None  # An exception ends a generator.
+        with _restore_generators():
+            if self._generator_states:
+                _set_generator_states(self._generator_states)
+            for part_index in range(self._next_part, index + 1):
+                part = list(islice(iterator, self._part_size))
+                if (index - part_index) % self._stride == 0:
+                    self._recent[part_index] = part
+                while len(self._recent) > self._window:
+                    del self._recent[next(iter(self._recent))]
+            self._generator_states = _get_generator_states()
+        self._iterator, self._next_part = iterator, index + 1
+        return self._recent[index]
