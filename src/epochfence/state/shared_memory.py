@@ -61,10 +61,10 @@ def _map_descriptor(descriptor: int, byte_count: int) -> Array:
     return np.frombuffer(memoryview(memory), np.uint8)
 
 
-def _prefault_pages(array: Array) -> None:
-    """Fault `array` in, on huge pages. A kernel that rejects either advice faults on demand."""
-    start = array.ctypes.data
-    end = start + len(array) - len(array) % HUGE_PAGE_BYTES
+def use_huge_pages(array: Array) -> None:
+    """Fault the contiguous `array` in, on huge pages, unless the kernel rejects that advice."""
+    start, end = array.ctypes.data, array.ctypes.data + array.nbytes
+    start, end = start + -start % HUGE_PAGE_BYTES, end - end % HUGE_PAGE_BYTES
 
     def prefault_huge_page(address: int) -> None:
         # MADV_COLLAPSE needs one present page. Unlike MADV_HUGEPAGE, it works with the default
@@ -87,7 +87,7 @@ def _map_memory_file(path: Path, byte_count: int) -> SavedBuffer:
         os.ftruncate(descriptor, byte_count)
         array = _map_descriptor(descriptor, byte_count)
     if not is_inherited:
-        _prefault_pages(array)
+        use_huge_pages(array)
     return SavedBuffer(array, is_inherited)
 
 

@@ -5,6 +5,7 @@ import torch
 from torch import Tensor
 
 from epochfence.state.gradients import Gradients
+from epochfence.state.shared_memory import use_huge_pages
 from epochfence.state.sparse import SparseGradient
 from epochfence.torch.tensors import allocate_zeros, view_as_array, view_as_tensor
 
@@ -43,6 +44,8 @@ class SparseParameter:
         """With `has_mask`, a gradient that has only some elements of a row also sends which."""
         self.name, self.parameter, self.key = name, parameter, ROWS_PREFIX + name
         self._mask_key, self._has_mask = MASK_PREFIX + name, has_mask
+        if parameter.is_contiguous():  # A step's time is mostly two checksums of this memory.
+            use_huge_pages(view_as_array(parameter))
 
     def _create_empty_gradient(self, dtype: torch.dtype) -> SparseGradient:
         shape = tuple(self.parameter.shape)
