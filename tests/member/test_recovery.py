@@ -91,6 +91,22 @@ def test_recorded_minimum_wins_until_a_resize(start_job, old, new, groups):
     assert check_job_continues(job, before, groups).min_replicas == new
 
 
+@pytest.mark.parametrize("is_resized", [False, True])
+def test_force_applies_the_options_to_a_job_below_its_recorded_minimum(start_job, is_resized):
+    job = start_job(min_replicas=2 if is_resized else 3)
+    assert send_command(job.addresses, job.token, Resize(3, 3)).is_successful
+    service, before = job.services[0], job.require_status()
+    job.kill(service, *job.get_members(2))
+    service.command.append("--min-replicas=2")
+    job.start(service)
+    wait_for_reason(job, "2 healthy groups are below min_replicas=3", "below_minimum")
+    assert send_recover(job, force=True).is_successful
+    forced = check_job_continues(job, before, [0, 1])
+    assert forced.min_replicas == 2 and "forced recovery" in forced.recent_epochs[-1].cause
+    job.restart(service, wipe=True)
+    check_job_continues(job, forced, [0, 1])
+
+
 def test_recorded_group_count_wins_over_the_options(start_job):
     job = start_job(min_replicas=2)
     service, before = job.services[0], job.require_status()

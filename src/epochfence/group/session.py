@@ -44,6 +44,7 @@ class LeaderIdentity:
     launcher_id: str | None = None
     batch_position: BatchPosition | None = None
     implicit_data: ImplicitData | None = None
+    stored_group: int | None = None
 
 
 class ServiceSession:
@@ -198,6 +199,7 @@ class ServiceSession:
             role.attempt if isinstance(role, StepDriver) and not is_broken else None,
             transfer,
             was_member=self._was_member,
+            stored_group=self._identity.stored_group,
             rank_epoch_number=max(join.description.epoch_number for join in joins),
             learner_checksums=(
                 role.get_checksums() if isinstance(role, HealDriver) and not is_broken else ()

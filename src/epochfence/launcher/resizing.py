@@ -13,7 +13,6 @@ from epochfence.launcher.watcher import StatusWatcher
 from epochfence.protocol.member_settings import DEFAULT_DATA_DIRECTORY
 from epochfence.protocol.records import MAX_GROUP_COUNT
 from epochfence.protocol.status import LauncherStatus
-from epochfence.system.group_directories import iter_stored_groups
 
 logger = logging.getLogger(__name__)
 
@@ -36,6 +35,13 @@ class GroupSelection:
 
     def _get_marker_path(self, group: int) -> Path:
         return self._directory / f"group-{group}" / "released"
+
+    def _list_stored_groups(self) -> list[int]:
+        if not any(self._directory.glob("group-*")):
+            return []
+        from epochfence.storage.group_directories import iter_stored_groups  # It imports numpy.
+
+        return list(iter_stored_groups(self._directory))
 
     def _select_groups(self, assignments: list[Assignment]) -> list[Assignment]:
         for assignment in assignments:
@@ -62,7 +68,7 @@ class GroupSelection:
             assign_ranks(settings, status.group_count)  # Validates the position.
             self.is_whole_job = True
             # They have a history that the service has lost, or stripes that have not moved yet.
-            stored = iter_stored_groups(self._directory) if settings.data_directory else ()
+            stored = self._list_stored_groups() if settings.data_directory else ()
             surplus = [g for g in stored if g >= status.group_limit]
             unreleased = [g for g in surplus if not exists(self._get_marker_path(g))]
             return self.select_added_groups(status) + self._assign_whole_groups(unreleased)
@@ -78,7 +84,7 @@ class GroupSelection:
             group, marker_path = assignment.group, self._get_marker_path(assignment.group)
             if self._watcher.is_surplus(group) and exists(marker_path):
                 logger.warning("group %d: not starting, since a resize has released it", group)
-            elif group < status.waiting_group_limit or any(marker_path.parent.glob("rank-*/job")):
+            elif group < status.waiting_group_limit or group in self._list_stored_groups():
                 assignments.append(assignment)
             else:
                 subject = (

@@ -84,6 +84,8 @@ class Report(Message, frozen=True):
     """The highest epoch that a rank had entered when it joined this leader."""
     learner_checksums: Checksums = ()
     """The state of a learner that has all its ranks."""
+    stored_group: int | None = None
+    """On an empty disk, the highest group with a job in the same data directory."""
 
 
 class Vote(Message, frozen=True):

@@ -15,6 +15,13 @@ def _has_lost_update(state: JobState) -> bool:
     )
 
 
+def _can_lower_minimum(state: JobState) -> bool:
+    """Too few groups are left to confirm a resize, but enough for this service's options."""
+    group_count = sum(map(state.is_responsive, state.configured_groups))
+    is_stored = state.is_recovered and state.epoch is not None and not state.history.rollback
+    return is_stored and state.options.min_replicas <= group_count < state.settings.min_replicas
+
+
 def _describe_risk(state: JobState) -> str:
     if state.is_recovered and _has_lost_update(state):
         origin = f"saved step {state.saved_step}" if state.commit else "a new initial state"
@@ -31,8 +38,10 @@ def _describe_risk(state: JobState) -> str:
     if epoch is None:
         return f"A new job starts at step 0, and abandons any job on the disks of {holders}."
     position = f"saved step {commit.value.step}" if commit else "its initial state"
+    if _can_lower_minimum(state):
+        position += f" with min_replicas={state.options.min_replicas}"
     return (
-        f"Job {epoch.job.job_id} continues from epoch {epoch.number} and {position}, and may "
+        f"Job {epoch.job.full_id} continues from epoch {epoch.number} and {position}, and may "
         f"abandon any later saved step on the disks of {holders}."
     )
 
@@ -56,7 +65,10 @@ def handle_recover(state: JobState, command: Recover) -> CommandResult:
         return _start_new_job(state)
     stall = status.find_stall(state)
     has_lost_update = state.is_recovered and _has_lost_update(state)
-    if stall is None or not (stall[0] in ("recovering", "unconfirmed_epoch") or has_lost_update):
+    lowers_minimum = _can_lower_minimum(state)
+    if stall is None or not (
+        stall[0] in ("recovering", "unconfirmed_epoch") or has_lost_update or lowers_minimum
+    ):
         text = f"; the job is stalled for another reason: {stall[1]}" if stall else ""
         return CommandResult(stall is None, f"no recovery is pending{text}")
     if not state.recovery.reports:
@@ -71,7 +83,7 @@ def handle_recover(state: JobState, command: Recover) -> CommandResult:
     state.add_incident("forced_recovery", risk, delays_step=False)
     state.add_notice(f"the operator forces the recovery. {risk}")
     if state.is_recovered:
-        recovery.start_generation(state)
+        recovery.start_generation(state, lowers_minimum=lowers_minimum)
     if has_lost_update:
         state.history.adopt_step(None)
         require_epoch_change(state, f"the operator dropped step {state.saved_step + 1}")

@@ -133,7 +133,7 @@ def report_resumed_state(state: JobState, group: Group) -> None:
         unused.append("an initial state that differs from the job's step 0")
     if (position := _get_batch_position(group)) and str(position) != origin.batch_position:
         unused.append(f"batch_position={position}")
-    text = f"job {state.job.job_id} continues from its step {head.step}"
+    text = f"job {state.job.full_id} continues from its step {head.step}"
     if unused:
         text = (
             f"group {group.id} was given {' and '.join(unused)}, which has no effect: {text}; to "

@@ -116,6 +116,10 @@ def _find_missing_proof(
                 f"{state.recovery.reports[bound[0]].job_id}, but no reporting group "
                 "remembers its history"
             )
+        # A resize may have added groups that this service's options do not count.
+        stored = {report.stored_group for report in state.recovery.reports.values()}
+        added = {g for g in stored if g is not None and g >= settings.group_count} - groups
+        absent |= added
         has_minimum = len(groups) >= settings.min_replicas
         if not absent or (has_minimum and state.recovery.allows_new_job and is_empty_disk(state)):
             return describe_layout_tie(state)
@@ -124,6 +128,11 @@ def _find_missing_proof(
             if has_minimum and is_empty_disk(state)
             else ""
         )
+        if added:
+            return (
+                f"no reporting group remembers a job, but their data directory has a job of "
+                f"{format_groups(added)}; waiting for {format_groups(absent)}{advice}"
+            )
         return (
             f"no reporting group remembers a job, and a new job starts only once every group "
             f"has reported; waiting for {format_groups(absent)}{advice}"
@@ -235,7 +244,7 @@ def review_initial_state(state: JobState) -> None:
         state.history.adopt_step(replace(state.adopted, claims=claims))
 
 
-def start_generation(state: JobState) -> None:
+def start_generation(state: JobState, *, lowers_minimum: bool = False) -> None:
     """Make the next epoch newer than any history that a forced recovery has not seen."""
     if state.epoch is None:
         return
@@ -243,6 +252,8 @@ def start_generation(state: JobState) -> None:
     if not job.resize_epoch:  # After a resize, the options are usually stale.
         options = state.options
         job = replace(job, group_count=options.group_count, min_replicas=options.min_replicas)
+    elif lowers_minimum:
+        job = replace(job, min_replicas=state.options.min_replicas)
     state.adopt_size(job)
     state.history.configure_job(job)
     state.change.drop_proposal()

@@ -35,6 +35,7 @@ from epochfence.protocol.service_messages import (
     Release,
     Stop,
 )
+from epochfence.storage.group_directories import find_stored_sibling
 from epochfence.transport.connection import Connection, accept_clients
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import Channel
@@ -118,6 +119,7 @@ class MemberClient:
                 settings.launcher_id,
                 settings.batch_position,
                 executor.find_implicit_data(),
+                stored_group=find_stored_sibling(settings.data_directory),
             )
             self._leader = Leader(
                 settings,
