@@ -11,13 +11,15 @@ from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
-from peer_job import WARM_UP_STEP_COUNT, Job, JobSettings, run_job, sleep_until
+from peer_job import TIMEOUT_SECONDS, WARM_UP_STEP_COUNT, Job, JobSettings, run_job, sleep_until
 from peer_member import HANG_SIGNAL, MIB, measure_bare_loop
 from real_jobs import read_process_fields
 
 from epochfence.protocol.records import HealProgress
+from epochfence.protocol.service_messages import CommandResult, Resize
 from epochfence.protocol.status import Status
 from epochfence.testing.cluster import Node
+from epochfence.transport.client import send_command
 
 BASELINE_STEP_COUNT = 15
 LONG_COMPUTE_SECONDS = 3.0
@@ -169,6 +171,35 @@ def measure_join(settings: CaseSettings) -> Iterator[Sample]:
             }
 
 
+def measure_resize(settings: CaseSettings) -> Iterator[Sample]:
+    """The last group is removed and released, then added again with an empty disk."""
+    with run_job(settings.job) as job:
+        cluster, last = job.cluster, settings.job.group_count - 1
+
+        def resize_job(group_count: int) -> None:
+            command = Resize(group_count, min(group_count, settings.job.min_replicas))
+            result = send_command(cluster.addresses, cluster.token, command, TIMEOUT_SECONDS)
+            if not (isinstance(result, CommandResult) and result.is_successful):
+                raise RuntimeError(f"the {command} failed: {result}")
+
+        job.measure_steps(BASELINE_STEP_COUNT)
+        for _, phase in settings.iterate_faults():
+            start_time = job.wait_for_phase(job.all_groups, phase)
+            resize_job(last)
+            cluster.wait_for_exit(job.get_member(last), timeout=TIMEOUT_SECONDS)
+            release_seconds = time.time() - start_time
+            growth_time = job.wait_for_steps(job.all_groups - {last})
+            resize_job(last + 1)
+            job.start_empty_disk_member(last, settings.copy_seconds)
+            end_time = job.wait_for_steps(job.all_groups)
+            yield {
+                **_describe_interval(job, start_time, end_time),
+                "shrink_stall_seconds": job.get_stall(start_time, growth_time),
+                "growth_stall_seconds": job.get_stall(growth_time, end_time),
+                "release_seconds": release_seconds,
+            }
+
+
 def measure_source_kill(settings: CaseSettings) -> Iterator[Sample]:
     with run_job(settings.job) as job:
         job.measure_steps(BASELINE_STEP_COUNT)
@@ -313,6 +344,7 @@ CASES: dict[str, tuple[Callable[[CaseSettings], Iterator[Sample]], int]] = {
     "kill_long_compute": (partial(measure_with_long_compute, "kill"), 3),
     "freeze_long_compute": (partial(measure_with_long_compute, "pause"), 3),
     "join": (measure_join, 3),
+    "resize": (measure_resize, 3),
     "kill_source": (measure_source_kill, 3),
     "kill_joiner": (measure_joiner_kill, 3),
     "goodput": (measure_goodput, 0),

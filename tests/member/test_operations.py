@@ -1,15 +1,23 @@
 """Resizes and rollbacks of real members: their disks, their programs and their batches."""
 
+import socket
 import statistics
-from contextlib import ExitStack
+import time
+from contextlib import ExitStack, closing
 from dataclasses import asdict
+from queue import Queue
 
 import pytest
 from jobs.job import Job
 from jobs.support import wait_for_result
 from jobs.trainer import Trainer, compute_gradient, compute_next_weights
 
+from epochfence.member.settings import load_settings
+from epochfence.protocol.rank_messages import CopyStripe, EnterEpoch
+from epochfence.protocol.records import Address, Schedule, StepValue, Stripe
 from epochfence.protocol.service_messages import Resize, RollBackJob
+from epochfence.rank.stripe_copier import StripeCopier
+from epochfence.storage import DiskStore
 from epochfence.storage.stripe_file import StripeFile
 from epochfence.transport.client import send_command
 
@@ -91,6 +99,58 @@ def test_shrunk_job_holds_its_retained_checkpoints_without_the_released_disks(st
     )
     job.roll_back(step)
     assert job.wait_for_event("rollback").state_index == step
+
+
+def test_copy_of_a_stripe_continues_across_epoch_changes(start_job):
+    job, _ = start_job(
+        group_count=5, min_replicas=2, environment={"EPOCHFENCE_HEAL_RATE_LIMIT": "1000"}
+    )
+    (node,) = job.get_members(0)
+    job.execute_command(Resize(3, 2))
+    step = wait_for_result(lambda: job.get_commands(node, "CopyStripe"))[0]["snapshot"]["step"]
+
+    def list_copies():
+        return [e.path for e in job.list_checkpoint_files(0, step) if e.stripe.count == 3]
+
+    paths, changed_at = wait_for_result(list_copies), time.time()
+    job.execute_command(Resize(3, 3))
+    wait_for_result(
+        lambda: [
+            c
+            for c in job.get_commands(node, "CopyStripe", changed_at)
+            if c["snapshot"]["step"] == step
+        ]
+    )
+    job.wait_for_more_steps(10)
+    assert list_copies() == paths
+    assert all(node.is_running for node in job.get_members(3, 4))
+
+
+def test_checkpoint_that_every_disk_has_lost_is_no_longer_offered(start_job):
+    job, step = start_job(group_count=2, min_replicas=1)
+    for group in job.all_groups:
+        (entry,) = job.list_checkpoint_files(group, step)
+        entry.path.write_bytes(entry.path.read_bytes()[:-9] + b"corrupted")
+    job.restart(*job.get_members(1))
+    status = job.wait_until(
+        lambda status: step not in [c.step for c in status.retained_checkpoints]
+    )
+    assert status.retained_checkpoints[0].step == 0
+
+
+def test_unreachable_source_is_no_proof_of_missing_data(tmp_path):
+    replies, settings = Queue(), load_settings(quorum="127.0.0.1:0", group=0, data_dir=tmp_path)
+    with (
+        socket.socket() as reservation,
+        closing(DiskStore(tmp_path)) as store,
+        closing(StripeCopier(settings, store, "", replies.put)) as copier,
+    ):
+        reservation.bind(("127.0.0.1", 0))
+        value, peers = StepValue(5, ("0" * 32,), ("",)), {1: Address(*reservation.getsockname())}
+        epoch = EnterEpoch("job", 1, peers, Schedule(), value)
+        copier.start_copy(CopyStripe(1, value.snapshot, Stripe(0, 1), {}), epoch)
+        reply = replies.get(timeout=60)
+    assert "no source has the manifest" in reply.error and not reply.is_data_missing
 
 
 @pytest.mark.parametrize("disk", ["kept", "empty", "corrupt", "truncated"])

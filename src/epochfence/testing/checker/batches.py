@@ -214,12 +214,13 @@ def check_batches(evidence: Evidence) -> list[Batches]:
     """Return the batches by step, from step 0 to the first step that has no record."""
     schedules = {n: _list_schedules(evidence, epoch) for n, epoch in evidence.epochs.items()}
     starting_schedules = defaultdict(list)
-    for epoch in evidence.epochs.values():
+    for _, epoch in sorted(evidence.epochs.items()):
         for schedule in schedules[epoch.number]:
             starting_schedules[schedule.first_step].append((epoch, schedule))
     steps: list[Batches] = []
     assignments: list[_Assignment] = []
     used: dict[int, int] = {}
+    skipped: tuple[tuple[int, int], ...] = ()
     highest, earlier = -1, _EarlierBatches()
     while len(steps) in evidence.commits:
         step = len(steps)
@@ -238,12 +239,16 @@ def check_batches(evidence: Evidence) -> list[Batches]:
             if epoch.base is None and schedule is epoch.record.schedule:
                 earlier = _find_earlier_batches(evidence, schedule)
             _check_pool(evidence, epoch, schedule, earlier, used, highest)
+            skipped = schedule.skipped
     groups = {group for a in assignments for group in (*a.epoch.groups, *a.batches)}
     for group in evidence.load_groups(groups):
         for assignment in assignments:
             _check_contribution(evidence, assignment, group)
     evidence.counts["batches"] = len(used)
     evidence.counts["outstanding_batches"] = (
-        max(highest + 1, earlier.end_index) - earlier.count - len(used)
+        max(highest + 1, earlier.end_index)
+        - earlier.count
+        - len(used)
+        - sum(stop - start for start, stop in skipped if stop <= highest)
     )
     return steps
