@@ -5,7 +5,6 @@ import logging
 import os
 import threading
 import time
-import uuid
 from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, suppress
@@ -26,7 +25,7 @@ from epochfence.storage.checkpoint_file import (
 )
 from epochfence.storage.record_file import RecordFile, RecordT
 from epochfence.storage.space_reserve import SpaceReserve
-from epochfence.storage.stripe_file import StripeFile, encode_header
+from epochfence.storage.stripe_file import StripeFile, create_stripe_files, encode_header
 from epochfence.storage.write_gate import WriteGate
 from epochfence.system.directory_lock import DirectoryLock
 
@@ -235,28 +234,11 @@ class DiskStore:
             for entry in self.find_stripe_files(checksum)
         )
 
-    @staticmethod
-    def _create_files(directory: Path, prefix: str, count: int) -> list[Path]:
-        """Create empty files with durable directory entries."""
-        if not directory.is_dir():
-            directory.mkdir(0o700, exist_ok=True)
-        paths = [directory / f"{prefix}-{uuid.uuid4().hex[:16]}.stripe" for _ in range(count)]
-        try:
-            for path in paths:
-                path.touch(0o600, exist_ok=False)
-            files.sync_directory(directory)
-            files.sync_directory(directory.parent)
-        except OSError:
-            for path in paths:
-                path.unlink(missing_ok=True)
-            raise
-        return paths
-
     def _acquire_slot(self) -> Path:
         with self._lock:
             if self._free_slots:
                 return self._free_slots.pop()
-        path, *others = self._create_files(self._update_directory, "slot", SLOT_BATCH_COUNT)
+        path, *others = create_stripe_files(self._update_directory, "slot", SLOT_BATCH_COUNT)
         with self._lock:
             self._free_slots[:0] = others
         return path
@@ -345,7 +327,7 @@ class DiskStore:
         if not self._prepare_write(checksum, step, pin.stripe):
             return
         header = encode_header(pin.manifest, step, pin.stripe)
-        (path,) = self._create_files(self._checkpoint_directory, f"step-{step}", 1)
+        (path,) = create_stripe_files(self._checkpoint_directory, f"step-{step}", 1)
         entry = StripeFile(path, checksum, step, pin.stripe, len(header), len(header), False)
         entry.is_open = True
         try:

@@ -2,6 +2,7 @@
 
 import os
 import time
+import uuid
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -46,6 +47,23 @@ def encode_header(manifest: Manifest, step: int, stripe: Stripe) -> bytes:
     header = _Header(step, stripe, manifest.checksum, manifest.encoding)
     envelope = files.encode_envelope(MAGIC, msgspec.msgpack.encode(header))
     return envelope.ljust(files.align_to_block(len(envelope)), b"\0")
+
+
+def create_stripe_files(directory: Path, prefix: str, count: int) -> list[Path]:
+    """Create empty files with durable directory entries."""
+    if not directory.is_dir():
+        directory.mkdir(0o700, exist_ok=True)
+    paths = [directory / f"{prefix}-{uuid.uuid4().hex[:16]}.stripe" for _ in range(count)]
+    try:
+        for path in paths:
+            path.touch(0o600, exist_ok=False)
+        files.sync_directory(directory)
+        files.sync_directory(directory.parent)
+    except OSError:
+        for path in paths:
+            path.unlink(missing_ok=True)
+        raise
+    return paths
 
 
 @dataclass(eq=False, slots=True)
