@@ -1,6 +1,7 @@
 """The incident history of real jobs, checked against the commit times that members saw."""
 
 import json
+import shutil
 import statistics
 import time
 from datetime import datetime
@@ -8,7 +9,14 @@ from itertools import pairwise
 
 import pytest
 from jobs.support import iter_free_ports
-from monitoring.monitored_job import parse_metrics, run_command, send_request, wait_until
+from monitoring.monitored_job import (
+    EPOCHFENCE,
+    MEMBER_COMMAND,
+    parse_metrics,
+    run_command,
+    send_request,
+    wait_until,
+)
 
 
 def fetch_incidents(job, *options, **fields):
@@ -120,6 +128,51 @@ def test_time_between_runs_is_no_incident(create_job):
     job.start_all()
     job.wait_for_success()
     assert fetch_incidents(job) == []
+
+
+def test_run_that_is_stopped_by_sigterm_resumes_without_a_loss(job):
+    command = [
+        *EPOCHFENCE, "run", "--groups=3", f"--data-dir={job.directory}/data",
+        f"--http=127.0.0.1:{job.http_port}", "--", *MEMBER_COMMAND, "weights", "1",
+    ]  # fmt: skip
+    for _ in range(2):
+        launcher = job.start_process("run", command)
+        job.wait_for_status(lambda status: status["counters"]["commits"] > 10)
+        launcher.terminate()
+        launcher.wait()
+    arguments = ["incidents", "--json", f"--data-dir={job.directory}/data"]
+    assert job.start_process("incidents", [*EPOCHFENCE, *arguments]).wait() == 0
+    kinds = {incident["kind"] for incident in json.loads(job.read_lines("incidents.out")[0])}
+    assert kinds.isdisjoint({"fault", "stall"})
+
+
+def test_deleted_file_is_rewritten_with_a_resize(start_job):
+    job = start_job()
+    assert run_command(job, "resize", "--groups=3", "--min-replicas=3").returncode == 0
+    directory = job.services[0].data_directory
+    wait_until(lambda: (directory / "incidents.log").unlink() is None)
+    wait_until((directory / "incidents.log").exists)
+    (resize,) = fetch_incidents(job, f"--data-dir={directory}", kind="resize")
+    assert "min_replicas=3" in resize["cause"]
+
+
+def test_old_service_disk_does_not_charge_an_earlier_outage_again(start_job, tmp_path):
+    job = start_job()
+    service = job.services[0]
+    job.wait_until(lambda status: status.incidents.training_seconds > 1)
+    job.kill(service)
+    shutil.copy(service.data_directory / "incidents.log", tmp_path)
+    time.sleep(2)
+    job.start(service)
+    job.wait_until(lambda status: status.counters["commits"] > 300)
+    job.kill(service)
+    shutil.copy(tmp_path / "incidents.log", service.data_directory)
+    restarted_at = time.monotonic()
+    job.start(service)
+    job.wait_until(lambda status: status.counters["commits"] > 3)
+    limit_seconds = time.monotonic() - restarted_at
+    (stall,) = fetch_incidents(job, kind="stall")
+    assert stall["seconds_lost"] < limit_seconds and "no record" in stall["cause"]
 
 
 def test_drained_group_is_not_shown_as_failed_after_a_service_restart(start_job):

@@ -99,7 +99,13 @@ class IncidentTracker:
             return
         times, is_over = state.history.commit_times, is_run_over(state)
         if self.open_incidents:
-            if times and times[-1] >= self._event_at and not state.change.causes:
+            # Members that wait only for the service compute ahead, which shortens the next step.
+            required_count = 1 + any(
+                opened.entry.incident.kind == "stall" and opened.stall_kind in (None, "recovering")
+                for opened in self.open_incidents
+            )
+            commit_count = sum(time >= self._event_at for time in times)
+            if commit_count >= required_count and not state.change.causes:
                 self._charge_gap(state, times[-1], is_ongoing=False)
             else:
                 self._charge_gap(state, state.now, is_ongoing=not is_over)
