@@ -76,11 +76,11 @@ def test_requests_share_one_sample(create_initial_status, monkeypatch):
     def fetch_bodies(url):
         compressed = send_request(f"{url}/api/dashboard", {"Accept-Encoding": "gzip"})[2]
         plain = {send_request(f"{url}/api/dashboard")[2] for _ in range(20)}
+        assert len(statuses) == 1
         return plain | {gzip.decompress(compressed)}
 
     (body,) = run_client(statuses.pop, fetch_bodies)
     assert json.loads(body)["status"]["group_count"] == 4
-    assert len(statuses) == 1
 
 
 def test_failed_sample_is_not_served_and_sampling_continues(create_initial_status, monkeypatch):

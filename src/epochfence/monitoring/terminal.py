@@ -125,6 +125,12 @@ def _describe_transfer(transfer: TransferStatus) -> tuple[object, ...]:
 
 def render_status(status: Status) -> RenderableType:
     summary = create_summary(status)
+    history = [
+        *create_incident_table("Latest incidents", status.incidents.recent[-MAX_TABLE_ROWS:]),
+        *create_host_table(status.incidents.hosts),
+    ]
+    if summary.phase == "standby":  # It knows nothing of the groups.
+        return Group(*_render_header(status, summary), *history)
     inactive = [g for g in status.group_details if g.state not in ("training", "spare", "finished")]
     inactive.sort(key=lambda group: group.state == "healing")  # The transfers list those too.
     return Group(
@@ -145,8 +151,7 @@ def render_status(status: Status) -> RenderableType:
             ],
             len(inactive),
         ),
-        *create_incident_table("Latest incidents", status.incidents.recent[-MAX_TABLE_ROWS:]),
-        *create_host_table(status.incidents.hosts),
+        *history,
         *create_table(
             "Checkpoints for a rollback",
             ("step", "time"),

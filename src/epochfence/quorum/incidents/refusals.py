@@ -66,6 +66,7 @@ class RefusalTable:
         if refusal := self._by_group.get(group.group):
             detail = f"was refused: {refusal.reason}"
             return replace(group, state="refused", host=refusal.host or host, detail=detail)
-        if group.group in roster.drained_groups:
+        is_released = group.state != "silent" and group.detail == DRAIN_CAUSE
+        if is_released or group.group in roster.drained_groups:
             return replace(group, state="drained", host=host, detail=DRAIN_CAUSE)
         return replace(group, state="finished" if has_run_ended else group.state, host=host)

@@ -28,6 +28,7 @@ from epochfence.quorum.status import find_stall, is_run_over
 MIN_STALL_SECONDS = 1.0
 MAX_MARK_LAG_SECONDS = 3.0
 """A stored mark that lags the recovered step by more comes from an old disk."""
+ROSTER_INTERVAL_SECONDS = 10.0
 MAX_CAUSE_LENGTH = 300
 MAX_OPEN_INCIDENTS = 4096
 OUTAGE_CAUSE = "the quorum service was down or recovering"
@@ -42,6 +43,12 @@ class _OpenIncident:
 
 def _increment_version(version: Version, state: JobState) -> Version:
     return (max(version[0], state.term.counter), version[1] + 1)
+
+
+def _is_committing(state: JobState) -> bool:
+    """Return whether a scan of all groups would be needless, and could delay a commit round."""
+    times = state.history.commit_times
+    return bool(times) and state.now - times[-1] < MIN_STALL_SECONDS and not state.change.causes
 
 
 def _divide_loss(incidents: list[Incident], seconds: float, ended_at: float) -> list[float]:
@@ -70,6 +77,7 @@ class IncidentTracker:
         """The last commit before the open incidents. None between runs."""
         self._event_at = 0.0
         self._stored_clock = history.clock
+        self._roster_key: object = None
         self.open_incidents: list[_OpenIncident] = []
 
     def record_event(self, state: JobState, event: IncidentEvent) -> None:
@@ -97,7 +105,8 @@ class IncidentTracker:
         self._follow_term(state)
         if state is None:
             return
-        times, is_over = state.history.commit_times, is_run_over(state)
+        times = state.history.commit_times
+        is_over = not _is_committing(state) and is_run_over(state)
         if self.open_incidents:
             # Members that wait only for the service compute ahead, which shortens the next step.
             required_count = 1 + any(
@@ -118,7 +127,11 @@ class IncidentTracker:
             self._detect_stall(state, self._mark)
 
     def update_roster(self, state: JobState) -> None:
-        roster = self._history.roster
+        # The drain of a group outside the epoch changes nothing else, hence the interval.
+        key = (state.term, state.epoch_number, state.now // ROSTER_INTERVAL_SECONDS)
+        if key == self._roster_key and _is_committing(state):
+            return
+        self._roster_key, roster = key, self._history.roster
         hosts, drained = dict(roster.hosts), set(roster.drained_groups)
         for group in state.groups:
             if hello := group.session.hello:
