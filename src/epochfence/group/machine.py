@@ -312,7 +312,7 @@ class GroupMachine:
         self.ranks.record_message(rank, reply, now)
         # These are nearly all replies, and only the last rank's can advance the step.
         if type(reply) in _STEP_REPLIES and type(role) is StepDriver and not self._is_broken:
-            if role.gather_reply(rank, reply):
+            if role.gather_reply(rank, reply, now):
                 self._advance_role()
             return
         if type(reply) is ranks.StateVerified and reply.is_intact:

@@ -54,6 +54,8 @@ class Gradient:
     computed: Gather[ranks.Computed]
     verified: Gather[ranks.StateVerified]
     is_outlier: bool = False
+    computed_at: float = math.inf
+    reduced_at: float = 0.0
 
 
 class StepDriver:
@@ -296,14 +298,17 @@ class StepDriver:
             sources = {g: peers[rank] for g, peers in self._directory.items() if g != context.group}
             context.send_command(rank, ranks.FetchUpdate(self._reduced.request_id, value, sources))
 
-    def gather_reply(self, rank: int, reply: ranks.RankReply) -> bool:
+    def gather_reply(self, rank: int, reply: ranks.RankReply, now: float) -> bool:
         """Record a Computed, Reduced or Applied. Return whether it completes its command."""
         if type(reply) is ranks.Computed:
             for gradient in (self._next_gradient, self._gradient):
                 if gradient and gradient.computed.add_reply(rank, reply.request_id, reply):
+                    gradient.computed_at = now
                     self._context.record_computation(gradient.computed.get_replies())
                     return True
         elif type(reply) is ranks.Reduced and self._reduced and self.is_reducing:
+            if self._gradient:
+                self._gradient.reduced_at = now
             return self._reduced.add_reply(rank, reply.request_id, reply)
         elif (
             type(reply) is ranks.Applied
@@ -367,10 +372,11 @@ class StepDriver:
     def _acknowledge_step(self, value: StepValue, replies: list[ranks.Applied]) -> None:
         step = value.step
         batch_index = self._get_batch_index(step)
-        durations = [0.0]
+        durations, wait_seconds = [0.0], 0.0
         if self._gradient and batch_index is not None and not self._get_adopted_value():
             batch_index = self._gradient.batch_index
             durations = [reply.compute_seconds for reply in self._gradient.computed.get_replies()]
+            wait_seconds = max(0.0, self._gradient.reduced_at - self._gradient.computed_at)
         revision = self._context.membership.revision
         acknowledgement = Acknowledgement(
             value, self.epoch.number, self.attempt, batch_index, revision.attempt if revision else 0
@@ -386,5 +392,6 @@ class StepDriver:
                 self._context.compute_times.has_slow_start,
                 not self._context.compute_times.last_seconds,
                 apply_seconds=max(reply.apply_seconds for reply in replies),
+                reduce_wait_seconds=wait_seconds,
             )
         )

@@ -161,6 +161,8 @@ class Acknowledge(Message, frozen=True):
     """The group's first computation took much longer than its later ones."""
     is_first_computation: bool = False
     apply_seconds: float = 0.0
+    reduce_wait_seconds: float = 0.0
+    """From the end of the computation to the end of the all-reduce."""
 
 
 class ReduceFailed(Message, frozen=True):

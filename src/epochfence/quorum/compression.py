@@ -7,9 +7,10 @@ from epochfence.quorum.sessions import refuse_group
 from epochfence.quorum.state import Group, JobState
 
 MIN_WAIT_SHARE = 0.25
+MIN_WAIT_SECONDS = 0.05
 MIN_UPDATE_BYTES = 1 << 20
-MAX_LINK_BYTES_PER_SECOND = 1.25e9
-"""If the wait could carry the update at a higher rate, the codec would not be faster."""
+MAX_LINK_BYTES_PER_SECOND = 0.25e9
+"""If the wait could carry the update at a higher rate, the codec would cost much of the gain."""
 
 
 def _get_compression(group: Group) -> str:
@@ -37,11 +38,12 @@ def suggest_compression(state: JobState, step_seconds: float | None) -> tuple[st
     members = [group for group in state.get_members() if group.has_reported]
     if not step_seconds or len(members) < 2 or _get_compression(members[0]) != "None":
         return ()
-    wait_seconds = step_seconds - state.checkpoints.apply_seconds
-    wait_seconds -= max(max(g.steps.compute_seconds, g.steps.sync_seconds) for g in members)
+    # All contributors but the slowest also wait for a computation. A spare reports zero.
+    waits = filter(None, (group.steps.reduce_wait_seconds for group in members))
+    wait_seconds = min(min(waits, default=0.0), step_seconds)
     update_bytes = state.checkpoints.update_bytes
     is_limited = MIN_UPDATE_BYTES <= update_bytes <= wait_seconds * MAX_LINK_BYTES_PER_SECOND
-    if not is_limited or wait_seconds < MIN_WAIT_SHARE * step_seconds:
+    if not is_limited or wait_seconds < max(MIN_WAIT_SECONDS, MIN_WAIT_SHARE * step_seconds):
         return ()
     return (
         f"{wait_seconds / step_seconds:.0%} of each step waits for the all-reduce; "
