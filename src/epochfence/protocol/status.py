@@ -119,6 +119,10 @@ class Status(Message, frozen=True, omit_defaults=False):
     """The groups below this index may connect, and wait for a resize that adds them."""
     suggestions: tuple[str, ...] = ()
     """Settings that would make the job faster."""
+    planned_contributor_count: int = 0
+    """The contributors of a step while no group is down."""
+    inputs: dict[str, str] = field(default_factory=dict)
+    """The job's inputs, without those that describe the layout."""
     refusals: tuple[RefusalStatus, ...] = ()
     incidents: IncidentSummary = field(default_factory=IncidentSummary)
 

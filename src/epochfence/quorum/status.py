@@ -2,6 +2,7 @@
 
 from datetime import UTC, datetime
 
+from epochfence.protocol.inputs import LAYOUT_PREFIX
 from epochfence.protocol.records import HealProgress, RestorePoint
 from epochfence.protocol.schedule import (
     count_batches_before,
@@ -248,6 +249,12 @@ def create_status(state: JobState) -> Status:
         exporting_group=state.readers.get_exporting_group(state.now),
         suggestions=suggest_compression(state, step_seconds),
         retained_checkpoints=tuple(map(_create_checkpoint_status, state.restore_points.points)),
+        planned_contributor_count=state.settings.contributors or state.settings.group_count,
+        inputs={
+            name: value
+            for name, value in (job.inputs if job else {}).items()
+            if not name.startswith(LAYOUT_PREFIX)
+        },
         parent_job_id=job.parent_id if job else None,
         skipped_batches=state.schedule.skipped if epoch else (),
         group_limit=state.group_limit,

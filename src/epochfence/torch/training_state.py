@@ -1,7 +1,7 @@
 """A model, its optimizers and its schedulers as the core's state and `apply_update`."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 from torch import Tensor, nn
@@ -36,13 +36,13 @@ class TrainingState:
         model: nn.Module,
         optimizer: OptimizerArgument,
         scheduler: object = None,
-        max_grad_norm: float | None = None,
+        max_grad_norm: float | Callable[[], float] | None = None,
         group_size: int = 1,
         *,
         objects: Mapping[str, Any] | None = None,
         group: int = 0,
     ) -> None:
-        if max_grad_norm is not None and not max_grad_norm > 0:
+        if not (max_grad_norm is None or callable(max_grad_norm) or max_grad_norm > 0):
             raise ConfigurationError(f"max_grad_norm={max_grad_norm} is not a positive number")
         self.optimizers, objects = Optimizers(optimizer), {} if objects is None else objects
         model, self._max_grad_norm = unwrap_model(model), max_grad_norm
@@ -190,7 +190,9 @@ class TrainingState:
                 return None
         if self._max_grad_norm is not None:
             self.gradient_norm = math.sqrt(update[GROUP_SUM_KEY]) * scale
-            scale *= min(1.0, self._max_grad_norm / (self.gradient_norm + CLIPPING_EPSILON))
+            # A function reads the limit from an object of the state.
+            limit = self._max_grad_norm() if callable(self._max_grad_norm) else self._max_grad_norm
+            scale *= min(1.0, limit / (self.gradient_norm + CLIPPING_EPSILON))
         return scale
 
     def _step_optimizers(self, update: Gradients, scale: float, step_index: int) -> ChangedRows:
