@@ -1,5 +1,6 @@
 """Resizes and rollbacks of real members: their disks, their programs and their batches."""
 
+import re
 import socket
 import statistics
 import time
@@ -136,6 +137,34 @@ def test_checkpoint_that_every_disk_has_lost_is_no_longer_offered(start_job):
         lambda status: step not in [c.step for c in status.retained_checkpoints]
     )
     assert status.retained_checkpoints[0].step == 0
+
+
+def test_checkpoint_outlasts_a_restart_of_the_surplus_groups(start_job):
+    job, _ = start_job(group_count=10, min_replicas=2)
+    surplus = job.get_members(*range(3, 10))
+    job.kill(*surplus)
+    job.execute_command(Resize(3, 2))
+    job.wait_for_log(job.services[0], "cannot repair the checkpoint")
+    steps = {
+        int(step)
+        for step in re.findall(
+            r"cannot repair the checkpoint of step (\d+)", job.services[0].read_log()
+        )
+    }
+    job.start(*surplus)
+    job.wait_for_success(surplus)
+    assert steps <= {each.step for each in job.require_status().retained_checkpoints}
+
+
+def test_added_group_outlasts_a_service_that_has_forgotten_the_growth(start_job):
+    job, _ = start_job(group_count=2)
+    job.execute_command(Resize(3, 2))
+    job.pause(*job.get_members(0, 1))
+    job.restart(job.services[0], wipe=True)
+    job.start(*job.get_members(2))
+    job.wait_for_log(job.services[0], "group=2 is outside 0..1")
+    job.resume(*job.get_members(0, 1))
+    job.wait_for_groups(range(3))
 
 
 def test_unreachable_source_is_no_proof_of_missing_data(tmp_path):

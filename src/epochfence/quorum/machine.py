@@ -433,7 +433,8 @@ class QuorumMachine:
 
     def _handle_hello(self, state: JobState, connection: int, hello: Hello) -> None:
         if reason := sessions.check_hello(state, hello):
-            sessions.refuse_connection(state, connection, hello, Refusal(reason))
+            refusal = Refusal(reason, is_retryable=sessions.may_add_group(state, hello.group))
+            sessions.refuse_connection(state, connection, hello, refusal)
             return
         if hello.term > state.term:
             if hello.is_probe and state.is_recovered:

@@ -86,6 +86,13 @@ def _needs_other_holders(state: JobState, point: RestorePoint, holders: tuple[in
     )
 
 
+def _has_all_sources(state: JobState) -> bool:
+    """A holder that a resize has removed may be restarting too."""
+    absences = state.restore_points.absent_since.items()
+    recent = (group for group, since in absences if state.now - since <= ABSENCE_SECONDS)
+    return state.get_responsive_ids() >= {*range(state.settings.group_count), *recent}
+
+
 def advance_repairs(state: JobState) -> None:
     table, epoch = state.restore_points, state.epoch
     is_stepping = state.commit is not None and state.commit.epoch == state.epoch_number
@@ -105,7 +112,7 @@ def advance_repairs(state: JobState) -> None:
         if groups and all(group.has_reported for group in groups):
             others = (g for g in state.groups if state.is_responsive(g) and not g.is_member)
             message = CopyCheckpoint(
-                table.start_repair(point, writers),
+                table.start_repair(point, writers, _has_all_sources(state)),
                 point.commit.checkpoint,
                 point.holders,
                 state.get_directory(others),
@@ -122,7 +129,7 @@ def handle_copied_stripe(state: JobState, group: Group, message: StripeCopied) -
     if message.error:
         table.schedule_review(state.now + RETRY_SECONDS)
         state.add_notice(f"cannot repair the checkpoint of step {step}: {message.error}", group)
-        if message.is_data_missing and all(map(state.is_responsive, state.configured_groups)):
+        if message.is_data_missing and repair.has_all_sources:
             publish_points(state, (point for point in table.points if point.step != step))
         return
     repair.pending.discard(group.id)

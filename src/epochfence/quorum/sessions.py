@@ -21,6 +21,8 @@ from epochfence.quorum.state import Counter, Group, JobState
 
 REFUSAL_CAUSE = "was refused"
 
+RESIZE_RESEND_SECONDS = 2.0
+
 
 def refuse_connection(state: JobState, connection: int, hello: Hello, refusal: Refusal) -> None:
     identity = (hello.group, hello.rank, hello.address.host)
@@ -71,6 +73,14 @@ def check_hello(state: JobState, hello: Hello) -> str | None:
         return None
     reason = _check_group_size(state, hello.group_size)
     return reason or _check_job_id(state, hello.group, hello.job_id)
+
+
+def may_add_group(state: JobState, group: int) -> bool:
+    """A new term has yet to learn of a growth, from the reports or from the operator's command."""
+    is_new_term = (
+        not state.is_recovered or state.now - state.recovery.completed_at < RESIZE_RESEND_SECONDS
+    )
+    return is_new_term and state.waiting_group_limit <= group < MAX_GROUP_COUNT
 
 
 def is_duplicate(state: JobState, group: Group, hello: Hello) -> bool:

@@ -14,6 +14,8 @@ class StripeRepair:
     """With the holders that it has after the repair."""
     groups: frozenset[int]
     pending: set[int]
+    has_all_sources: bool
+    """The request named every group that may hold a chunk."""
 
 
 class RestorePointTable:
@@ -55,10 +57,12 @@ class RestorePointTable:
     def record_absences(self, groups: set[int], now: float) -> None:
         self.absent_since = {group: self.absent_since.get(group, now) for group in groups}
 
-    def start_repair(self, point: RestorePoint, groups: set[int]) -> int:
+    def start_repair(self, point: RestorePoint, groups: set[int], has_all_sources: bool) -> int:
         """Return the repair's id."""
         self._repair_count += 1
-        self.repair = StripeRepair(self._repair_count, point, frozenset(groups), groups)
+        self.repair = StripeRepair(
+            self._repair_count, point, frozenset(groups), groups, has_all_sources
+        )
         return self._repair_count
 
     def schedule_review(self, review_at: float) -> None:
