@@ -85,7 +85,7 @@ def test_hang_is_one_fault_that_includes_the_wait(start_job):
     check_seconds_lost(job, [fault])
 
 
-@pytest.mark.parametrize("outage", ["restart", "pause", "failover"])
+@pytest.mark.parametrize("outage", ["restart", "empty_disk", "pause", "failover"])
 def test_service_outage_is_a_stall(start_job, outage):
     job = start_job(standby_count=int(outage == "failover"))
     job.remove_group(2)
@@ -94,11 +94,13 @@ def test_service_outage_is_a_stall(start_job, outage):
     (fault,) = wait_until(lambda: fetch_incidents(job, stored, kind="fault", is_ongoing=False))
     (job.pause if outage == "pause" else job.kill)(job.services[0])
     step = max(event.index for event in job.get_events("saved", group=0))
+    if outage == "empty_disk":
+        job.wipe(job.services[0])
     if outage != "failover":
         time.sleep(2)
         (job.resume if outage == "pause" else job.start)(job.services[0])
     job.wait_for_step(step + 10)
-    assert fetch_incidents(job, kind="fault") == [fault]
+    assert fetch_incidents(job, kind="fault") == ([] if outage == "empty_disk" else [fault])
     (stall,) = fetch_incidents(job, kind="stall")
     assert "quorum service" in stall["cause"]
     check_seconds_lost(job, [stall | {"step": step}])
@@ -164,15 +166,13 @@ def test_old_service_disk_does_not_charge_an_earlier_outage_again(start_job, tmp
     shutil.copy(service.data_directory / "incidents.log", tmp_path)
     time.sleep(2)
     job.start(service)
-    job.wait_until(lambda status: status.counters["commits"] > 300)
+    job.wait_until(lambda status: status.counters["commits"] > 30)
     job.kill(service)
     shutil.copy(tmp_path / "incidents.log", service.data_directory)
-    restarted_at = time.monotonic()
     job.start(service)
     job.wait_until(lambda status: status.counters["commits"] > 3)
-    limit_seconds = time.monotonic() - restarted_at
     (stall,) = fetch_incidents(job, kind="stall")
-    assert stall["seconds_lost"] < limit_seconds and "no record" in stall["cause"]
+    check_seconds_lost(job, [stall])
 
 
 def test_drained_group_is_not_shown_as_failed_after_a_service_restart(start_job):

@@ -255,6 +255,8 @@ class GroupMachine:
             order = (directive.epoch, saved_step + 1, directive.attempt)
             if order < role.attempt_order:
                 return
+            if role.step == saved_step:
+                self.service.record_commit(saved_step)
             role.commit_step(directive.commit)
             if role.step != saved_step + 1:
                 self._break_group(f"does not hold saved step {saved_step}")

@@ -58,6 +58,7 @@ class ServiceSession:
         self._standby_reason: str | None = None
         self._is_working = True
         self._was_member = False
+        self._last_commit: tuple[int, float] | None = None
         commit = context.progress.commit
         self._previous_run_step = commit.value.step if commit and commit.is_final else None
         self._now = self._heard_at = now
@@ -72,6 +73,9 @@ class ServiceSession:
 
     def record_admission(self) -> None:
         self._was_member = True
+
+    def record_commit(self, step: int) -> None:
+        self._last_commit = (step, self._now)
 
     def record_sync_failure(self, error: str) -> None:
         self._are_records_dirty = True
@@ -185,6 +189,7 @@ class ServiceSession:
         if transfer and is_broken:
             reason = "; ".join(filter(None, (transfer.reason, "the learner lost a rank")))
             transfer = replace(transfer, state="aborted", reason=reason)
+        commit = self._last_commit
         return messages.Report(
             membership,
             context.progress,
@@ -199,6 +204,7 @@ class ServiceSession:
             role.attempt if isinstance(role, StepDriver) and not is_broken else None,
             transfer,
             was_member=self._was_member,
+            last_commit_age=commit and (commit[0], self._now - commit[1]),
             stored_group=self._identity.stored_group,
             rank_epoch_number=max(join.description.epoch_number for join in joins),
             learner_checksums=(

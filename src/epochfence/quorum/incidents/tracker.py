@@ -51,6 +51,16 @@ def _is_committing(state: JobState) -> bool:
     return bool(times) and state.now - times[-1] < MIN_STALL_SECONDS and not state.change.causes
 
 
+def _find_reported_commit(state: JobState) -> tuple[int, float] | None:
+    """Return the last step whose commit a running group received, and the time of that."""
+    commits = [
+        (report.last_commit_age[0], group.session.reported_at - report.last_commit_age[1])
+        for group in state.get_members()
+        if (report := group.session.report) and report.last_commit_age
+    ]
+    return max(commits, key=lambda commit: (commit[0], -commit[1]), default=None)
+
+
 def _divide_loss(incidents: list[Incident], seconds: float, ended_at: float) -> list[float]:
     shares = [0.0] * len(incidents)
     leading_count = len(incidents)
@@ -78,6 +88,7 @@ class IncidentTracker:
         self._event_at = 0.0
         self._stored_clock = history.clock
         self._roster_key: object = None
+        self._recovered_state: JobState | None = None
         self.open_incidents: list[_OpenIncident] = []
 
     def record_event(self, state: JobState, event: IncidentEvent) -> None:
@@ -157,16 +168,20 @@ class IncidentTracker:
     def _review_outage(self, state: JobState) -> None:
         """Open the outage before this term, or correct its start from newer evidence."""
         clock, cause = self._history.clock, OUTAGE_CAUSE
-        mark = clock.mark
-        lag_seconds = (state.saved_step - mark.step - 2) * mark.step_seconds if mark else 0.0
-        is_unrecorded = clock == TrainingClock() and any(
-            group.session.report and group.session.report.was_member for group in state.groups
-        )
-        if state.is_recovered and (is_unrecorded or lag_seconds > MAX_MARK_LAG_SECONDS):
-            step_seconds = mark.step_seconds if mark else 0.0
-            mark = StepMark(state.started_at + self._clock_offset, state.saved_step, step_seconds)
-            cause += UNKNOWN_START_SUFFIX
-        elif mark is None or (self.open_incidents and clock is self._stored_clock):
+        mark, training_seconds = clock.mark, 0.0
+        if state.is_recovered and state is not self._recovered_state:
+            self._recovered_state, reported = state, _find_reported_commit(state)
+            computations = (g.session.heartbeat.last_compute_seconds for g in state.groups)
+            step_seconds = mark.step_seconds if mark else max(computations)
+            if reported and (mark is None or reported[0] > mark.step):
+                mark = StepMark(reported[1] + self._clock_offset, reported[0], step_seconds)
+            elif mark and (state.saved_step - mark.step - 2) * step_seconds > MAX_MARK_LAG_SECONDS:
+                started_at = state.started_at + self._clock_offset
+                mark = StepMark(started_at, state.saved_step, step_seconds)
+                cause += UNKNOWN_START_SUFFIX
+            if mark and clock.mark:
+                training_seconds = (mark.step - clock.mark.step) * step_seconds
+        if mark is None or (self.open_incidents and mark is self._stored_clock.mark):
             return
         if state.commit and state.commit.is_final and not self.open_incidents:
             return
@@ -180,7 +195,7 @@ class IncidentTracker:
                 ended = IncidentEntry(incident_id, incident)
                 self._store_loss(ended, incident.seconds_lost, is_ongoing=False)
         self.open_incidents, self._mark = [], mark
-        self._store_clock(state, mark)
+        self._store_clock(state, mark, training_seconds)
         self._open_incident(state, entry, "recovering")
 
     def _create_entry(self, state: JobState, event: IncidentEvent, time: float) -> IncidentEntry:

@@ -31,7 +31,7 @@ class Session:
         self.report: Report | None = None
         self.addresses: tuple[Address, ...] = ()
         self.heartbeat = Heartbeat()
-        self.heartbeat_at = self.heard_at = -math.inf
+        self.heartbeat_at = self.heard_at = self.reported_at = -math.inf
         self.longest_busy_seconds = 0.0
         """In the heartbeats since the last acknowledgement."""
         self.final_step = NO_STEP
@@ -47,6 +47,7 @@ class Session:
 
     def record_report(self, report: Report, now: float) -> None:
         self.report, self.addresses, self.final_step = report, report.addresses, report.final_step
+        self.reported_at = now
         self.record_liveness(now)
 
     def record_liveness(self, heard_at: float) -> None:
