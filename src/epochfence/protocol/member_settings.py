@@ -38,3 +38,5 @@ class MemberSettings:
     has_default_data_directory: bool = False
     connect_timeout: float = CONNECT_TIMEOUT_SECONDS
     gradient_compression: str | None = None
+    """Off, since it changes the arithmetic. Set it if the all-reduce outlasts the backward pass:
+    "int4" sends 27% of the bytes of bfloat16. See journal/gradient-compression.md."""
