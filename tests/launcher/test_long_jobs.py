@@ -14,6 +14,8 @@ from jobs.support import iter_free_ports, wait_for_result
 from launcher.commands import EPOCHFENCE, create_program_command, wait_for_steps
 
 from epochfence.healing.export import load_export
+from epochfence.protocol.records import parse_addresses
+from epochfence.transport.client import fetch_status
 
 PROGRAM = create_program_command()
 
@@ -82,6 +84,20 @@ def test_original_command_resumes_the_recorded_configuration(
     assert wait_for_steps(quorum, *range(recorded)).job_id == before.job_id
     launcher.wait_for_matches(f"continues with its recorded groups={recorded}")
     assert len(workspace.get_events("started")) == 3 + recorded
+
+
+def test_resized_job_finishes_with_its_final_export(workspace):
+    workspace.set_flag("pause-0")
+    program = create_program_command(steps=200)
+    launcher, quorum = start_job(workspace, 1, "--export-dir=exports", program=program)
+    workspace.wait_for_event("paused")
+    resize = workspace.start_command("resize", f"--quorum={quorum}", "--groups=2")
+    wait_for_result(lambda: fetch_status(parse_addresses(quorum)).operation, "the request")
+    (workspace.directory / "pause-0").unlink()
+    assert (resize.wait_for_exit(), launcher.wait_for_exit()) == (0, 0)
+    state = {"weights": np.zeros(16, np.float32)}
+    info = load_export(workspace.directory / "exports/final-step-200", 0, state)
+    assert info.batch_count > 200 and state["weights"][0] == -200
 
 
 def test_added_groups_restore_a_job_whose_original_groups_are_blank(workspace):
