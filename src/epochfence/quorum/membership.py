@@ -158,6 +158,7 @@ def _create_record(state: JobState, groups: list[Group], resize: Resize | None) 
     if resize:
         job, causes = resize_job(job, resize, number), [str(resize), *causes]
     if rollback := state.history.rollback:
+        causes = list(dict.fromkeys([f"rollback to step {state.saved_step}", *causes]))
         job = replace(
             job, fork=Fork(number, state.saved_step, job.fork_epoch, rollback.parent_step)
         )

@@ -181,7 +181,8 @@ class MemberHooks:
             exchange: Exchange, connection: socket.socket, indexes: tuple[int, ...]
         ) -> None:
             staging = exchange._staging
-            if staging is None or staging.manifest.link is not None:
+            is_heal = bool(exchange.request.tag.transfer_id)
+            if staging is None or staging.manifest.link is not None or not is_heal:
                 return receive_chunks(exchange, connection, indexes)
             manifest = staging.manifest
             # A breakpoint keeps the lock, so no other chunk can complete the copy meanwhile.
