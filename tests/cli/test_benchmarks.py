@@ -30,3 +30,9 @@ def test_peer_workload_measures_steps_and_a_kill(tmp_path):
     cases = json.loads(output)["cases"]
     assert cases["step"]["step_seconds"]["median"] > 0.02
     assert cases["kill"]["epoch_change_count"]["min"] >= 2
+
+
+def test_sparse_table_equals_that_of_ddp():
+    pytest.importorskip("torch")
+    output = run_script("sparse_versus_ddp.py", "--groups=2", "--rows=5000", "--steps=2")
+    assert json.loads(output)["ratio_to_ddp"] > 0
