@@ -9,15 +9,18 @@ failed overnight, or what that had cost.
 |---|---|
 | From the removal to the next epoch (not built) | It would miss the detection, which is nearly all of a freeze's 0.92 s. |
 | From commit to commit, minus the median step | Within 0.01 s of a member's view for kills, heals, freezes and stalls. Outages came out 0.06 to 0.09 s too high, with steps of 0.1 s. |
-| The same, up to the second commit after an outage (kept) | Outages are within 0.015 s in five runs of six, and 0.05 s in the other. |
+| The same, up to the second commit after an outage | Outages are within 0.015 s in five runs of six, and 0.05 s in the other. But one test recorded 0 s for a failover of 0.48 s. |
+| The same, from the last commit that the groups report (kept) | Outages are within 0.046 s in six runs. |
 
 The wrong guess was that the first commit ends an outage's effect. Members compute the next step while they
 wait, so the second commit follows at once. With steps of 10 s the error would have been up to 10 s.
 `benchmarks/seconds_lost.py` found this, since it compares the whole period and not only the longest gap.
 
-A dead service cannot record its outage. The file therefore holds the time and number of a recent commit, from
-which the next term extrapolates. During a stall that time moves forward by the loss already charged, so a
-restart inside a stall counts no second twice. A record that lags the recovered step by over 3 s is from an old disk.
+A dead service cannot record its outage. The file holds the time and number of a recent commit, from which the
+next term at first extrapolated. In the failed test, the step time fell from 68 to 28 ms for the 11 steps after
+that commit, which hid the whole outage. Each report now has the age of its group's last commit, which also
+serves an empty or old disk. The stored commit remains for a restart of all processes. During a stall its time
+moves forward by the loss already charged, so a restart inside a stall counts no second twice.
 
 ## Storage
 
