@@ -5,6 +5,7 @@ import pytest
 from jobs.trainer import Trainer
 
 from epochfence import SparseGradient
+from epochfence.healing.export import export_from_disks
 from epochfence.rank.effects import RowsSelected, UpdateObtained
 
 ROW_COUNT, ROW_LENGTH = 40_000, 16
@@ -98,6 +99,22 @@ def test_non_finite_row_excludes_the_whole_gradient(start_job):
     step_index = job.wait_for_event("non_finite").index
     assert "1" not in job.wait_for_event("saved", index=step_index).batch_indexes
     check_tables(job)
+
+
+def test_export_of_a_killed_job_replays_its_rows(start_job):
+    job = start_job(SparseTrainer)
+    saved_step = job.wait_for_more_steps(8).saved_step
+    job.kill(*job.nodes)
+    trainer, replayed_steps = object.__new__(SparseTrainer), []
+    trainer.directory, trainer.group, trainer.rank = job.directory, 0, 0
+
+    def apply_update(state, gradients, step_index):
+        replayed_steps.append(step_index)
+        trainer.apply_update(state, gradients, step_index)
+
+    # It raises unless the replay gives the saved step's checksum.
+    info = export_from_disks([job.directory / "data"], job.directory / "export", apply_update)
+    assert replayed_steps[-1] == info.step >= saved_step
 
 
 class InterruptedTrainer(SparseTrainer):

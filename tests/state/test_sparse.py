@@ -1,8 +1,11 @@
 """Sparse gradients in the gradient buffer, in updates and in the saved copy."""
 
+from contextlib import closing
+
 import ml_dtypes
 import numpy as np
 import pytest
+from jobs.support import wait_for_result
 
 from epochfence import ConfigurationError, SparseGradient
 from epochfence.protocol.records import Stripe
@@ -11,6 +14,7 @@ from epochfence.state.gradients import describe_gradients
 from epochfence.state.manifest import decode_manifest
 from epochfence.state.memory import BufferPool
 from epochfence.state.saved_copy import ROW_REFRESH_PERIOD_SAVES, RowChanges
+from epochfence.storage import DiskStore
 
 LINK = UpdateLink(1, "base", "", 1)
 
@@ -102,6 +106,15 @@ def test_dense_tensors_stay_in_one_buffer_while_the_row_count_varies():
         gradients = {"layer": layer, "table": create_rows(range(count), (999, 2))}
         addresses.append({each.segments[0].ctypes.data for each in reduce_alone(buffer, gradients)})
     assert len(set.union(*addresses[1:])) == 1
+
+
+def test_disk_reserve_grows_with_the_updates(tmp_path):
+    with closing(DiskStore(tmp_path)) as store:
+        for update_bytes in (100, 1 << 20, 100):
+            store.reserve_space(100, update_bytes)
+        wait_for_result(
+            lambda: any(p.stat().st_size > 4 << 20 for p in tmp_path.rglob("*.reserve"))
+        )
 
 
 def save_rows(shard, state, indexes):
