@@ -171,6 +171,7 @@ class ScenarioRunner:
     def _run_start(self, nodes):
         for node in nodes.split(","):
             if node.isdecimal():
+                self.job.operations.released_groups.discard(int(node))
                 for rank in range(self.job.group_size):
                     self.job.start_member(int(node), rank)
             else:
@@ -318,6 +319,35 @@ class ScenarioRunner:
     def _run_drain(self, group):
         self.job.operator.drain_group(int(group), force=False)
 
+    def _run_resize(self, service, group_count, min_replicas):
+        command = service_messages.Resize(int(group_count), int(min_replicas))
+        self.job.operations.send_command(command, SERVICE_NAMES.index(service))
+
+    def _run_roll_back(self, service, step, skipped_batches="0:0"):
+        """`roll-back A 0 4:9` also skips the batches 4 to 8."""
+        bounds = tuple(map(int, skipped_batches.split(":")))
+        job_id = self._get_status(service)["job_id"]
+        command = service_messages.RollBackJob(job_id, int(step), bounds)
+        self.job.operations.send_command(command, SERVICE_NAMES.index(service))
+
+    def _run_cancel_commands(self):
+        """Otherwise `resize` and `roll-back` are sent again to each new term."""
+        self.job.operations.cancel_commands()
+
+    def _run_hide_epoch_start(self, service, groups):
+        """Run until `groups` have synced the next proposal, and hold their next directives."""
+        self._run_hold(groups, service, "ProposalSynced")
+        self._run_wait_held(groups)
+        self._run_hold(service, groups, "Directive")
+        self._run_release(groups)
+        self._run_wait_held(service)
+
+    def _run_delete_checkpoint(self, groups, step):
+        for group in groups.split(","):
+            checksums = self.job.invariants.saved[int(step)].checksums
+            for disk, checksum in zip(self._get_disk(group), checksums, strict=True):
+                disk.chunks[checksum] = 0
+
     def _run_request_stop(self, group):
         self._get_processes(group)[0].send_reply(Stop(is_requested=True))
 
@@ -366,6 +396,23 @@ class ScenarioRunner:
         is_transient = any(condition.startswith("saved_step=") for condition in conditions)
         poll_seconds = POLL_SECONDS / (10 if is_transient else 1)
         self._wait_until(lambda: self._find_mismatch(service, conditions), poll_seconds)
+
+    def _run_wait_result(self, text):
+        """Run until the last `resize` or `roll-back` has an answer, which must contain `text`."""
+        client = self.job.operations.clients[-1]
+        self._wait_until(lambda: client.result is None)
+        assert text in client.result.text, client.result
+
+    def _run_expect_no_result(self):
+        assert self.job.operations.clients[-1].result is None
+
+    def _run_wait_released(self, groups):
+        """The simulator then empties their disks."""
+        expected = set(map(int, groups.split(",")))
+        self._wait_until(lambda: expected - self.job.operations.released_groups)
+
+    def _run_expect_no_release(self):
+        assert not self.job.operations.released_groups
 
     def _run_wait_synced_epoch(self, group):
         """Run until the leader's disk has the start of its first epoch."""

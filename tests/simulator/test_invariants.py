@@ -108,10 +108,10 @@ VIOLATIONS = {
 MEMBER_VIOLATIONS = {
     "P1: step 3 has contributors": lambda i: i.record_inputs(1, 3, BATCHES, [0, 1]),
     "P1: g0 was told of unsaved": lambda i: i.check_announced_commit(
-        "g0", replace(i.saved[2], step=3), BATCHES
+        "g0", 1, replace(i.saved[2], step=3), BATCHES
     ),
     "P1: g0 finishes without step 2": lambda i: i.check_final_state("g0", 0, 2, *WRONG),
-    "P2: g0 reduces step 3": lambda i: i.check_contribution("g0", 0, 3, *i.saved[1].checksums),
+    "P2: g0 reduces step 3": lambda i: i.check_contribution("g0", 1, 0, 3, *i.saved[1].checksums),
     "P2: g0 replays intact steps": lambda i: i.check_replay_mismatch("g0", i.saved[2].checksums),
     "P3: g0 enters the old epoch 1": lambda i: i.check_epoch_entry("g0", 1, 1),
     "P3: g0 returns to the old Term": lambda i: i.check_term("g0", Term(1), Term(2)),
@@ -121,7 +121,7 @@ MEMBER_VIOLATIONS = {
     "P6: g0 got Refusal": lambda i: i.check_refusal("g0", Refusal("")),
     "P7: g0 cannot pin": lambda i: i.check_snapshot("g0", 0, i.saved[2].snapshot, *WRONG),
     "P8: step 2 of epoch 1 has two assignments": lambda i: i.record_inputs(1, 2, BATCHES, GROUPS),
-    "P8: g0 was told {0: 6": lambda i: i.check_announced_commit("g0", i.saved[2], BATCHES),
+    "P8: g0 was told {0: 6": lambda i: i.check_announced_commit("g0", 1, i.saved[2], BATCHES),
 }
 
 

@@ -36,6 +36,8 @@ def run_simulation(
         totals["faults"] += result.fault_count
         totals["saved_steps"] += result.saved_step + 1
         totals["epochs"] += result.epoch_count
+        totals["resizes"] += result.resize_count
+        totals["rollbacks"] += result.rollback_count
         totals["forced_recoveries"] += result.forced_recovery_count
         totals["unrecoverable_jobs"] += result.is_unrecoverable
         totals["history_losses"] += result.has_history_loss

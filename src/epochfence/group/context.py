@@ -111,7 +111,7 @@ class GroupContext:
         self.final_step = NO_STEP
         self.finished_step = NO_STEP
         self.stop = Stop()
-        self.has_computed = False
+        self.has_computed = self.knows_saved_step = False
         self.compute_times = ComputeTimes()
         self.stall_reason: str | None = None
         """The service's last one."""

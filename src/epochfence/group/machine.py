@@ -110,6 +110,7 @@ class GroupMachine:
             return refusal
         self.handle_rank_lost(join.rank, "was restarted", now)
         self.ranks.add_rank(join, now)
+        self.context.knows_saved_step |= join.description.knows_saved_step
         self._inputs.record_declaration(join.rank, join.declaration)
         self._update_ranks()
         self.context.has_computed = all(
@@ -195,6 +196,7 @@ class GroupMachine:
             case messages.Exclude():
                 self._handle_exclusion(message)
             case messages.OpenTransfer() if isinstance(role, HealDriver):
+                context.knows_saved_step |= message.checkpoint is not None
                 role.open_transfer(message)
             case messages.Follow() if isinstance(role, HealDriver):
                 role.follow_commit(message)

@@ -206,6 +206,7 @@ class ServiceSession:
             was_member=self._was_member,
             last_commit_age=commit and (commit[0], self._now - commit[1]),
             stored_group=self._identity.stored_group,
+            knows_saved_step=context.knows_saved_step,
             rank_epoch_number=max(join.description.epoch_number for join in joins),
             learner_checksums=(
                 role.get_checksums() if isinstance(role, HealDriver) and not is_broken else ()

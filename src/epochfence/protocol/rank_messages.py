@@ -199,6 +199,7 @@ class RankDescription(Record, frozen=True):
     gradient_layout: str = ""
     epoch_number: int = 0
     """The last epoch that the process has entered."""
+    knows_saved_step: bool = False
 
 
 class Join(Message, frozen=True):

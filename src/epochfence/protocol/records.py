@@ -87,6 +87,8 @@ class Fork(Record, frozen=True):
     """The `epoch` of the parent's own fork, or 0."""
     parent_step: int
     """The last step that the parent may have saved."""
+    skipped_batches: tuple[int, int] = (0, 0)
+    """The half-open range that the operator asked to leave out."""
 
 
 def format_job_id(job_id: str, fork_epoch: int) -> str:
@@ -276,6 +278,8 @@ class EpochRecord(Message, frozen=True):
     """Step 0, a step that an earlier term may have saved, or an update that a survivor holds."""
     restore_points: tuple[RestorePoint, ...] = ()
     """Those that the first epoch with a new `history_key` inherits."""
+    first_computation_seconds: float = 0.0
+    """The longest so far. It bounds a hang when the service and all members have restarted."""
 
     @property
     def order(self) -> tuple[int, Term, int]:

@@ -80,6 +80,8 @@ class Report(Message, frozen=True):
     """The learner's open transfer, or the one that it has aborted because it lost a rank."""
     was_member: bool = False
     """The leader's process has been in an epoch, so it has not just started on an old disk."""
+    knows_saved_step: bool = False
+    """A process of the group has heard of a saved step, although its disk may not record it."""
     rank_epoch_number: int = 0
     """The highest epoch that a rank had entered when it joined this leader."""
     learner_checksums: Checksums = ()

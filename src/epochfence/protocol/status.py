@@ -21,6 +21,7 @@ STARTING_REASON = "the next step waits for the start or heal of"
 """The reason of a `below_minimum` stall that ends without an operator."""
 DRAIN_CAUSE = "was drained"
 RESIZE_CAUSE = "was removed by a resize"
+SURPLUS_CAUSE = "must keep its data directory for the next run, since this one ended"
 
 
 class GroupStatus(Record, frozen=True):

@@ -31,6 +31,10 @@ def get_head_holders(state: JobState) -> list[Group]:
     ]
 
 
+def list_possible_writers(state: JobState) -> list[Group]:
+    return [group for group in get_head_holders(state) if group.id < state.settings.group_count]
+
+
 def _get_steps_per_shard(state: JobState) -> float:
     """Return the number of updates that are as large as one shard."""
     return min(
@@ -87,7 +91,7 @@ def start_checkpoint(state: JobState) -> bool:
         state.checkpoints.complete == snapshot and not state.checkpoints.needs_repair
     ):
         return True
-    candidates = [g for g in get_head_holders(state) if g.id < state.settings.group_count]
+    candidates = list_possible_writers(state)
     writers = [group for group in candidates if state.now >= group.disk.retry_at]
     if not writers and any(group.departure.has_started for group in candidates):
         writers = candidates  # Their memory is about to be lost, and a disk may work again.
@@ -97,10 +101,30 @@ def start_checkpoint(state: JobState) -> bool:
         return False
     holders = order_holders(group.id for group in writers)
     is_intact = set(holders) == set(state.epoch.holders)
+    _start_write(state, holders, is_intact=is_intact)
+    return True
+
+
+def _start_write(state: JobState, holders: tuple[int, ...], *, is_intact: bool) -> None:
+    assert state.commit is not None
+    snapshot, writers = state.commit.value.snapshot, map(state.groups.__getitem__, holders)
     checkpoint_id = state.checkpoints.start_write(snapshot, holders, state.now, is_intact=is_intact)
     state.restore_points.set_candidate(restore_points.describe_head(state, holders))
     state.send_message(writers, WriteCheckpoint(checkpoint_id, snapshot, holders))
-    return True
+
+
+def store_fork_checkpoint(state: JobState, holders: tuple[int, ...]) -> bool:
+    """Return whether the loaded restore point has all its copies, or else have them written.
+
+    Its repair may be overdue, and once the fork has started, the job depends on it alone.
+    """
+    checkpoints = state.checkpoints
+    if checkpoints.write:
+        return False
+    if len(checkpoints.writers) >= min(STRIPE_COPY_COUNT, len(holders)):
+        return True
+    _start_write(state, holders, is_intact=True)
+    return False
 
 
 def end_write(state: JobState, group: Group, *, is_written: bool) -> None:

@@ -92,7 +92,7 @@ def store_head(state: JobState) -> bool:
         return True
     head = state.commit.value.snapshot
     if state.checkpoints.write is None and state.checkpoints.complete != head:
-        holders = checkpoints.get_head_holders(state)
+        holders = checkpoints.list_possible_writers(state)
         writer_count = sum(state.now >= group.disk.retry_at for group in holders)
         # No epoch may follow, so the holders of the smallest possible one are enough.
         has_enough_writers = writer_count >= get_required_holder_count(state)

@@ -144,10 +144,14 @@ def _remove_hung_majority(state: JobState, members: list[Group]) -> None:
 def _is_hung_outside_epoch(state: JobState, group: Group) -> bool:
     """A group may be removed for another fault during a hang, and then never becomes a learner."""
     session = group.session
-    if group.position or group.heal.transfer or not (group.is_learner and session.gradient_layouts):
+    if group.position or group.heal.transfer or not (group.is_learner and session.report):
+        return False
+    if not (session.gradient_layouts or session.report.was_member):
         return False
     slowest = max(state.suspicion.get_slowest_computation(), session.heartbeat.last_compute_seconds)
     limit = max(state.settings.progress_timeout, JOB_HANG_COMPUTATION_COUNT * slowest)
+    if not session.gradient_layouts:
+        limit = max(limit, JOB_HANG_SECONDS, _get_first_computation_limit(state))
     return session.final_step > state.saved_step and session.heartbeat.busy_seconds > limit
 
 

@@ -360,6 +360,8 @@ class QuorumMachine:
     def _handle_storage_failure(state: JobState, group: Group, reason: str) -> None:
         suspend_storage(state, group, reason)
         checkpoints.end_write(state, group, is_written=False)
+        if state.history.rollback:
+            state.change.delay_until(state.now + NO_STORAGE_RETRY_SECONDS)
         if group.is_member and state.epoch and group.id in state.epoch.holders:
             cause = f"group {group.id} cannot store stripes: {reason}"
             if group.id in membership.select_holders(state, state.get_members()):

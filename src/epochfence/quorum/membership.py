@@ -19,7 +19,7 @@ from epochfence.protocol.schedule import (
 )
 from epochfence.protocol.service_messages import Directive, Propose, Resize
 from epochfence.protocol.status import RESIZE_CAUSE
-from epochfence.quorum import adoption, quarantine, restore_points, transfers
+from epochfence.quorum import adoption, checkpoints, quarantine, restore_points, transfers
 from epochfence.quorum.quorums import find_missing_confirmation
 from epochfence.quorum.removal import require_epoch_change, send_exclusion
 from epochfence.quorum.resizing import can_resize, resize_job
@@ -159,9 +159,8 @@ def _create_record(state: JobState, groups: list[Group], resize: Resize | None) 
         job, causes = resize_job(job, resize, number), [str(resize), *causes]
     if rollback := state.history.rollback:
         causes = list(dict.fromkeys([f"rollback to step {state.saved_step}", *causes]))
-        job = replace(
-            job, fork=Fork(number, state.saved_step, job.fork_epoch, rollback.parent_step)
-        )
+        parent = (job.fork_epoch, rollback.parent_step)
+        job = replace(job, fork=Fork(number, state.saved_step, *parent, rollback.skipped_batches))
     is_new_history = state.epoch is not None and job.history_key != state.epoch.job.history_key
     points = state.restore_points.points if is_new_history else ()
     group_ids = tuple(sorted(group.id for group in groups))
@@ -182,6 +181,7 @@ def _create_record(state: JobState, groups: list[Group], resize: Resize | None) 
         state.commit,
         state.adopted,
         tuple(point for point in points if point.step <= state.saved_step),
+        state.suspicion.first_computation_seconds,
     )
 
 
@@ -200,6 +200,10 @@ def _propose_epoch(state: JobState) -> None:
         or not all(group.has_reported for group in members)
         or not state.has_reached(_get_earliest_change(state, members))
         or not adoption.choose_adopted_step(state, members)
+    ):
+        return
+    if state.history.rollback and not checkpoints.store_fork_checkpoint(
+        state, select_holders(state, groups)
     ):
         return
     record = _create_record(state, groups, resize)
@@ -278,7 +282,7 @@ def _start_epoch(state: JobState, record: EpochRecord) -> None:
         if group.is_member:
             group.leave_epoch(RESIZE_CAUSE, state.commit, Role.OUTSIDE)
             send_exclusion(state, group)
-        if record.job.resize_epoch == record.number:
+        if record.job.resize_epoch == record.number and not group.departure.has_started:
             group.record_cause(RESIZE_CAUSE)
     state.add_notice(f"epoch {record.number} has {len(groups)} groups: {record.cause}")
     state.count_events(Counter.EPOCHS)

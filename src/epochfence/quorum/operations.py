@@ -4,14 +4,15 @@ Before its epoch, an operation exists only in this term's memory, so a new term 
 """
 
 from epochfence.protocol.records import MAX_GROUP_COUNT, RestorePoint
-from epochfence.protocol.schedule import MAX_BATCH_COUNT, skip_batches
+from epochfence.protocol.schedule import MAX_BATCH_COUNT
 from epochfence.protocol.service_messages import CommandResult, Resize, RollBackJob
-from epochfence.protocol.status import RESIZE_CAUSE
+from epochfence.protocol.status import RESIZE_CAUSE, SURPLUS_CAUSE
 from epochfence.quorum import departures, transfers
 from epochfence.quorum.effects import Close
 from epochfence.quorum.quorums import find_missing_confirmation
 from epochfence.quorum.removal import send_exclusion
 from epochfence.quorum.resizing import find_missing_resize_quorum, is_surplus_needed
+from epochfence.quorum.sessions import close_session
 from epochfence.quorum.state import JobState
 from epochfence.quorum.state.group import Role
 from epochfence.quorum.state.operation import JobOperation, OperationPhase
@@ -31,7 +32,9 @@ def _is_in_effect(state: JobState, command: Resize | RollBackJob) -> bool:
     job = state.epoch.job
     if isinstance(command, Resize):
         return (job.group_count, job.min_replicas) == (command.group_count, command.min_replicas)
-    return job.fork is not None and (job.parent_id, job.fork.step) == (command.job_id, command.step)
+    if job.fork is None or job.parent_id is None:
+        return False
+    return command == RollBackJob(job.parent_id, job.fork.step, job.fork.skipped_batches)
 
 
 def _is_run_ending(state: JobState) -> bool:
@@ -138,13 +141,17 @@ def _start_rollback(state: JobState, operation: JobOperation, command: RollBackJ
     assert point is not None
     state.add_incident("rollback", f"{cause} from saved step {state.saved_step}")
     transfers.abort_all_transfers(state, cause)
+    for group in state.configured_groups:
+        if group.is_learner and group.session.connection is not None:
+            # A position that is in flight may name the restore point, which its heal has passed.
+            state.add_effect(Close(group.session.connection))
+            close_session(state, group)
     for group in state.get_members():
         group.leave_epoch(f"loads the checkpoint of step {point.step}", state.commit, Role.OUTSIDE)
         state.attempt.remove_group(group.id)
     state.attempt.start_step()
     state.change.discard_step()
-    schedule = skip_batches(point.schedule, *command.skipped_batches)
-    state.history.begin_rollback(point.commit, schedule)
+    state.history.begin_rollback(point, command.skipped_batches)
     state.checkpoints.adopt_checkpoint(point.commit.checkpoint, needs_repair=True)
     operation.enter_phase(OperationPhase.LOADING)
     for group in state.groups:
@@ -174,10 +181,14 @@ def _release_surplus_groups(state: JobState) -> None:
     is_needed = is_surplus_needed(state)
     for group in surplus:
         # A service with a larger --groups keeps the groups that wait for a resize.
-        is_removed = group.removal_cause == RESIZE_CAUSE or group.id >= state.waiting_group_limit
+        is_removed = (
+            group.removal_cause == RESIZE_CAUSE
+            or group.id >= state.waiting_group_limit
+            or state.recovery.reports[group.id].was_member
+        )
         if (has_ended and departures.store_head(state)) or (is_removed and not is_needed):
             group.departure.request_drain()
-            departures.start_leaving(state, group, RESIZE_CAUSE)
+            departures.start_leaving(state, group, SURPLUS_CAUSE if is_needed else RESIZE_CAUSE)
 
 
 def advance_operation(state: JobState) -> None:

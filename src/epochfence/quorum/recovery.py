@@ -97,6 +97,15 @@ def is_empty_disk(state: JobState) -> bool:
     return find_newest_epoch(state) is None and not any(r.job_id for r in _get_all_reports(state))
 
 
+def _may_replace_step_zero(state: JobState, epoch: EpochRecord) -> bool:
+    """Return whether no record shows a saved step, and no operator has abandoned one."""
+    is_acknowledged = any(report.progress.acknowledgement for report in _get_all_reports(state))
+    is_claimed = epoch.adopted is not None and bool(epoch.adopted.claims)
+    return not (
+        is_acknowledged or is_claimed or epoch.job.generation or find_newest_commit(state, epoch)
+    )
+
+
 def _find_missing_proof(
     state: JobState, epoch: EpochRecord | None, proposals: list[EpochRecord], groups: set[int]
 ) -> str | None:
@@ -141,6 +150,10 @@ def _find_missing_proof(
     for record in (epoch, *proposals):
         if missing := find_missing_reports(state, record, groups, has_saved_step=has_saved_step):
             return f"a history newer than epoch {epoch.number} may exist: {missing}"
+    has_witness = any(report.knows_saved_step for report in _get_all_reports(state))
+    if has_witness and not has_saved_step and _may_replace_step_zero(state, epoch):
+        awaited = f"; waiting for {format_groups(absent)}" if absent else ""
+        return f"a process has heard of a saved step that no reporting disk records{awaited}"
     return None
 
 
@@ -191,7 +204,12 @@ def _adopt_history(state: JobState, epoch: EpochRecord, newer: list[EpochRecord]
     state.checkpoints.record_holders(epoch.holders)
     restore_points.recover_points(state, epoch, _get_all_reports(state))
     _adopt_size(state, epoch.job)
-    records = (report.progress for report in reports.values())
+    state.suspicion.record_first_computation(epoch.first_computation_seconds)
+    records = (
+        report.progress
+        for report in _get_all_reports(state)
+        if _is_same_history(report.membership.epoch, epoch.job)
+    )
     state.history.adopt_step(find_adopted_step(epoch, state.saved_step, records, revision))
     for group_id, report in reports.items():
         apply_evidence(state, group_id, report)
@@ -344,6 +362,9 @@ def find_newer_history(state: JobState, report: Report) -> str | None:
         and _is_in_history(commit, known, epoch)
     ):
         return f"saved step {commit.value.step}"
+    is_witness = report.knows_saved_step and not (state.commit or report.progress.acknowledgement)
+    if is_witness and _may_replace_step_zero(state, epoch):
+        return "a saved step"
     if has_newer_revision(state, report):
         return f"a newer schedule of epoch {epoch.number}"
     for proposal in filter(is_newer, report.membership.proposals):

@@ -66,7 +66,8 @@ def describe_head(state: JobState, holders: tuple[int, ...]) -> RestorePoint | N
 
 
 def add_point(state: JobState, point: RestorePoint | None) -> None:
-    if point and (count := state.settings.retained_checkpoints):
+    # A new point could evict the one that a rollback is about to load.
+    if point and (count := state.settings.retained_checkpoints) and not state.is_rollback_pending:
         publish_points(state, (*state.restore_points.points, point)[-count:])
         connected = (group for group in point.holders if state.groups[group].is_member)
         state.restore_points.verify_holders(point.step, connected)
@@ -104,7 +105,7 @@ def advance_repairs(state: JobState) -> None:
         publish_points(state, table.points[excess:])
     all_holders = {group for point in table.points for group in point.holders}
     table.record_absences(all_holders.difference(epoch.holders), state.now)
-    for point in reversed(table.points):
+    for point in table.list_repair_order():
         writers = table.get_unverified_holders(point).intersection(epoch.holders)
         if _needs_other_holders(state, point, epoch.holders):
             point, writers = replace(point, holders=epoch.holders), set(epoch.holders)
@@ -127,7 +128,7 @@ def handle_copied_stripe(state: JobState, group: Group, message: StripeCopied) -
         return
     step = repair.point.step
     if message.error:
-        table.schedule_review(state.now + RETRY_SECONDS)
+        table.fail_repair(state.now + RETRY_SECONDS)
         state.add_notice(f"cannot repair the checkpoint of step {step}: {message.error}", group)
         if message.is_data_missing and repair.has_all_sources:
             publish_points(state, (point for point in table.points if point.step != step))

@@ -110,7 +110,8 @@ def find_stall(state: JobState) -> tuple[StallKind, str] | None:
     members = state.get_members()
     healthy = {g.id for g in members if state.is_responsive(g)}
     healthy.update(group.id for group in membership.get_ready_learners(state))
-    if state.history.rollback and len(state.get_responsive_ids()) >= state.settings.min_replicas:
+    is_loading = state.history.rollback and not state.change.proposal
+    if is_loading and len(state.get_responsive_ids()) >= state.settings.min_replicas:
         return "rolling_back", f"the groups load the checkpoint of step {state.saved_step}"
     if len(healthy) < state.settings.min_replicas:
         return _describe_shortage(state, healthy)

@@ -6,6 +6,7 @@ from typing import NamedTuple
 from epochfence.protocol.status import (
     DRAIN_CAUSE,
     RESIZE_CAUSE,
+    SURPLUS_CAUSE,
     LauncherStatus,
     Status,
     get_refresh_seconds,
@@ -36,7 +37,7 @@ class Subscriptions:
             return
         self._status = status
         self._states = {group.group: group.state for group in status.group_details}
-        causes = (DRAIN_CAUSE, RESIZE_CAUSE)
+        causes = (DRAIN_CAUSE, RESIZE_CAUSE, SURPLUS_CAUSE)
         self._drained = {group.group for group in status.group_details if group.detail in causes}
         self._all_states = frozenset(self._states.values())
         self._progress = {transfer.group: transfer.progress for transfer in status.transfers}

@@ -175,7 +175,7 @@ def _announce_transfer(state: JobState, group: Group) -> None:
     assert heal.transfer is not None and state.job is not None and state.head is not None
     heal.record_announcement(state.readers.directory_version, state.now)
     sources = state.get_directory(g for g in state.groups if g.has_reported and g is not group)
-    reports = (state.groups[source].session.report for source in heal.transfer.sources)
+    reports = map(state.recovery.reports.get, heal.transfer.sources)
     environment = next((report.environment for report in reports if report), {})
     message = OpenTransfer(
         heal.transfer,

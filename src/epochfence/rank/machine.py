@@ -51,6 +51,8 @@ class RankMachine:
         """The last saved step, while the rank is a member."""
         self.computed_layout: str | None = None
         """The digest of the program's gradient layout, once it has computed."""
+        self.knows_saved_step = False
+        """The rank has heard of a saved step, so it keeps no copy of its initial state."""
         self._effects: list[RankEffect] = []
         self._handlers: dict[tuple[type[Completion], int], Callable[[Any], None]] = {}
         """By the type and request of each completion that is still expected."""
@@ -112,6 +114,9 @@ class RankMachine:
                     command.checkpoint_id, command.snapshot, command.stripe
                 )
                 self._store_checkpoint(effect, CheckpointWritten(command.checkpoint_id))
+            case ranks.Heal(checkpoint=checkpoint):
+                self.knows_saved_step |= checkpoint is not None
+                self._effects.append(command)
             case _:
                 self._effects.append(command)
 
@@ -306,7 +311,7 @@ class RankMachine:
 
     def _save_step(self, command: ranks.CommitStep) -> None:
         value, applied = command.value, self._applied
-        self.head = value
+        self.head, self.knows_saved_step = value, True
         self._effects.append(command)
         # A rank that joined after the step was applied has nothing to save.
         hashed = applied.hashed if applied else None

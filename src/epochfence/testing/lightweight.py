@@ -115,6 +115,7 @@ class LightweightMember:
             self._behavior.final_step,
             self._machine.computed_layout is not None,
             epoch_number=self._machine.epoch.epoch if self._machine.epoch else 0,
+            knows_saved_step=self._machine.knows_saved_step,
         )
 
     def find_implicit_data(self) -> None:

@@ -13,10 +13,12 @@ from epochfence.protocol.records import (
     EpochRecord,
     JobRecord,
     LogRecord,
+    RestorePoint,
     Schedule,
     ScheduleRevision,
     find_newest_revision,
 )
+from epochfence.protocol.schedule import skip_batches
 
 HISTORY_LENGTH = 32
 
@@ -25,6 +27,7 @@ class PendingRollback(NamedTuple):
     schedule: Schedule
     parent_commit: CommitRecord
     parent_step: int
+    skipped_batches: tuple[int, int]
 
 
 class JobHistory:
@@ -61,11 +64,12 @@ class JobHistory:
     def logged_commit(self) -> CommitRecord | None:
         return self.rollback.parent_commit if self.rollback else self.commit
 
-    def begin_rollback(self, commit: CommitRecord, schedule: Schedule) -> None:
+    def begin_rollback(self, point: RestorePoint, skipped_batches: tuple[int, int]) -> None:
         assert self.commit is not None
         parent_step = (self.adopted or self.commit).value.step
-        self.rollback = PendingRollback(schedule, self.commit, parent_step)
-        self.commit, self.adopted = commit, None
+        schedule = skip_batches(point.schedule, *skipped_batches)
+        self.rollback = PendingRollback(schedule, self.commit, parent_step, skipped_batches)
+        self.commit, self.adopted = point.commit, None
 
     def get_step_seconds(self) -> float | None:
         intervals = [later - earlier for earlier, later in pairwise(self.commit_times)]

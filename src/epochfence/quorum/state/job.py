@@ -120,6 +120,13 @@ class JobState:
         )
 
     @property
+    def is_rollback_pending(self) -> bool:
+        operation = self.operation
+        if operation is None or operation.phase is OperationPhase.STARTED:
+            return False
+        return not isinstance(operation.command, Resize)
+
+    @property
     def configured_groups(self) -> list[Group]:
         return self.groups[: self.settings.group_count]
 

@@ -29,6 +29,8 @@ class RestorePointTable:
         """By group, since when it is not among the epoch's holders."""
         self._verified: dict[int, set[int]] = {}
         """By step, the holders that have confirmed their stripes in their current sessions."""
+        self._failed_steps: list[int] = []
+        """In the order of their last failed repairs."""
         self._repair_count = 0
 
     @property
@@ -64,6 +66,18 @@ class RestorePointTable:
             self._repair_count, point, frozenset(groups), groups, has_all_sources
         )
         return self._repair_count
+
+    def list_repair_order(self) -> list[RestorePoint]:
+        """Newest first, but a point that cannot be repaired must not starve the others."""
+        ranks = {step: index for index, step in enumerate(self._failed_steps)}
+        return sorted(self.points, key=lambda point: (ranks.get(point.step, -1), -point.step))
+
+    def fail_repair(self, review_at: float) -> None:
+        assert self.repair is not None
+        step = self.repair.point.step
+        others = (each for each in self._failed_steps if each != step and each in self._verified)
+        self._failed_steps = [*others, step]
+        self.schedule_review(review_at)
 
     def schedule_review(self, review_at: float) -> None:
         """End any repair."""

@@ -32,6 +32,8 @@ class Checkpoints:
     def __init__(self) -> None:
         self.complete: Snapshot | None = None
         """The newest complete checkpoint."""
+        self.writers: tuple[int, ...] = ()
+        """The holders of `complete`, if they have written it since it was adopted."""
         self.newest: Snapshot | None = None
         self.write: CheckpointWrite | None = None
         self.needs_repair = False
@@ -58,7 +60,7 @@ class Checkpoints:
 
     def adopt_checkpoint(self, snapshot: Snapshot | None, *, needs_repair: bool) -> None:
         self.complete = self.newest = snapshot
-        self.needs_repair = needs_repair
+        self.needs_repair, self.writers = needs_repair, ()
         self._complete_holder_limit = self.synced_holder_limit = math.inf
 
     def request_repair(self) -> None:
@@ -78,7 +80,7 @@ class Checkpoints:
 
     def finish_write(self) -> None:
         if self.write and self.write.is_intact:
-            self.complete = self.write.snapshot
+            self.complete, self.writers = self.write.snapshot, self.write.holders
             if not self.needs_repair and self._epoch_holder_limit < self._complete_holder_limit:
                 self._confined_step = self.complete.step
                 self._complete_holder_limit = self._epoch_holder_limit

@@ -12,14 +12,15 @@ from epochfence.protocol.records import (
 )
 
 WITHDRAWN_STATE = "withdrawn"
+MAX_GROUP_COUNT = 7
 CHUNK_COUNT = 420
-"""Divisible by every holder count up to 7."""
+"""Divisible by every holder count up to MAX_GROUP_COUNT."""
 ALL_CHUNKS = (1 << CHUNK_COUNT) - 1
 _STRIPE_MASKS = {
     Stripe(index, count): sum(
         1 << chunk for chunk in range(CHUNK_COUNT) if (index - chunk) % count < STRIPE_COPY_COUNT
     )
-    for count in range(1, 8)
+    for count in range(1, MAX_GROUP_COUNT + 1)
     for index in range(count)
 }
 

@@ -9,6 +9,7 @@ from epochfence.protocol.records import (
     Snapshot,
     StepValue,
 )
+from epochfence.testing.simulator.branches import Branch
 from epochfence.testing.simulator.data_model import Disk, count_copies
 
 
@@ -29,11 +30,9 @@ class RepairOffsets(NamedTuple):
 class DiskLosses:
     """A loss, or an epoch with few holders, counts until a later checkpoint has repaired it."""
 
-    def __init__(
-        self, min_replicas: int, disks: list[list[Disk]], saved: dict[int, StepValue]
-    ) -> None:
+    def __init__(self, min_replicas: int, disks: list[list[Disk]]) -> None:
         self._min_copy_count = min(STRIPE_COPY_COUNT, min_replicas)
-        self._disks, self._saved = disks, saved
+        self._disks = disks
         self._losses: list[LostDisk] = []
         self._holder_counts: list[int] = []
         """Of each epoch and step, and of each run's last checkpoint."""
@@ -46,7 +45,7 @@ class DiskLosses:
     @property
     def promised_copy_count(self) -> int:
         holder_counts = self._holder_counts[self._repaired.holder_counts :]
-        return min(STRIPE_COPY_COUNT, max(min(holder_counts, default=0), self._min_copy_count))
+        return min(STRIPE_COPY_COUNT, min(holder_counts, default=self._min_copy_count))
 
     @property
     def tolerated_count(self) -> int:
@@ -84,6 +83,7 @@ class DiskLosses:
         self._losses.append(LostDisk(group, rank, self._disks[group][rank].copy_disk()))
 
     def record_epoch(self, epoch: EpochRecord) -> None:
+        self._min_copy_count = min(STRIPE_COPY_COUNT, epoch.job.min_replicas)
         self._epoch_offsets[epoch.number] = self._get_offsets()
         self._holder_counts.append(len(epoch.holders))
 
@@ -97,24 +97,25 @@ class DiskLosses:
         if writer_count := self._writer_counts.pop(snapshot, None):
             self._holder_counts.append(writer_count)
 
-    def record_commit(self, value: StepValue, epoch: EpochRecord) -> None:
+    def record_commit(self, value: StepValue, epoch: EpochRecord, branch: Branch) -> None:
         """A repair ends once every group of `epoch` has synced a record of its checkpoint."""
         # Only the checkpoint of step 0 is written before its commit.
         offsets = self._get_offsets() if value.step else self._epoch_offsets[epoch.number]
         self._commit_offsets[value.snapshot] = offsets
         self._holder_counts.append(len(epoch.holders))
         commits = (self._disks[group][0].progress.commit for group in epoch.groups)
-        self._repaired = max(self._repaired, min(map(self._get_repair_offsets, commits)))
+        repaired = min(self._get_repair_offsets(commit, branch) for commit in commits)
+        self._repaired = max(self._repaired, repaired)
 
     def _get_offsets(self) -> RepairOffsets:
         return RepairOffsets(len(self._losses), len(self._holder_counts))
 
-    def _get_repair_offsets(self, commit: CommitRecord | None) -> RepairOffsets:
+    def _get_repair_offsets(self, commit: CommitRecord | None, branch: Branch) -> RepairOffsets:
         if commit is None:
             return RepairOffsets()
         checkpoint = commit.checkpoint
         offsets = self._checkpoint_offsets.get(checkpoint)
-        successor = self._saved.get(checkpoint.step + 1)
+        successor = branch.saved.get(checkpoint.step + 1)
         # A loss after the checkpoint's step may affect an earlier write of it, or the next update.
         if offsets and successor and offsets > self._repaired:
             expected_count = min(STRIPE_COPY_COUNT, *self._holder_counts[offsets.holder_counts :])

@@ -74,6 +74,41 @@ class FaultInjector:
         # Half of the seeds begin their faults before step 0 can be saved.
         first_delay = self._random.uniform(0.0, self._random.choice((0.35, 1.5)))
         self._world.schedule_action(first_delay, self._inject_fault)
+        self.has_operations = self._world.seed % 7 >= 3
+        if self.has_operations:
+            self._schedule_operation()
+
+    def _schedule_operation(self) -> None:
+        delay = self._random.uniform(0.0, self._random.choice((1.0, 3.0, 6.0)))
+        self._world.schedule_action(delay, self._bind_while_active(self._start_operation))
+
+    def _start_operation(self) -> None:
+        """Resize or roll back, often with a fault in the next proposal or epoch start."""
+        job, random, operations = self._job, self._random, self._job.operations
+        self._schedule_operation()
+        if not job.invariants.saved:
+            return
+        if random.random() < 0.5:
+            operations.cancel_commands()
+        started = [group for group in sorted(operations.released_groups) if random.random() < 0.2]
+        rollback = operations.choose_rollback(random.randrange(len(job.services)))
+        if rollback and random.random() < 0.6:
+            operations.send_command(rollback)
+        else:
+            operations.send_command(resize := operations.choose_resize())
+            started += range(job.size.group_count, resize.group_count)
+        for group in started:
+            self._schedule_undo(partial(operations.start_group, group))
+        job.on_operation = self._interrupt_operation if random.random() < 0.5 else None
+
+    def _interrupt_operation(self) -> None:
+        self._job.on_operation = None
+        (fault,) = self._random.choices(self._faults, self._weights)
+        fault = self._random.choice((fault, fault, self._crash_service_in_broadcast))
+        self._world.log_event("FAULT IN OPERATION", fault.__name__)
+        self.fault_count += 1
+        delay = self._random.uniform(0, 8) * self._world.draw_delay()
+        self._world.schedule_action(delay, self._bind_while_active(fault))
 
     def _inject_fault(self) -> None:
         if not self.is_active:
@@ -98,7 +133,8 @@ class FaultInjector:
 
     def stop_faults(self) -> None:
         self.is_active = False
-        self._job.on_broadcast = None
+        self._job.on_broadcast = self._job.on_operation = None
+        self._job.operations.cancel_commands()
         self._world.blocked.clear()
         self._world.exit_loss_probability = 0.0
         while self._undo_actions:
@@ -326,14 +362,15 @@ class FaultInjector:
     def _lose_disks(self, group: int, *, is_silent: bool) -> bool:
         """Return False, and do nothing, if the job has lost as many disks as it tolerates."""
         job = self._job
-        if job.invariants.disk_losses.tolerated_count <= 0:
+        is_released = group in job.operations.released_groups
+        if job.invariants.disk_losses.tolerated_count <= 0 or is_released:
             return False
         ranks: Sequence[int] = range(job.group_size)
         if self._random.random() < 0.3:
             ranks = [self._random.choice(ranks)]
         members = [member for member in self._get_group(group) if member.rank in ranks]
         self._kill_members(members, is_silent=is_silent)
-        old_disks = self._old_disks.get(group)
+        old_disks = self._old_disks.get(group) or job.operations.released_disks.get(group)
         self._world.log_event("LOSE DISK", (group, ranks, "old" if old_disks else "empty"))
         for rank in ranks:
             job.replace_disk(group, rank, old_disks[rank] if old_disks else Disk())

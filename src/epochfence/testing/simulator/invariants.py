@@ -11,6 +11,8 @@ from epochfence.protocol.records import (
     Acknowledgement,
     CommitRecord,
     EpochRecord,
+    Fork,
+    JobRecord,
     LogRecord,
     Schedule,
     ScheduleRevision,
@@ -20,10 +22,11 @@ from epochfence.protocol.records import (
     TransferRecord,
     find_newest_revision,
 )
-from epochfence.protocol.schedule import find_pending_batches
-from epochfence.protocol.service_messages import Refusal
+from epochfence.protocol.schedule import find_pending_batches, list_quarantined_batches
+from epochfence.protocol.service_messages import Refusal, Resize, RollBackJob
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.testing.simulator import data_model
+from epochfence.testing.simulator.branches import Branch
 from epochfence.testing.simulator.data_model import Disk
 from epochfence.testing.simulator.disk_losses import DiskLosses
 
@@ -44,15 +47,32 @@ def require(condition: object, promise: str, text: str) -> None:
         raise InvariantError(promise, text)
 
 
+def _list_commands(job: JobRecord) -> set[Resize | RollBackJob]:
+    """Return the commands whose result `job` is."""
+    commands: set[Resize | RollBackJob] = {Resize(job.group_count, job.min_replicas)}
+    if job.fork and job.parent_id:
+        commands.add(RollBackJob(job.parent_id, job.fork.step, job.fork.skipped_batches))
+    return commands
+
+
 class Invariants:
     def __init__(self, settings: QuorumSettings, disks: list[list[Disk]]) -> None:
-        self._min_replicas = minimum = settings.min_replicas
-        self._min_gradient_count = min(minimum, settings.contributors or minimum)
+        self._settings = settings
+        self.contributor_limits = {settings.contributors}
+        """The option of each service that has started."""
         self._disks = disks
         """By group and rank."""
         self.commit_count = self._commit_epoch = 0
-        self.saved: dict[int, StepValue] = {}
-        self.disk_losses = DiskLosses(minimum, disks, self.saved)
+        self.branch = Branch()
+        """That of `last_epoch`."""
+        self._branches: dict[Fork | None, Branch] = {None: self.branch}
+        self._epoch_branches: dict[int, Branch] = {}
+        self._operations: dict[int, set[int]] = {}
+        """By epoch, the epochs of the resizes and rollbacks that it descends from."""
+        self._saved_commands: set[Resize | RollBackJob] = set()
+        """Those under whose result a step was saved."""
+        self.requested_commands: set[Resize | RollBackJob] = set()
+        self.disk_losses = DiskLosses(settings.min_replicas, disks)
         self.epochs: dict[int, EpochRecord] = {}
         self.last_epoch: EpochRecord | None = None
         self.flipped_results: set[str] = set()
@@ -65,16 +85,22 @@ class Invariants:
         self._revisions: dict[tuple[Term, int, int], ScheduleRevision] = {}
         self._origins: dict[tuple[int, tuple[str, ...]], int] = {}
         """The epoch that reduced an adopted value, by the epoch that carries it."""
-        self._saved_batches: dict[int, dict[int, int]] = {}
-        self._corrupt_steps: set[int] = set()
-        """Saved steps in which an epoch of one group, with nothing to compare, flipped a bit."""
-        self._saving_epochs: dict[int, EpochRecord] = {}
-        """The last epoch that saved each step."""
         self._is_forced = False
 
     @property
     def saved_step(self) -> int:
-        return len(self.saved) - 1
+        return self.branch.saved_step
+
+    @property
+    def saved(self) -> dict[int, StepValue]:
+        return self.branch.saved
+
+    def get_branch(self, epoch_number: int) -> Branch:
+        return self._epoch_branches.get(epoch_number, self.branch)
+
+    def list_unsettled_epochs(self) -> list[EpochRecord]:
+        """Return the last epoch that has saved a step, and the later ones."""
+        return [epoch for number, epoch in self.epochs.items() if number >= self._commit_epoch]
 
     def get_schedule(self) -> Schedule:
         """Return the newest one that any member has received."""
@@ -104,7 +130,7 @@ class Invariants:
     def _is_unprotected(self, step: int) -> bool:
         return (
             self.disk_losses.tolerated_count < 0
-            or step in self._corrupt_steps
+            or step in self.branch.corrupt_steps
             or self._has_only_corrupt_acknowledgements(step)
         )
 
@@ -114,19 +140,19 @@ class Invariants:
     def _abandon_steps(self, epoch: EpochRecord) -> None:
         """Continue from the history of `epoch`, the first one after a forced recovery."""
         self._is_forced = False
+        self.branch = self._branches.get(epoch.job.fork, self.branch)
         kept_step = epoch.base_commit.value.step if epoch.base_commit else NO_STEP
         if epoch.adopted and (value := self.saved.get(kept_step + 1)):
             # An adopted step without claims may still be dropped, which P7 must permit.
             is_binding = bool(epoch.adopted.claims) or not self._is_unprotected(value.step)
             kept_step += is_binding and has_same_update(value, epoch.adopted.value)
-        commits = (disks[0].progress.commit for disks in self._disks)
-        known_step = max((commit.value.step for commit in commits if commit), default=NO_STEP)
+        commits = filter(None, (disks[0].progress.commit for disks in self._disks))
+        steps = (c.value.step for c in commits if self.get_branch(c.epoch) is self.branch)
+        known_step = max(steps, default=NO_STEP)
         for step in range(kept_step + 1, self.saved_step + 1):
             is_permitted = self._is_unprotected(step) and step > known_step
             require(is_permitted, "P7", f"saved step {step} is abandoned")
-            del self.saved[step]
-            self._corrupt_steps.discard(step)
-            self.used_batches.difference_update(self._saved_batches.pop(step, {}).values())
+        self.branch.truncate_steps(kept_step)
         self._forget_epochs(epoch)
 
     def _is_epoch_forgotten(self, successor: EpochRecord) -> bool:
@@ -136,7 +162,7 @@ class Invariants:
         numbers = (record.number for record in synced if record and record.term != successor.term)
         newest = max([self._commit_epoch, *numbers])
         lost_count = self.disk_losses.count_lost_epoch_copies(self.epochs[successor.number])
-        return lost_count >= self._min_replicas and newest < successor.number
+        return lost_count >= successor.job.min_replicas and newest < successor.number
 
     def _forget_epochs(self, epoch: EpochRecord) -> None:
         """Free the numbers from that of `epoch` on."""
@@ -170,7 +196,7 @@ class Invariants:
         require(snapshot.checksums[rank] == state, "P7", f"{name} cannot pin {snapshot}")
 
     def check_final_state(self, name: str, rank: int, step: int, state: str) -> None:
-        is_saved = self.saved[step].checksums[rank] == state
+        is_saved = any(branch.has_state(step, rank, state) for branch in self._branches.values())
         require(is_saved, "P1", f"{name} finishes without step {step}")
 
     def check_replay_mismatch(self, name: str, states: Collection[str]) -> None:
@@ -186,7 +212,8 @@ class Invariants:
         revision: int = 0,
     ) -> None:
         require(set(batches) == set(contributors), "P1", f"step {step} has contributors {batches}")
-        is_enough = len(batches) >= self._min_gradient_count
+        minimum = (self.epochs[epoch].job if epoch in self.epochs else self._settings).min_replicas
+        is_enough = len(batches) >= min(filter(None, (minimum, *self.contributor_limits)))
         require(is_enough, "P5", f"step {step} has only {len(batches)} gradients")
         expected = self._inputs.setdefault((epoch, step), {}).setdefault(revision, batches)
         require(batches == expected, "P8", f"step {step} of epoch {epoch} has two assignments")
@@ -204,17 +231,19 @@ class Invariants:
         )
         self._acknowledgements.add((group, replace(acknowledgement, revision=0)))
 
-    def check_contribution(self, name: str, rank: int, step: int, position: str) -> None:
-        base = self.saved.get(step - 1)
-        is_current = base is not None and base.checksums[rank] == position
+    def check_contribution(
+        self, name: str, epoch: int, rank: int, step: int, position: str
+    ) -> None:
+        is_current = self.get_branch(epoch).has_state(step - 1, rank, position)
         require(is_current, "P2", f"{name} reduces step {step} without saved step {step - 1}")
 
     def check_announced_commit(
-        self, name: str, value: StepValue, batch_indexes: dict[int, int]
+        self, name: str, epoch: int, value: StepValue, batch_indexes: dict[int, int]
     ) -> None:
-        require(self.saved.get(value.step) == value, "P1", f"{name} was told of unsaved {value}")
+        branch = self.get_branch(epoch)
+        require(branch.saved.get(value.step) == value, "P1", f"{name} was told of unsaved {value}")
         if value.step > 0:
-            used = self._saved_batches[value.step]
+            used = branch.saved_batches[value.step]
             require(batch_indexes == used, "P8", f"{name} was told {batch_indexes}, used {used}")
 
     def check_record(self, record: LogRecord, log: list[LogRecord]) -> None:
@@ -233,7 +262,8 @@ class Invariants:
     def _check_epoch(self, epoch: EpochRecord, log: list[LogRecord]) -> None:
         states = {r.transfer_id: r.state for r in log if isinstance(r, TransferRecord)}
         require("open" not in states.values(), "P4", f"epoch {epoch.number} with an open transfer")
-        if self._is_forced and self.epochs.get(epoch.number) != epoch:
+        previous = next((r for r in reversed(log) if isinstance(r, EpochRecord)), None)
+        if is_forced := self._is_forced and self.epochs.get(epoch.number) != epoch:
             self._abandon_steps(epoch)
         if self.epochs.get(epoch.number, epoch) != epoch and self._is_epoch_forgotten(epoch):
             self._forget_epochs(epoch)
@@ -241,57 +271,100 @@ class Invariants:
             if self.epochs[epoch.number] != epoch:
                 raise HistoryConflictError("P3", f"epoch {epoch.number} is reused")
             return
-        require(len(epoch.groups) >= self._min_replicas, "P5", f"{epoch.groups} is too small")
+        self._check_configuration(epoch, previous, is_forced)
+        if epoch.job.fork_epoch == epoch.number:
+            self._check_fork(epoch, previous)
+        self._epoch_branches[epoch.number] = self._branches[epoch.job.fork]
         self.epochs[epoch.number] = epoch
         self.disk_losses.record_epoch(epoch)
         if epoch.adopted and (value := epoch.adopted.value).step:
-            previous = next(r.number for r in reversed(log) if isinstance(r, EpochRecord))
-            update = value.update_checksums
-            self._origins[epoch.number, update] = self._origins.get((previous, update), previous)
+            assert previous is not None
+            update, number = value.update_checksums, previous.number
+            self._origins[epoch.number, update] = self._origins.get((number, update), number)
         if self.last_epoch is None or epoch.number > self.last_epoch.number:
-            self.last_epoch = epoch
+            self.last_epoch, self.branch = epoch, self._branches[epoch.job.fork]
+
+    def _check_configuration(
+        self, epoch: EpochRecord, previous: EpochRecord | None, is_forced: bool
+    ) -> None:
+        job, number = epoch.job, epoch.number
+        require(len(epoch.groups) >= job.min_replicas, "P5", f"{epoch.groups} is too small")
+        require(max(epoch.groups) < job.group_count, "P5", f"{epoch.groups} has a surplus group")
+        old = previous.job if previous else job
+        changes = _list_commands(job) - _list_commands(old) - self.requested_commands
+        require(is_forced or not changes, "P6", f"nobody has requested {changes}")
+        operations = self._operations.get(previous.number, set()) if previous else set()
+        operations = operations | ({number} & {job.resize_epoch, job.fork_epoch})
+        undone = self._operations.get(self._commit_epoch, set()) - operations
+        if is_forced and self.disk_losses.tolerated_count < 0:
+            self._operations[self._commit_epoch] = (
+                self._operations.get(self._commit_epoch, set()) - undone
+            )
+        elif undone and number > self._commit_epoch:
+            raise HistoryConflictError("P7", f"epoch {number} undoes the epochs {sorted(undone)}")
+        self._operations[number] = operations
+
+    def _check_fork(self, epoch: EpochRecord, previous: EpochRecord | None) -> None:
+        fork, base = epoch.job.fork, epoch.base_commit
+        assert fork and base and previous
+        parent = self._branches[previous.job.fork]
+        require(parent.saved.get(fork.step) == base.value, "P1", f"{fork} starts at unsaved {base}")
+        skipped = {index for bounds in epoch.schedule.skipped for index in range(*bounds)}
+        branch = self._branches[fork] = parent.create_fork(fork.step, skipped)
+        requested = set(range(*fork.skipped_batches)) - branch.used_batches
+        required = requested.difference(list_quarantined_batches(epoch.schedule))
+        if previous.job.fork and previous.job.fork.step < fork.step:
+            required |= parent.skipped_batches
+        is_valid = required <= skipped <= requested | parent.skipped_batches
+        require(is_valid, "P8", f"{fork} skips the batches {sorted(skipped)}")
+
+    def check_confirmation(self, command: Resize | RollBackJob) -> None:
+        is_saved = command in self._saved_commands
+        require(is_saved, "P7", f"{command!r} is confirmed without a saved step")
 
     def _check_commit(self, commit: CommitRecord) -> None:
         value, step = commit.value, commit.value.step
         origin = self._origins.get((commit.epoch, value.update_checksums), commit.epoch)
         assignments = self._inputs.get((origin, step), {0: {}})
-        batches = assignments[max(assignments)]
-        if self.saved.get(step, value) != value:
+        batches, branch = assignments[max(assignments)], self.get_branch(commit.epoch)
+        if branch.saved.get(step, value) != value:
             raise HistoryConflictError("P1", f"step {step} is saved with two values")
         epoch = self.epochs.get(commit.epoch)
-        if step in self.saved:
+        if step in branch.saved:
             if step and commit.checkpoint == value.snapshot:
                 self.disk_losses.record_last_checkpoint(commit.checkpoint)
-            if epoch and epoch.order > self._saving_epochs[step].order:
+            if epoch and epoch.order > branch.saving_epochs[step].order:
                 self._check_repeated_commit(commit, epoch, batches)
             return
-        require(step == self.saved_step + 1, "P1", f"step {step} follows {self.saved_step}")
+        require(step == branch.saved_step + 1, "P1", f"step {step} follows {branch.saved_step}")
         assert epoch is not None
         self._check_acknowledgements(commit, epoch, batches)
-        self._saving_epochs[step] = epoch
+        branch.saving_epochs[step] = epoch
         if step:
-            self._saved_batches[step] = batches
-            self._check_value(value, batches, is_compared=len(epoch.groups) > 1)
-        self.saved[step] = value
+            branch.saved_batches[step] = batches
+            self._check_value(branch, value, batches, is_compared=len(epoch.groups) > 1)
+        branch.saved[step] = value
         self.commit_count += 1
         self._commit_epoch = commit.epoch
-        self.disk_losses.record_commit(value, epoch)
+        self._saved_commands |= _list_commands(epoch.job)
+        self.disk_losses.record_commit(value, epoch, branch)
         self._check_durability(commit, epoch)
 
     def _check_repeated_commit(
         self, commit: CommitRecord, epoch: EpochRecord, batches: dict[int, int]
     ) -> None:
         """Check a step that a later `epoch` saves again, because its commit record was lost."""
-        step = commit.value.step
+        step, branch = commit.value.step, self.get_branch(commit.epoch)
+        self._saved_commands |= _list_commands(epoch.job)
         self._check_acknowledgements(commit, epoch, batches)
-        if step and batches != (used := self._saved_batches[step]):
+        if step and batches != (used := branch.saved_batches[step]):
             # A forced recovery may reach equal bytes from the same batches on other groups.
-            is_forced = epoch.job.generation > self._saving_epochs[step].job.generation
+            is_forced = epoch.job.generation > branch.saving_epochs[step].job.generation
             if not (is_forced and sorted(batches.values()) == sorted(used.values())):
                 raise HistoryConflictError("P8", f"step {step} used {used}, and then {batches}")
-            self._saved_batches[step] = batches
-        self._saving_epochs[step] = epoch
-        self.disk_losses.record_commit(commit.value, epoch)
+            branch.saved_batches[step] = batches
+        branch.saving_epochs[step] = epoch
+        self.disk_losses.record_commit(commit.value, epoch, branch)
         self._check_durability(commit, epoch)
 
     def _check_acknowledgements(
@@ -304,8 +377,10 @@ class Invariants:
             is_acknowledged = (group, expected) in self._acknowledgements
             require(is_acknowledged, "P1", f"group {group} did not send {expected}")
 
-    def _check_value(self, value: StepValue, batches: dict[int, int], is_compared: bool) -> None:
-        base, step = self.saved[value.step - 1], value.step
+    def _check_value(
+        self, branch: Branch, value: StepValue, batches: dict[int, int], is_compared: bool
+    ) -> None:
+        base, step = branch.saved[value.step - 1], value.step
         for rank, state in enumerate(base.checksums):
             gradients = (data_model.compute_gradient(state, batch) for batch in batches.values())
             update = data_model.compute_update(step, state, base.update_checksums[rank], gradients)
@@ -313,17 +388,29 @@ class Invariants:
             require(is_intact, "P1", f"step {step} has a wrong update on rank {rank}")
             is_expected = value.checksums[rank] == data_model.apply_update(state, update)
             if not (is_expected or is_compared) and value.checksums[rank] in self.flipped_results:
-                self._corrupt_steps.add(step)
+                branch.corrupt_steps.add(step)
             else:
                 require(is_expected, "P1", f"step {step} has a wrong state on rank {rank}")
         for batch_index in batches.values():
-            require(batch_index not in self.used_batches, "P8", f"batch {batch_index} is repeated")
-            self.used_batches.add(batch_index)
+            require(
+                batch_index not in branch.used_batches, "P8", f"batch {batch_index} is repeated"
+            )
+            is_skipped = batch_index in branch.skipped_batches
+            require(not is_skipped, "P8", f"batch {batch_index} is used, but a rollback skips it")
+            branch.used_batches.add(batch_index)
 
-    def _count_copies(self, checkpoint: Snapshot, step: int, rank: int) -> list[int]:
-        """Return the copy counts of `checkpoint` and of each later update up to `step`."""
+    def _count_copies(self, commit: CommitRecord, rank: int) -> list[int]:
+        """Return the copy counts of the checkpoint of `commit` and of each later update."""
+        checkpoint, step, branch = (
+            commit.checkpoint,
+            commit.value.step,
+            self.get_branch(commit.epoch),
+        )
         disks, steps = [group[rank] for group in self._disks], range(checkpoint.step + 1, step + 1)
-        parts = (checkpoint.checksums[rank], *(self.saved[s].update_checksums[rank] for s in steps))
+        parts = (
+            checkpoint.checksums[rank],
+            *(branch.saved[s].update_checksums[rank] for s in steps),
+        )
         return [data_model.count_copies(disks, part) for part in parts]
 
     def count_saved_copies(self, group: int) -> int:
@@ -331,7 +418,7 @@ class Invariants:
         if (commit := self._disks[group][0].progress.commit) is None:
             return 0
         ranks = range(len(commit.value.checksums))
-        return min(min(self._count_copies(commit.checkpoint, commit.value.step, r)) for r in ranks)
+        return min(min(self._count_copies(commit, r)) for r in ranks)
 
     def _check_durability(self, commit: CommitRecord, epoch: EpochRecord) -> None:
         step = commit.value.step
@@ -339,23 +426,22 @@ class Invariants:
         recent_loss_count = self.disk_losses.count_losses_since_epoch(epoch.number)
         newest_minimum = min(STRIPE_COPY_COUNT, len(epoch.holders)) - recent_loss_count
         for rank in range(len(commit.value.checksums)):
-            counts = self._count_copies(commit.checkpoint, step, rank)
+            counts = self._count_copies(commit, rank)
             is_durable = min(counts) >= minimum and counts[-1] >= newest_minimum * (len(counts) > 1)
             require(is_durable, "P7", f"step {step} has the copy counts {counts} on rank {rank}")
 
     def check_pending_batches(self) -> None:
         """A job that continues from the saved step must get exactly the unused batches."""
-        used_range = range(max(self.used_batches, default=-1) + 1)
+        consumed = self.branch.used_batches | self.branch.skipped_batches
+        used_range = range(max(self.branch.used_batches, default=-1) + 1)
         listed = find_pending_batches(self.get_schedule(), self.saved_step + 1)
         pending = [index for index in listed if index in used_range]
-        expected = [index for index in used_range if index not in self.used_batches]
+        expected = [index for index in used_range if index not in consumed]
         require(pending == expected, "P8", f"the pending batches are {pending}, not {expected}")
 
     def check_no_batch_is_skipped(self, window: int) -> None:
         """After a period without faults, only the last `window` batches may be outstanding."""
-        expected = range(max(self.used_batches, default=0) - window)
-        quarantined = self.get_schedule().quarantined
-        skipped = sorted(
-            set(expected).difference(self.used_batches, (b.batch_index for b in quarantined))
-        )
+        expected = set(range(max(self.branch.used_batches, default=0) - window))
+        expected -= self.branch.used_batches | self.branch.skipped_batches
+        skipped = sorted(expected.difference(list_quarantined_batches(self.get_schedule())))
         require(not skipped, "P8", f"the batches {skipped[:8]} were skipped")

@@ -3,13 +3,14 @@
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from epochfence.protocol.records import Address, BatchFault, LogRecord, Term
-from epochfence.protocol.service_messages import Directive, Propose
+from epochfence.protocol.records import Address, BatchFault, JobRecord, LogRecord, Term
+from epochfence.protocol.service_messages import Directive, Propose, Resize
 from epochfence.quorum.settings import QuorumSettings, get_majority
 from epochfence.testing.simulator.data_model import Disk, SimulatedUpdateLink, compute_digest
 from epochfence.testing.simulator.history_loss import HistoryVersion, get_disk_version
 from epochfence.testing.simulator.invariants import Invariants
 from epochfence.testing.simulator.member import MemberProcess
+from epochfence.testing.simulator.operations import Operations
 from epochfence.testing.simulator.operator import Operator
 from epochfence.testing.simulator.service import ServiceProcess, get_service_address
 from epochfence.testing.simulator.world import World
@@ -31,6 +32,8 @@ class Job:
             reconfiguration_hold=random.choice((0.0, 0.5, 2.0)),
             batch_lookahead=random.choice((2, 4)),
             checkpoint_interval=random.choice((3, 8, 256)),
+            retained_checkpoints=(4, 4, 2, 1, 4)[world.seed % 5],
+            retention_interval=(1800.0, 2.0, 10.0)[world.seed // 5 % 3],
         )
         self.group_size = random.choice((1, 1, 1, 2, 2, 3))
         self.compute_seconds = random.choice((0.03, 0.1, 0.1, 0.3, 1.2))
@@ -59,16 +62,39 @@ class Job:
         self.bad_batches: dict[int, BatchFault] = {}
         """How every computation of each of these batches fails on the last rank."""
         self.on_bad_batch: Callable[[MemberProcess], None] | None = None
-        self.operator = Operator(self)
+        self.operator, self.operations = Operator(self), Operations(self)
         self.links: dict[str, SimulatedUpdateLink] = {}
         self.reductions: dict[tuple[Term | None, int, int, int, int], dict[int, Any]] = {}
         self.collective_reset_probability = self.withdrawal_probability = 0.0
         self.on_broadcast: Callable[[ServiceProcess], bool] | None = None
+        self.on_operation: Callable[[], None] | None = None
+        """Called when a resize or a rollback is proposed."""
 
     @property
     def has_standbys(self) -> bool:
         """Of three services, all but the first start as standbys."""
         return len(self.services) > 2
+
+    @property
+    def size(self) -> Resize:
+        source = epoch.job if (epoch := self.invariants.last_epoch) else self.settings
+        return Resize(source.group_count, source.min_replicas)
+
+    def list_open_configurations(self) -> list[JobRecord]:
+        """Return those of the epochs and proposals that a recovery may have to prove."""
+        records = self.invariants.list_unsettled_epochs()
+        if records:
+            proposals = (p for disks in self.disks for p in disks[0].membership.proposals)
+            records += [proposal for proposal in proposals if proposal.order > records[0].order]
+        return [record.job for record in records]
+
+    def get_active_service(self) -> ServiceProcess:
+        return max(self.iter_services(), key=lambda service: service.machine.get_status().term)
+
+    def add_groups(self, group_count: int) -> None:
+        for _ in range(len(self.members), group_count):
+            self.disks.append([Disk() for _ in range(self.group_size)])
+            self.members.append([None] * self.group_size)
 
     def get_quorum(self) -> tuple[Address, ...]:
         """Return the addresses with which members and standbys start. A port is an index."""
@@ -76,9 +102,11 @@ class Job:
         return tuple(map(get_service_address, range(count)))
 
     def start_member(self, group: int, rank: int) -> None:
-        """Start the member unless it runs or has exited cleanly."""
+        """Start the member unless it runs, has exited cleanly or was released."""
         old = self.members[group][rank]
-        if old and (old.is_alive or old.has_exited_cleanly):
+        if group in self.operations.released_groups or (
+            old and (old.is_alive or old.has_exited_cleanly)
+        ):
             return
         if old:
             old.is_machine_off = False
@@ -100,7 +128,8 @@ class Job:
         self.invariants.disk_losses.record_loss(group, rank)
         disk, self.disks[group][rank] = self.disks[group][rank], old_disk.copy_disk()
         # A disk from before the group's first epoch is no part of a proof, like an empty one.
-        if rank == 0 and old_disk.membership.has_participated:
+        old, jobs = old_disk.membership, self.list_open_configurations()
+        if rank == 0 and any(old.has_participated_in(job, group) for job in jobs):
             lost = get_disk_version(disk.membership, disk.progress)
             self.lost_versions[group] = lost.merge_version(self.lost_versions.get(group, lost))
 
@@ -119,5 +148,9 @@ class Job:
 
     def crash_in_broadcast(self, service: ServiceProcess, message: object) -> bool:
         """Return whether an armed fault has killed `service` between two sends."""
+        if self.on_operation and isinstance(message, Propose):
+            record = message.proposal
+            if record.number in (record.job.resize_epoch, record.job.fork_epoch):
+                self.on_operation()
         is_decision = isinstance(message, Directive | Propose)
         return is_decision and self.on_broadcast is not None and self.on_broadcast(service)

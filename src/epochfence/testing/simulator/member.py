@@ -9,6 +9,7 @@ from epochfence.group.machine import HEARTBEAT_SECONDS
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol import service_messages as messages
 from epochfence.protocol.records import Address, ScheduleRevision, Stripe
+from epochfence.protocol.status import RESIZE_CAUSE
 from epochfence.rank import effects as work
 from epochfence.rank.machine import RankMachine
 from epochfence.rank.runner import RankRunner
@@ -42,11 +43,12 @@ class MemberProcess(Process):
         self.on_verified: Callable[[], object] | None = None
         self.state = self.saved_state = self._initial_state = initial_state
         self.saved_step = 0
-        self._is_step_zero_saved = False
         self.recent_updates: deque[str] = deque(maxlen=2)
         self._gradient: data_model.SimulatedGradient | None = None
         """Of the current computation, once it has stored a part."""
         self.epoch: ranks.EnterEpoch | None = None
+        self._followed_epoch = 0
+        """That of the last EnterEpoch or Heal."""
         self.revision_attempt = 0
         self.machine = RankMachine(rank, has_summand=job.world.seed % 3 == 0)
         self._runner = RankRunner(self.machine, self._execute_effect, self.send_reply)
@@ -77,6 +79,7 @@ class MemberProcess(Process):
             self._has_computed,
             gradient_layout=self.machine.computed_layout or "",
             epoch_number=self.epoch.epoch if self.epoch else 0,
+            knows_saved_step=self.machine.knows_saved_step,
         )
         identity = (self.group, self.rank, job.group_size, self.process_id)
         return ranks.Join(*identity, self.address, description)
@@ -140,7 +143,7 @@ class MemberProcess(Process):
                 self.job.invariants.check_epoch_entry(self.name, effect.epoch, previous_epoch)
                 self._healer.stop_heal()
                 self.epoch, self.saved_step = effect, effect.value.step
-                self.revision_attempt = 0
+                self.revision_attempt, self._followed_epoch = 0, effect.epoch
             case work.ReduceGradient() | work.DownloadUpdate():
                 self._reducer.start(effect)
             case work.ReleaseGradient():
@@ -157,12 +160,10 @@ class MemberProcess(Process):
                 self._store_update(effect.request_id, effect.step, effect.update, effect.stripe)
             case work.StoreCheckpoint():
                 self._store_checkpoint(effect)
-            case ranks.CommitStep():
-                self._is_step_zero_saved = True
             case work.SaveState():
                 assert self.machine.head is not None
                 self.job.invariants.check_announced_commit(
-                    self.name, self.machine.head, effect.batch_indexes
+                    self.name, effect.epoch, self.machine.head, effect.batch_indexes
                 )
                 self.saved_state, self.saved_step = effect.checksum, effect.step
                 self._queue.put_item(effect)
@@ -170,7 +171,7 @@ class MemberProcess(Process):
                 self._healer.stop_heal()
                 self._queue.put_item(effect)
             case ranks.Heal():
-                self._is_step_zero_saved |= effect.checkpoint is not None
+                self._followed_epoch = effect.epoch
                 self._healer.handle_command(effect)
             case messages.Follow() | messages.AbortTransfers():
                 self._healer.handle_command(effect)
@@ -186,6 +187,9 @@ class MemberProcess(Process):
                 self.send_reply(messages.LinksProbed(tuple(failed)))
             case messages.DescribeState():
                 self.send_reply(messages.TensorDigests({"weights": self.state}))
+            case messages.Release() if self.leader and RESIZE_CAUSE in effect.reason:
+                release = partial(self.job.operations.release_group, self.group)
+                self.schedule_action(self.world.draw_delay(), release)
             case messages.Release():
                 self.schedule_action(self.world.draw_delay(), self._exit_cleanly)
 
@@ -215,15 +219,18 @@ class MemberProcess(Process):
                 case task if callable(task):
                     task()
 
+    def check_contribution(self, step: int) -> None:
+        self.job.invariants.check_contribution(
+            self.name, self._followed_epoch, self.rank, step, self.saved_state
+        )
+
     def _start_compute(self, command: ranks.Compute) -> None:
         if on_compute := self.on_compute:
             self.on_compute = None
             on_compute(command)
         self._is_computing, self._gradient, state = True, None, self.state
         if not command.is_speculative:
-            self.job.invariants.check_contribution(
-                self.name, self.rank, command.step, self.saved_state
-            )
+            self.check_contribution(command.step)
 
         is_last_rank = self.rank == self.job.group_size - 1
         fault = self.job.bad_batches.get(command.batch_index) if is_last_rank else None
@@ -332,7 +339,7 @@ class MemberProcess(Process):
         self.kill()
 
     def _restore_state(self, effect: work.RestoreState) -> None:
-        if effect.restores_initial_state and not self._is_step_zero_saved:
+        if effect.restores_initial_state and not self.machine.knows_saved_step:
             self.saved_state, self.saved_step = self._initial_state, 0
         elif effect.restores_initial_state and self.saved_state != self._initial_state:
             self.schedule_action(self.world.draw_delay(), self._exit_for_initial_state)

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
+from epochfence.protocol.records import JobRecord
 from epochfence.protocol.service_messages import CommandResult, Drain, Recover, Refusal
 from epochfence.quorum.standby import MANUAL_COMMAND
 from epochfence.quorum.state.group import Role
@@ -15,6 +16,7 @@ if TYPE_CHECKING:
 
 IRREPRODUCIBLE_REASON = "no group reproduces its checksum"
 FOREIGN_DATA_REASON = "belongs to job"
+OUTSIDE_REASON = "is outside 0.."
 
 
 class Operator(Process):
@@ -45,6 +47,8 @@ class Operator(Process):
         if job.has_standbys or not any(job.iter_services()):
             job.start_service(0)
         for group in groups:
+            if group < job.size.group_count and group in job.operations.released_groups:
+                job.operations.start_group(group)
             for rank, member in enumerate(job.members[group]):
                 if member and not member.is_alive and job.invariants.saved_step < job.final_step:
                     member.has_exited_cleanly = False
@@ -80,15 +84,29 @@ class Operator(Process):
         if is_job_lost and FOREIGN_DATA_REASON in refusal.reason:
             job.power_off_group(group)
             job.disks[group][:] = [Disk() for _ in range(job.group_size)]
-        else:
+        elif not (OUTSIDE_REASON in refusal.reason and self._is_ever_surplus(group)):
             job.invariants.check_refusal(f"group {group}", refusal)
+
+    def _is_ever_surplus(self, group: int) -> bool:
+        return any(group >= epoch.job.group_count for epoch in self._job.invariants.epochs.values())
 
     def _is_proof_destroyed(self) -> bool:
         """Return whether the remaining disks may lack a saved step or a started epoch."""
         job = self._job
-        empty_count = sum(not disks[0].membership.has_participated for disks in job.disks)
+        initial = JobRecord("", job.settings.group_count, job.settings.min_replicas, ())
+
+        def count_empty_disks(record: JobRecord) -> int:
+            memberships = enumerate(
+                disks[0].membership for disks in job.disks[: record.group_count]
+            )
+            return sum(not each.has_participated_in(record, group) for group, each in memberships)
+
+        records = job.list_open_configurations()
+        # A proposal of a smaller job may have no more groups than the current one can lose.
+        if any(r.resize_epoch and count_empty_disks(r) == r.group_count for r in records):
+            return True
         return bool(self.destroyed_groups) and (
-            empty_count >= job.settings.min_replicas
+            any(count_empty_disks(r) >= r.min_replicas for r in records or [initial])
             or job.invariants.disk_losses.tolerated_count < 0
         )
 

@@ -83,10 +83,8 @@ class ReduceModel:
         if isinstance(command, work.DownloadUpdate):
             member.schedule_action(member.world.draw_delay(), self.advance)
             return
-        job.invariants.check_contribution(
-            member.name, member.rank, command.step, member.saved_state
-        )
         assert member.epoch is not None
+        member.check_contribution(command.step)
         record = job.invariants.epochs.get(member.epoch.epoch)
         key = (
             record.term if record else None,

@@ -1,17 +1,19 @@
 """Decides from the simulated disks and memories, not the service's status, if a step is lost."""
 
-from epochfence.protocol.records import CommitRecord, Snapshot
+from epochfence.protocol.records import CommitRecord, EpochRecord, Snapshot
+from epochfence.testing.simulator.branches import Branch
 from epochfence.testing.simulator.data_model import count_copies
 from epochfence.testing.simulator.job import Job
 
 
-def _is_destroyed(job: Job, rank: int, checksum: str, step: int) -> bool:
+def _is_destroyed(job: Job, branch: Branch, rank: int, checksum: str, step: int) -> bool:
     """Return whether faults destroyed all promised copies of a chunk that `step` needs."""
     losses = job.invariants.disk_losses
     if count_copies((disks[rank] for disks in job.disks), checksum):
         return False
     # If every record of two later steps is lost too, a checkpoint may have superseded the chunk.
-    if step + 1 < job.invariants.saved_step and losses.tolerated_count < 0:
+    is_superseded = step + 1 < branch.saved_step or branch is not job.invariants.branch
+    if is_superseded and losses.tolerated_count < 0:
         return True
     return count_copies(losses.merge_lost_disks(rank), checksum) >= losses.promised_copy_count
 
@@ -20,15 +22,17 @@ def _list_groups_with_state(job: Job, rank: int, states: set[str]) -> set[int]:
     return {m.group for m in job.iter_members() if m.rank == rank and m.saved_state in states}
 
 
-def _list_recoverable_groups(job: Job, rank: int, checkpoint: Snapshot, step: int) -> set[int]:
+def _list_recoverable_groups(
+    job: Job, branch: Branch, rank: int, checkpoint: Snapshot, step: int
+) -> set[int]:
     """Return the groups whose `rank` can reach `step` from its memory or from `checkpoint`."""
     invariants, states = job.invariants, set()
-    for value in (invariants.saved[s] for s in range(step, checkpoint.step, -1)):
+    for value in (branch.saved[s] for s in range(step, checkpoint.step, -1)):
         states.add(value.checksums[rank])
         is_corrupt = value.checksums[rank] in invariants.flipped_results
-        if is_corrupt or _is_destroyed(job, rank, value.update_checksums[rank], step):
+        if is_corrupt or _is_destroyed(job, branch, rank, value.update_checksums[rank], step):
             return _list_groups_with_state(job, rank, states)
-    if _is_destroyed(job, rank, checkpoint.checksums[rank], step):
+    if _is_destroyed(job, branch, rank, checkpoint.checksums[rank], step):
         return _list_groups_with_state(job, rank, {*states, checkpoint.checksums[rank]})
     return set(range(len(job.disks)))
 
@@ -38,7 +42,12 @@ def is_unrecoverable(job: Job) -> bool:
     records = [record for log in job.service_disks for record in log]
     commits = [record for record in records if isinstance(record, CommitRecord)]
     commits += filter(None, (disks[0].progress.commit for disks in job.disks))
-    commits = [c for c in commits if job.invariants.saved.get(c.value.step) == c.value]
+    epochs = [record for record in records if isinstance(record, EpochRecord)]
+    epochs += filter(None, (disks[0].membership.epoch for disks in job.disks))
+    newest = max(epochs, key=lambda epoch: epoch.order, default=None)
+    branch = job.invariants.get_branch(newest.number) if newest else job.invariants.branch
+    commits += filter(None, [newest.base_commit if newest else None])
+    commits = [c for c in commits if branch.saved.get(c.value.step) == c.value]
     epoch = job.invariants.last_epoch
     if commits:
         commit = max(commits, key=lambda c: (c.value.step, c.checkpoint.step))
@@ -49,5 +58,5 @@ def is_unrecoverable(job: Job) -> bool:
         return False
     ranks = range(job.group_size)
     return not set.intersection(
-        *(_list_recoverable_groups(job, r, checkpoint, step) for r in ranks)
+        *(_list_recoverable_groups(job, branch, r, checkpoint, step) for r in ranks)
     )

@@ -7,18 +7,22 @@ from dataclasses import dataclass
 
 from epochfence.protocol.records import STRIPE_COPY_COUNT
 from epochfence.protocol.schedule import get_remaining_pool, list_quarantined_batches
-from epochfence.testing.simulator import recoverability
+from epochfence.protocol.service_messages import Resize
+from epochfence.testing.simulator import operation_checks
 from epochfence.testing.simulator.faults import FaultInjector
 from epochfence.testing.simulator.invariants import HistoryConflictError, InvariantError, require
 from epochfence.testing.simulator.job import ENDLESS_STEP, Job
+from epochfence.testing.simulator.supervision import (
+    CONVERGENCE_SECONDS,
+    PROGRESS_SECONDS,
+    UnrecoverableJobError,
+    count_aborted_attempts,
+    supervise_until,
+    wait_for_steps,
+)
 from epochfence.testing.simulator.takeover import check_takeover
 from epochfence.testing.simulator.world import World
 
-PROGRESS_SECONDS = 60.0
-CONVERGENCE_SECONDS = 700.0
-"""Includes the longest readmission backoff."""
-SUPERVISION_SECONDS = 0.25
-DIAGNOSIS_SECONDS = 15.0
 STABLE_STEP_COUNT = 8
 DESTRUCTION_PROBABILITY = 0.25
 BAD_BATCH_PROBABILITY = 0.3
@@ -36,26 +40,45 @@ class SeedResult:
     is_unrecoverable: bool
     has_history_loss: bool
     """The job contradicted a history that an old group disk had hidden."""
+    resize_count: int
+    rollback_count: int
 
 
-class UnrecoverableJobError(Exception):
-    """The job stalls after a fault beyond the documented limits, as it must. Ends the seed."""
+def _list_possible_sizes(job: Job) -> list[Resize]:
+    """Include those of commands that were cancelled too late, and of undone resizes."""
+    sizes = [Resize(each.group_count, each.min_replicas) for each in job.list_open_configurations()]
+    commands = (client.command for client in job.operations.clients if client.is_alive)
+    return [job.size, *sizes, *(command for command in commands if isinstance(command, Resize))]
 
 
-def _choose_healthy_groups(job: Job, injector: FaultInjector) -> list[int]:
+def _choose_healthy_groups(job: Job, injector: FaultInjector, sizes: list[Resize]) -> list[int]:
     """Destroy any groups above the minimum, or leave down one that no proof or data needs."""
-    groups = list(range(job.settings.group_count))
-    min_replicas = job.settings.min_replicas
-    if len(groups) > min_replicas and job.world.random.random() < DESTRUCTION_PROBABILITY:
-        lost_count = job.world.random.randint(1, len(groups) - min_replicas)
-        injector.destroy_groups(lost := job.world.random.sample(groups, lost_count))
-        return [group for group in groups if group not in lost]
+
+    def has_minimum(remaining: list[int]) -> bool:
+        return all(sum(g < s.group_count for g in remaining) >= s.min_replicas for s in sizes)
+
+    groups = list(range(len(job.members)))
+    spare_count = len(groups) - job.size.min_replicas
+    if spare_count and job.world.random.random() < DESTRUCTION_PROBABILITY:
+        lost = job.world.random.sample(groups, job.world.random.randint(1, spare_count))
+        while not has_minimum(remaining := [group for group in groups if group not in lost]):
+            lost.pop()
+        injector.destroy_groups(lost)
+        return remaining
     absent = job.world.random.choice(groups)
     others = [group for group in groups if group != absent]
-    remembering_count = sum(job.disks[g][0].membership.has_participated for g in others)
+    records = job.list_open_configurations()
+    remembering = [
+        g
+        for g in others
+        if all(job.disks[g][0].membership.has_participated_in(r, g) for r in records)
+    ]
     can_stay_down = (
-        len(others) >= min_replicas > len(groups) / 2
-        and remembering_count >= min_replicas
+        records
+        and all(size.min_replicas > size.group_count / 2 for size in sizes)
+        and has_minimum(remembering)
+        # An open resize needs min(3, group_count) groups of each configuration.
+        and (len(set(sizes)) == 1 or all(size.group_count > STRIPE_COPY_COUNT for size in sizes))
         and job.invariants.disk_losses.tolerated_count > 0
     )
     if not can_stay_down or job.world.random.random() < 0.5:
@@ -64,43 +87,12 @@ def _choose_healthy_groups(job: Job, injector: FaultInjector) -> list[int]:
     return others
 
 
-def _supervise_until(
-    job: Job, groups: list[int], is_done: Callable[[], bool], timeout: float, goal: str
-) -> None:
-    world = job.world
-    deadline, diagnosis_at = world.now + timeout, world.now + DIAGNOSIS_SECONDS
-    while not is_done():
-        if world.now > deadline:
-            if recoverability.is_unrecoverable(job):
-                raise UnrecoverableJobError
-            reasons = [service.machine.get_status().stall_reason for service in job.iter_services()]
-            raise InvariantError("P5", f"no {goal} in {timeout:g} s; stall reasons: {reasons}")
-        if world.now > diagnosis_at:
-            diagnosis_at += DIAGNOSIS_SECONDS
-            for service in job.iter_services():
-                job.operator.resolve_stall(service)
-        if "hung" in job.bad_batches.values():  # Every other hang ends by itself.
-            job.operator.kill_hung_groups()
-        job.operator.restart_processes(groups)
-        world.run_until(world.now + SUPERVISION_SECONDS)
-
-
-def _wait_for_steps(job: Job, groups: list[int], count: int) -> None:
-    invariants = job.invariants
-    expected_count = invariants.commit_count + count
-
-    def is_done() -> bool:
-        return invariants.commit_count >= expected_count or invariants.saved_step >= job.final_step
-
-    _supervise_until(job, groups, is_done, PROGRESS_SECONDS, f"{count} saved steps")
-
-
 def _wait_for_deferred_batches(job: Job, groups: list[int]) -> None:
     """Run the steps to which the last epoch has assigned the batches of failed attempts."""
     schedule = job.invariants.get_schedule()
     step_count = len(schedule.rows) + len(schedule.returned) // len(schedule.contributors)
     while job.invariants.saved_step < schedule.first_step + step_count:
-        _wait_for_steps(job, groups, 1)
+        wait_for_steps(job, groups, 1)
 
 
 def _get_quarantine(job: Job) -> set[int]:
@@ -110,9 +102,11 @@ def _get_quarantine(job: Job) -> set[int]:
 def _wait_for_quarantine(job: Job, groups: list[int]) -> None:
     """Steps are saved in the meantime, so no bad batch stalls the job for PROGRESS_SECONDS."""
     deadline = job.world.now + CONVERGENCE_SECONDS
-    while pending := sorted(job.bad_batches.keys() - _get_quarantine(job)):
+    while pending := sorted(
+        job.bad_batches.keys() - _get_quarantine(job) - job.invariants.branch.skipped_batches
+    ):
         require(job.world.now < deadline, "P5", f"the bad batches {pending} are not quarantined")
-        _wait_for_steps(job, groups, 1)
+        wait_for_steps(job, groups, 1)
 
 
 def _check_bad_batches(job: Job, groups: list[int], injector: FaultInjector) -> None:
@@ -134,7 +128,7 @@ def _wait_for_repair(job: Job, groups: list[int]) -> None:
     def is_repaired() -> bool:
         return job.invariants.count_saved_copies(groups[0]) >= min(STRIPE_COPY_COUNT, len(groups))
 
-    _supervise_until(job, groups, is_repaired, PROGRESS_SECONDS, "repair of the lost copies")
+    supervise_until(job, groups, is_repaired, PROGRESS_SECONDS, "repair of the lost copies")
 
 
 def _check_drain(job: Job, groups: list[int]) -> None:
@@ -142,22 +136,17 @@ def _check_drain(job: Job, groups: list[int]) -> None:
     drained = job.world.random.choice(groups)
     others, results = [group for group in groups if group != drained], job.operator.drain_results
 
-    def count_aborted_attempts() -> int:
-        # A spare that replaces the drained group may still have an injected non-finite gradient.
-        counters = (service.machine.get_status().counters for service in services)
-        return sum(counts["aborted_attempts"] - counts["rejected_gradients"] for counts in counters)
-
     def is_drained() -> bool:
         has_exited = all(member and member.has_exited_cleanly for member in job.members[drained])
         return has_exited and any(result.is_successful for result in results)
 
     services = list(job.iter_services())
-    aborted_count = count_aborted_attempts()
+    aborted_count = count_aborted_attempts(services)
     results.clear()
     job.operator.drain_group(drained, force=False)
-    _supervise_until(job, others, is_drained, PROGRESS_SECONDS, f"drain of group {drained}")
-    _wait_for_steps(job, others, 2)
-    require(count_aborted_attempts() <= aborted_count, "P6", "a drain aborts an attempt")
+    supervise_until(job, others, is_drained, PROGRESS_SECONDS, f"drain of group {drained}")
+    wait_for_steps(job, others, 2)
+    require(count_aborted_attempts(services) <= aborted_count, "P6", "a drain aborts an attempt")
 
 
 def _check_convergence(job: Job, groups: list[int]) -> None:
@@ -169,9 +158,9 @@ def _check_convergence(job: Job, groups: list[int]) -> None:
 
     _wait_for_quarantine(job, groups)
     for _ in range(4):  # A fault's last effects, such as a pending drain, may still come.
-        _supervise_until(job, groups, is_complete, CONVERGENCE_SECONDS, "epoch of all groups")
+        supervise_until(job, groups, is_complete, CONVERGENCE_SECONDS, "epoch of all groups")
         epoch_count = len(invariants.epochs)
-        _wait_for_steps(job, groups, STABLE_STEP_COUNT)
+        wait_for_steps(job, groups, STABLE_STEP_COUNT)
         if len(invariants.epochs) == epoch_count:
             break
     require(len(invariants.epochs) == epoch_count, "P6", "epochs keep changing without a fault")
@@ -184,20 +173,28 @@ def check_liveness(job: Job, groups: list[int], injector: FaultInjector | None =
     """Require that the job saves steps and converges to an epoch of `groups`."""
     invariants = job.invariants
     job.world.log_event("HEALTHY", groups)
-    _wait_for_steps(job, groups, 2)
+    if job.operations.clients:
+        operation_checks.wait_for_operations(job, groups)
+    wait_for_steps(job, groups, 2)
     if job.final_step != ENDLESS_STEP:
         while invariants.saved_step < job.final_step:
-            _wait_for_steps(job, groups, 1)
+            wait_for_steps(job, groups, 1)
         invariants.check_pending_batches()
         return
 
+    groups = operation_checks.wait_for_release(job, groups)
     _check_convergence(job, groups)
+    if injector and injector.has_operations:
+        for _ in range(job.world.random.choice((0, 1, 1, 2))):
+            groups = operation_checks.check_operation(job, groups)
+            _check_convergence(job, groups)
+        operation_checks.check_restore_points(job, groups)
     if injector and job.world.random.random() < BAD_BATCH_PROBABILITY:
         _check_bad_batches(job, groups, injector)
         _check_convergence(job, groups)
     if job.has_standbys:
         check_takeover(job, groups)
-    elif len(groups) > job.settings.min_replicas:
+    elif len(groups) > job.size.min_replicas:
         _check_drain(job, groups)
 
 
@@ -210,9 +207,10 @@ def simulate_seed(seed: int, trace: Callable[[str], None] | None = None) -> Seed
     failure, is_unrecoverable, has_history_loss = None, False, False
     try:
         job.operator.restart_processes(list(range(job.settings.group_count)))
-        world.run_until(world.random.choice((4.0, 8.0, 16.0)))
+        world.run_until(world.random.choice((4.0, 8.0, 16.0)) * (1 + injector.has_operations))
+        sizes = _list_possible_sizes(job)
         injector.stop_faults()
-        check_liveness(job, _choose_healthy_groups(job, injector), injector)
+        check_liveness(job, _choose_healthy_groups(job, injector, sizes), injector)
     except UnrecoverableJobError:
         is_unrecoverable = True
     except InvariantError as error:
@@ -229,6 +227,8 @@ def simulate_seed(seed: int, trace: Callable[[str], None] | None = None) -> Seed
         job.operator.forced_recovery_count,
         is_unrecoverable,
         has_history_loss,
+        sum(epoch.number == epoch.job.resize_epoch for epoch in job.invariants.epochs.values()),
+        sum(epoch.number == epoch.job.fork_epoch for epoch in job.invariants.epochs.values()),
     )
 
 

@@ -45,7 +45,9 @@ class ServiceProcess(Process):
         standby = None
         if job.has_standbys and index > 0:
             standby = StandbySettings(get_service_address(index), job.get_quorum())
-        self.machine = ServiceMachine(job.settings, self._log, service_id, job.world.now, standby)
+        options = job.operations.choose_service_options()
+        job.invariants.contributor_limits.add(options.contributors)
+        self.machine = ServiceMachine(options, self._log, service_id, job.world.now, standby)
         self._queried: set[Address] = set()
         self._connections: dict[int, Endpoint] = {}
         self._connection_ids = itertools.count()

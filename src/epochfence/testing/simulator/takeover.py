@@ -25,10 +25,10 @@ def _run_for(job: Job, seconds: float) -> int:
 
 def _check_lost_machine(job: Job, groups: list[int]) -> None:
     """The active service's machine loses power for good, with a group if the job can spare one."""
-    active = max(job.iter_services(), key=lambda service: service.machine.get_status().term)
+    active = job.get_active_service()
     job.world.log_event("LOSE MACHINE", active.name)
     active.kill(is_silent=True)
-    group_count, min_replicas = job.settings.group_count, job.settings.min_replicas
+    group_count, min_replicas = job.size.group_count, job.size.min_replicas
     if group_count - len(groups) + 1 < min_replicas < len(groups):
         job.power_off_group(job.world.random.choice(groups))
     # The seed's steps and messages may be slow, which is no part of the takeover.

@@ -1,0 +1,126 @@
+"""Liveness checks of resizes, rollbacks and restore points."""
+
+from epochfence.protocol.records import STRIPE_COPY_COUNT
+from epochfence.protocol.service_messages import Resize, RollBackJob
+from epochfence.quorum.restore_points import ABSENCE_SECONDS
+from epochfence.testing.simulator.data_model import count_copies
+from epochfence.testing.simulator.invariants import require
+from epochfence.testing.simulator.job import Job
+from epochfence.testing.simulator.supervision import (
+    CONVERGENCE_SECONDS,
+    PROGRESS_SECONDS,
+    count_aborted_attempts,
+    supervise_until,
+    wait_for_steps,
+)
+
+
+def wait_for_operations(job: Job, groups: list[int]) -> None:
+    """A rollback outlives its command, and must complete or fail."""
+
+    def is_idle() -> bool:
+        states = [state for service in job.iter_services() if (state := service.machine.state)]
+        return not states or max(states, key=lambda state: state.term).operation is None
+
+    job.world.run_until(job.world.now + 4 * job.world.max_delay_seconds)
+    supervise_until(job, groups, is_idle, PROGRESS_SECONDS, "end of the operation")
+
+
+def _list_copy_counts(job: Job, groups: list[int]) -> set[int]:
+    """Return, for each restore point, the fewest copies that `groups` have of any chunk."""
+    return {
+        min(
+            count_copies((job.disks[group][rank] for group in groups), checksum)
+            for rank, checksum in enumerate(point.commit.value.checksums)
+        )
+        for point in job.disks[groups[0]][0].membership.restore_points.points
+    }
+
+
+def wait_for_release(job: Job, groups: list[int]) -> list[int]:
+    """Return the groups that remain."""
+
+    def may_wait(group: int) -> bool:
+        """A new process within the service's --groups waits for a resize that adds it."""
+        leader, states = job.members[group][0], (s.machine.state for s in job.iter_services())
+        is_new = leader is None or leader.epoch is None
+        return is_new and any(state and group < state.options.group_count for state in states)
+
+    def is_released() -> bool:
+        is_any_absent = not set(groups).issuperset(range(job.size.group_count))
+        if is_any_absent and 0 in _list_copy_counts(job, groups):
+            return True  # Its repair needs the surplus groups together with an absent one.
+        surplus = (g for g in groups if g >= job.size.group_count and not may_wait(g))
+        return not any(job.disks[group][0].membership.has_participated for group in surplus)
+
+    supervise_until(job, groups, is_released, PROGRESS_SECONDS, "release of the surplus groups")
+    return [group for group in groups if group < job.size.group_count]
+
+
+def _execute_command(job: Job, groups: list[int], command: Resize | RollBackJob) -> None:
+    client = job.operations.send_command(command, job.services.index(job.get_active_service()))
+    for group in groups:
+        job.operations.start_group(group)
+    # A group that the resize needs may still have a readmission backoff.
+    timeout = CONVERGENCE_SECONDS if isinstance(command, Resize) else PROGRESS_SECONDS
+    supervise_until(job, groups, lambda: client.result is not None, timeout, str(command))
+    assert client.result is not None
+    # A newer restore point may replace the chosen one before the command arrives.
+    is_too_late = isinstance(command, RollBackJob) and client.result.text.startswith(
+        f"step {command.step} has no retained checkpoint"
+    )
+    require(
+        client.result.is_successful or is_too_late, "P5", f"a healthy job answers {client.result}"
+    )
+
+
+def _check_resize(job: Job, groups: list[int]) -> list[int]:
+    command = job.operations.choose_resize()
+    groups = sorted({*groups, *range(job.size.group_count, command.group_count)})
+    kept_count = sum(group < command.group_count for group in groups)
+    old_count = sum(group < job.size.group_count for group in groups)
+    if not kept_count or old_count < min(STRIPE_COPY_COUNT, job.size.group_count):
+        return groups[:old_count]
+    for member in job.iter_members():
+        if member.group >= job.size.group_count:
+            member.kill()  # It may carry an injected fault that only a step would trigger.
+    services = list(job.iter_services())
+    aborted_count = count_aborted_attempts(services)
+    _execute_command(
+        job, groups, Resize(command.group_count, min(command.min_replicas, kept_count))
+    )
+    groups = wait_for_release(job, groups)
+    wait_for_steps(job, groups, 2)
+    require(count_aborted_attempts(services) <= aborted_count, "P6", "a resize aborts an attempt")
+    return groups
+
+
+def _check_rollback(job: Job, groups: list[int]) -> list[int]:
+    if not check_restore_points(job, groups):
+        return groups
+    if command := job.operations.choose_rollback(job.services.index(job.get_active_service())):
+        members = [member for member in job.iter_members() if member.group in groups]
+        _execute_command(job, groups, command)
+        is_restarted = not (job.bad_batches or all(member.is_alive for member in members))
+        require(not is_restarted, "P6", "a rollback restarts a process")
+    return groups
+
+
+def check_operation(job: Job, groups: list[int]) -> list[int]:
+    """Resize or roll back a healthy job of `groups`, and return its new groups."""
+    return job.world.random.choice((_check_resize, _check_rollback))(job, groups)
+
+
+def check_restore_points(job: Job, groups: list[int]) -> bool:
+    """Every restore point regains its copies. Return False if only absent groups may hold one."""
+    expected_counts = {min(STRIPE_COPY_COUNT, len(groups))}
+    if len(groups) < job.size.group_count:
+        expected_counts.add(0)
+    supervise_until(
+        job,
+        groups,
+        lambda: _list_copy_counts(job, groups) <= expected_counts,
+        ABSENCE_SECONDS + PROGRESS_SECONDS,
+        "repair of the restore points",
+    )
+    return 0 not in _list_copy_counts(job, groups)

@@ -1,0 +1,55 @@
+"""Runs a job without faults until it reaches a goal, as its launcher and its operator would."""
+
+from collections.abc import Callable
+
+from epochfence.testing.simulator import recoverability
+from epochfence.testing.simulator.invariants import InvariantError
+from epochfence.testing.simulator.job import Job
+from epochfence.testing.simulator.service import ServiceProcess
+
+PROGRESS_SECONDS = 60.0
+CONVERGENCE_SECONDS = 700.0
+"""Includes the longest readmission backoff."""
+SUPERVISION_SECONDS = 0.25
+DIAGNOSIS_SECONDS = 15.0
+
+
+class UnrecoverableJobError(Exception):
+    """The job stalls after a fault beyond the documented limits, as it must. Ends the seed."""
+
+
+def supervise_until(
+    job: Job, groups: list[int], is_done: Callable[[], bool], timeout: float, goal: str
+) -> None:
+    world = job.world
+    deadline, diagnosis_at = world.now + timeout, world.now + DIAGNOSIS_SECONDS
+    while not is_done():
+        if world.now > deadline:
+            if recoverability.is_unrecoverable(job):
+                raise UnrecoverableJobError
+            reasons = [service.machine.get_status().stall_reason for service in job.iter_services()]
+            raise InvariantError("P5", f"no {goal} in {timeout:g} s; stall reasons: {reasons}")
+        if world.now > diagnosis_at:
+            diagnosis_at += DIAGNOSIS_SECONDS
+            for service in job.iter_services():
+                job.operator.resolve_stall(service)
+        if "hung" in job.bad_batches.values():  # Every other hang ends by itself.
+            job.operator.kill_hung_groups()
+        job.operator.restart_processes(groups)
+        world.run_until(world.now + SUPERVISION_SECONDS)
+
+
+def wait_for_steps(job: Job, groups: list[int], count: int) -> None:
+    invariants = job.invariants
+    expected_count = invariants.commit_count + count
+
+    def is_done() -> bool:
+        return invariants.commit_count >= expected_count or invariants.saved_step >= job.final_step
+
+    supervise_until(job, groups, is_done, PROGRESS_SECONDS, f"{count} saved steps")
+
+
+def count_aborted_attempts(services: list[ServiceProcess]) -> int:
+    # A spare that becomes a contributor may still have an injected non-finite gradient.
+    counters = (service.machine.get_status().counters for service in services)
+    return sum(counts["aborted_attempts"] - counts["rejected_gradients"] for counts in counters)
