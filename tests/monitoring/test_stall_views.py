@@ -142,14 +142,13 @@ def hang_group(create_job):
 
 
 def delay_rollback(create_job):
-    job = start_training(create_job())
+    job = start_training(create_job(min_replicas=3))
     status = job.wait_until(lambda status: status.retained_checkpoints)
-    job.set_flag("compute", *job.get_all_members())
-    job.wait_for_event("blocked")
+    job.block_trainer("compute", *job.get_members(1))
     with closing(connect_service(job.addresses, job.token)) as client:
         client.send_message(RollBackJob(status.job_id, status.retained_checkpoints[0].step))
         yield job
-        job.clear_flag("compute", *job.get_all_members())
+        job.clear_flag("compute", *job.get_members(1))
         assert client.receive_message(60).is_successful
 
 
