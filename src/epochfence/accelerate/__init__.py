@@ -1,0 +1,13 @@
+"""A fault-tolerant Accelerator. Needs the `accelerate` extra."""
+
+import importlib.util
+
+if importlib.util.find_spec("accelerate") is None:
+    raise ModuleNotFoundError(
+        "epochfence.accelerate needs epochfence with the [accelerate] extra",
+        name="accelerate",
+    )
+
+from epochfence.accelerate.accelerator import Accelerator
+
+__all__ = ["Accelerator"]

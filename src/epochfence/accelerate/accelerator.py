@@ -1,0 +1,278 @@
+"""The Accelerator of Accelerate, with its optimizer steps on a Replica."""
+
+import atexit
+import math
+import sys
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import nullcontext
+from functools import partial, wraps
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, NoReturn
+
+import accelerate
+import torch
+from accelerate.data_loader import prepare_data_loader
+from torch import Tensor, nn
+
+from epochfence.accelerate.epochs import BodyPhase, EpochDriver
+from epochfence.accelerate.wrappers import PreparedLoader
+from epochfence.errors import ConfigurationError
+from epochfence.frameworks.loop import FrameworkLoop, JobOptions, open_writer
+from epochfence.frameworks.output import WORK_DIRECTORY_NAME, OutputWriter
+from epochfence.member.replica import MAX_STEP
+
+if TYPE_CHECKING:
+    _BaseAccelerator: Any
+else:
+    _BaseAccelerator = accelerate.Accelerator
+
+_RESUMPTION = "rerun with the job's data directory, which resumes by itself"
+
+
+def _refuse_call(call: str, alternative: str) -> NoReturn:
+    raise ConfigurationError(f"{call} is not supported; {alternative}")
+
+
+class Accelerator(_BaseAccelerator):  # type: ignore[misc]
+    """Takes the arguments of `accelerate.Accelerator`. `epochfence` has keywords for the Replica.
+
+    The first prepared DataLoader is the training loader, and `iter_epochs` replaces `range`.
+    """
+
+    def __init__(
+        self, *arguments: Any, epochfence: Mapping[str, Any] | None = None, **keywords: Any
+    ) -> None:
+        self._options = JobOptions(epochfence or {})
+        self._driver: EpochDriver | None = None
+        self._training_loader: PreparedLoader | None = None
+        self._gradient_norm = torch.tensor(math.nan)
+        super().__init__(*arguments, **keywords)
+        if self.split_batches:
+            _refuse_call("split_batches=True", "give the DataLoader the batch size of one group")
+        if self.mixed_precision not in ("no", "bf16"):
+            _refuse_call(f"mixed_precision={self.mixed_precision!r}", "use 'bf16'")
+        if self.project_configuration.automatic_checkpoint_naming:
+            _refuse_call("automatic_checkpoint_naming", "name the directory by completed_steps")
+
+    @property
+    def num_processes(self) -> int:
+        """The contributors that the job began with."""
+        return self._options.world_size
+
+    @property
+    def completed_steps(self) -> int:
+        """The job's optimizer steps so far. A script's own counter misses those of a heal."""
+        return self._driver.loop.completed_index if self._driver else 0
+
+    @property
+    def mean_loss(self) -> float:
+        """The last step's loss, averaged over its micro-batches and contributors."""
+        return self._get_driver("mean_loss").loop.replica.metrics.get("loss", math.nan)
+
+    @property
+    def is_main_process(self) -> bool:
+        """True for all groups before the loop, and then for a saved step's lowest contributor."""
+        if (driver := self._driver) is None:
+            return True
+        if not driver.confirm_step():
+            return False
+        if groups := driver.loop.list_contributors():
+            return groups[0] == self._options.settings.group
+        return driver.loop.step is None  # This process joined after the last step.
+
+    @property
+    def sync_gradients(self) -> bool:
+        driver = self._driver
+        return not driver or (driver.is_last_micro_batch and driver.phase is not BodyPhase.UNDONE)
+
+    @property
+    def optimizer_step_was_skipped(self) -> bool:
+        return self._driver is not None and self._driver.phase is BodyPhase.UNDONE
+
+    def _do_sync(self) -> None:
+        """The training loader decides which batch ends a step."""
+
+    def _get_driver(self, call: str) -> EpochDriver:
+        if self._driver is None:
+            raise ConfigurationError(
+                f"{call} needs a loop `for epoch in accelerator.iter_epochs(epoch_count)`"
+            )
+        return self._driver
+
+    def prepare_data_loader(self, data_loader: Any, *_: Any, **__: Any) -> PreparedLoader:
+        if isinstance(data_loader, PreparedLoader):
+            return data_loader
+        whole = prepare_data_loader(data_loader, num_processes=1, process_index=0)
+        loader = PreparedLoader(data_loader, whole, self._iter_loader, self._count_batches)
+        if self._training_loader is None:
+            self._training_loader = loader
+        return loader
+
+    def _count_batches(self, loader: PreparedLoader) -> int:
+        if loader is not self._training_loader:
+            return len(loader.source)
+        count: int = self.gradient_accumulation_steps
+        return self._options.count_epoch_steps(len(loader.source), count) * count
+
+    def _iter_loader(self, loader: PreparedLoader) -> Iterator[Any]:
+        driver = self._driver
+        if driver and driver.expects_batches and loader is self._training_loader:
+            for batch in driver.iter_batches():
+                self.gradient_state._set_sync_gradients(driver.is_last_micro_batch)
+                yield batch
+            return
+        if driver:
+            driver.confirm_step()
+        with driver.loop.extend_deadline() if driver else nullcontext():
+            yield from loader.whole
+
+    def prepare_optimizer(self, optimizer: Any, device_placement: Any = None) -> Any:
+        prepared = super().prepare_optimizer(optimizer, device_placement)
+
+        @wraps(type(prepared).step)
+        def step_optimizer(_: object, closure: object = None) -> None:
+            if closure is not None:
+                _refuse_call("optimizer.step(closure)", "compute the gradient before the call")
+            driver = self._get_driver("optimizer.step()")
+            driver.step_optimizer(prepared)
+            if not driver.is_computing and (norm := driver.loop.gradient_norm) is not None:
+                self._gradient_norm.fill_(norm)
+
+        prepared.step = step_optimizer.__get__(prepared)
+        return prepared
+
+    def prepare_scheduler(self, scheduler: Any) -> Any:
+        prepared = super().prepare_scheduler(scheduler)
+        prepared.step = partial(self._step_scheduler, prepared.scheduler)
+        return prepared
+
+    def _step_scheduler(self, scheduler: Any, *arguments: Any, **keywords: Any) -> None:
+        """As under DDP, it advances once per process, since it is sized for the whole loader."""
+        if not self.step_scheduler_with_optimizer:
+            scheduler.step(*arguments, **keywords)
+        elif self.sync_gradients:
+            for _ in range(self.num_processes):
+                if scheduler.last_epoch < getattr(scheduler, "total_steps", math.inf):
+                    scheduler.step(*arguments, **keywords)
+
+    def iter_epochs(self, epoch_count: int, *, max_steps: int | None = None) -> Iterator[int]:
+        """Join the job, and yield the epoch that it is in until it ends. An epoch may repeat."""
+        loader, micro_batch_count = self._training_loader, self.gradient_accumulation_steps
+        if self._driver or loader is None or not (self._models and self._optimizers):
+            raise ConfigurationError(
+                "call iter_epochs once, after prepare() of a model, an optimizer and a DataLoader"
+            )
+        try:
+            epoch_step_count = len(loader) // micro_batch_count
+        except TypeError:
+            epoch_step_count = MAX_STEP
+        objects = {f"scheduler_{i}": each.scheduler for i, each in enumerate(self._schedulers)}
+        objects |= {f"object_{index}": each for index, each in enumerate(self._custom_objects)}
+        model = nn.ModuleList(self._models) if self._models[1:] else self._models[0]
+        optimizers = [each.optimizer for each in self._optimizers]
+        loop = FrameworkLoop(self._options, model, optimizers, objects)
+        limit = MAX_STEP if max_steps is None else max_steps
+        loop.join_job(loader.source, micro_batch_count, min(epoch_count * epoch_step_count, limit))
+        atexit.register(lambda: loop.leave_job(getattr(sys, "last_value", None)))
+        self._driver = EpochDriver(loop, epoch_step_count, len(optimizers))
+        return self._driver.iter_epochs()
+
+    def backward(self, loss: Tensor, **keywords: Any) -> None:
+        driver = self._get_driver("backward()")
+        driver.check_before_step("backward()")
+        is_last = len(self._optimizers) == 1 and not keywords
+        driver.run_backward(loss / self.gradient_accumulation_steps, is_last=is_last, **keywords)
+
+    def clip_grad_norm_(
+        self, parameters: Iterable[Tensor], max_norm: float, norm_type: float = 2
+    ) -> Tensor:
+        """Clip the mean gradient. The result is NaN until `optimizer.step()` returns."""
+        driver = self._get_driver("clip_grad_norm_()")
+        driver.check_before_step("clip_grad_norm_()")
+        groups = (group for each in self._optimizers for group in each.param_groups)
+        trained_ids = {id(p) for group in groups for p in group["params"] if p.requires_grad}
+        if norm_type != 2 or trained_ids - set(map(id, parameters)):
+            _refuse_call(
+                f"clip_grad_norm_ of some parameters, or with norm_type={norm_type} other than 2,",
+                "clip in optimizer.register_step_pre_hook, which sees the mean gradient",
+            )
+        driver.loop.clip_mean_gradient(max_norm)
+        self._gradient_norm = torch.tensor(math.nan)
+        return self._gradient_norm
+
+    def clip_grad_value_(self, *_: Any, **__: Any) -> NoReturn:
+        _refuse_call("clip_grad_value_", "use clip_grad_norm_ or optimizer.register_step_pre_hook")
+
+    def _check_evaluation(self, call: str) -> None:
+        """Each group evaluates all samples, so only a training batch would need a collective."""
+        driver = self._driver
+        if driver and driver.expects_batches and not self.gradient_state.in_dataloader:
+            _refuse_call(f"{call} of a training batch", "read accelerator.mean_loss after the step")
+
+    def gather(self, tensor: Any) -> Any:
+        self._check_evaluation("gather()")
+        return super().gather(tensor)
+
+    def reduce(self, *arguments: Any, **keywords: Any) -> Any:
+        self._check_evaluation("reduce()")
+        return super().reduce(*arguments, **keywords)
+
+    def check_trigger(self) -> bool:
+        """Once it returns True, the job stops, which ends the loops of the other groups too."""
+        driver = self._driver
+        if not self.flag_tensor or (driver and not driver.confirm_step()):
+            return False
+        self.flag_tensor: Tensor | None = None
+        if driver:
+            driver.loop.stop_job()
+        return True
+
+    def log(self, *arguments: Any, **keywords: Any) -> None:
+        driver = self._driver
+        is_repeated = driver and driver.phase is BodyPhase.EPILOGUE and driver.loop.is_repeated
+        if not driver or (driver.confirm_step() and not is_repeated):
+            super().log(*arguments, **keywords)
+
+    def _write_output(self, write: Callable[[OutputWriter], None]) -> None:
+        driver = self._driver
+        if not driver or driver.confirm_step():
+            with open_writer(self._options, driver.loop if driver else None) as writer:
+                write(writer)
+
+    def save(self, obj: Any, f: Any, safe_serialization: bool = False) -> None:
+        save = partial(super().save, obj, safe_serialization=safe_serialization)
+        if isinstance(f, str | Path) and WORK_DIRECTORY_NAME not in Path(f).parts:
+            self._write_output(lambda writer: writer.write_path(Path(f), save))
+        else:
+            save(f)
+
+    def save_model(self, model: Any, save_directory: Any, *arguments: Any, **keywords: Any) -> None:
+        save_model = super().save_model
+
+        def write_model(directory: str) -> None:
+            save_model(model, directory, *arguments, **keywords)
+
+        self._write_output(lambda w: w.write_files(Path(save_directory), "model", write_model))
+
+    def save_state(self, output_dir: Any, *arguments: Any, **keywords: Any) -> Path:
+        save_state = super().save_state
+
+        def write_state(directory: str) -> None:
+            save_state(directory, *arguments, **keywords)
+
+        self._write_output(lambda writer: writer.write_path(Path(output_dir), write_state))
+        return Path(output_dir)
+
+    def load_state(self, *_: Any, **__: Any) -> NoReturn:
+        _refuse_call("load_state()", f"{_RESUMPTION}, or use accelerate.load_checkpoint_in_model")
+
+    def skip_first_batches(self, *_: Any, **__: Any) -> NoReturn:
+        _refuse_call("skip_first_batches()", _RESUMPTION)
+
+    def wait_for_everyone(self) -> None:
+        if self._driver:
+            self._driver.confirm_step()
+
+    def end_training(self) -> None:
+        self.wait_for_everyone()
+        super().end_training()

@@ -1,0 +1,1 @@
+"""What the integrations with transformers, Lightning and Accelerate share. Not public."""

@@ -1,0 +1,175 @@
+"""Drives Lightning's own epoch and batch code from the job's position.
+
+A Strategy has no hook that sets the loop's counters, so this module alone uses private ones.
+"""
+
+import copy
+import math
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from typing import Any
+
+from lightning.pytorch.callbacks import ModelCheckpoint, Timer
+from torch.utils.data import DataLoader
+
+from epochfence.frameworks.loop import FrameworkLoop, JobOptions, StepUndoneError
+from epochfence.lightning.logged_values import LoggedValues
+from epochfence.lightning.refusals import refuse_feature
+from epochfence.member.replica import MAX_STEP
+
+
+class FitDriver:
+    """Also serves as the epoch loop's data fetcher."""
+
+    def __init__(self, trainer: Any, options: JobOptions, seed: int) -> None:
+        self._trainer, self._fit_loop = trainer, trainer.fit_loop
+        self._epoch_loop = trainer.fit_loop.epoch_loop
+        configs = enumerate(trainer.lr_scheduler_configs)
+        schedulers = {f"scheduler_{index}": config.scheduler for index, config in configs}
+        module = trainer.lightning_module
+        self.loop = FrameworkLoop(options, module, trainer.optimizers, schedulers, seed=seed)
+        self._logged = LoggedValues(self.loop, self._epoch_loop._results)
+        self._micro_batch_count: int = trainer.accumulate_grad_batches
+        self._initial_states = self._get_callback_states()
+        self._batches: list[Any] = []
+        self._dry_run: ExitStack | None = None
+        self.done = False
+
+    @property
+    def is_dry_run(self) -> bool:
+        return self._dry_run is not None
+
+    @property
+    def is_last_micro_batch(self) -> bool:
+        return not self._epoch_loop._should_accumulate()
+
+    @property
+    def is_reporting(self) -> bool:
+        """False while loggers would get a step for the second time, or one that is discarded."""
+        is_repeated = self.loop.is_repeated and not self._batches
+        return not (self.is_dry_run or self.loop.is_warmup or is_repeated)
+
+    def _get_callback_states(self) -> dict[str, Any]:
+        callbacks = (c for c in self._trainer.callbacks if not isinstance(c, Timer))
+        return copy.deepcopy({c.state_key: state for c in callbacks if (state := c.state_dict())})
+
+    def _load_callback_states(self) -> None:
+        states = copy.deepcopy(self.loop.values.get("callbacks", self._initial_states))
+        for callback in self._trainer.callbacks:
+            if callback.state_key in states:
+                callback.load_state_dict(states[callback.state_key])
+                if isinstance(callback, ModelCheckpoint):  # It saves this, but does not load it.
+                    callback.current_score = states[callback.state_key]["current_score"]
+
+    def run_job(self, source: DataLoader[Any]) -> None:
+        trainer, batch_count = self._trainer, self._trainer.num_training_batches
+        refuse_feature(
+            math.isfinite(batch_count) and batch_count % self._micro_batch_count,
+            f"limit_train_batches={trainer.limit_train_batches}, which splits a step",
+            f"use a multiple of accumulate_grad_batches={self._micro_batch_count}",
+        )
+        self._epoch_step_count = int(min(batch_count, MAX_STEP)) // self._micro_batch_count
+        limits = (trainer.max_steps, trainer.max_epochs * self._epoch_step_count, MAX_STEP)
+        final_step = min(limit for limit in limits if limit >= 0)
+        self.loop.join_job(
+            source, self._micro_batch_count, final_step, epoch_steps=self._epoch_step_count
+        )
+        try:
+            if trainer.ckpt_path:
+                self.loop.check_resumption(f"ckpt_path={trainer.ckpt_path!r}")
+            while True:
+                with suppress(StepUndoneError), self._enter_position():
+                    self._run_epochs()
+                    break
+        except BaseException as error:
+            self.loop.leave_job(error)
+            raise
+
+    @contextmanager
+    def _enter_position(self) -> Iterator[None]:
+        """Move to the last micro-batch of the completed step, whose epilogue must run again."""
+        loop, epoch_loop = self.loop, self._epoch_loop
+        loop.wait_until_saved()
+        step_count = loop.completed_index - loop.has_epilogue
+        batch_count = loop.completed_index * self._micro_batch_count - loop.has_epilogue
+        epoch, step_offset = divmod(step_count, self._epoch_step_count)
+        batch_offset = batch_count % (self._epoch_step_count * self._micro_batch_count)
+        for progress, total, current in (
+            (self._fit_loop.epoch_progress, epoch, epoch),
+            (epoch_loop.batch_progress, batch_count, batch_offset),
+            (
+                epoch_loop.automatic_optimization.optim_progress.optimizer.step,
+                step_count,
+                step_offset,
+            ),
+        ):
+            for tracker, count in ((progress.total, total), (progress.current, current)):
+                vars(tracker).update(dict.fromkeys(vars(tracker), count))
+        epoch_loop.batch_progress.is_last_batch = self._trainer.should_stop = False
+        epoch_loop._batches_that_stepped = step_count
+        self._trainer.training, self._batches = True, []
+        self._trainer._logger_connector.reset_metrics()
+        self._trainer._logger_connector.epoch_end_reached()
+        for results in (epoch_loop._results, epoch_loop.val_loop._results):
+            results.reset()
+        for callback in self._trainer.callbacks:
+            if isinstance(callback, ModelCheckpoint):
+                callback._last_global_step_saved = step_count
+        self._load_callback_states()
+        self._logged.is_recording = False
+        with ExitStack() as dry_run:
+            self._dry_run = dry_run if loop.has_epilogue else None
+            if loop.has_epilogue:
+                dry_run.enter_context(loop.undo_changes())
+            yield
+
+    def _run_epochs(self) -> None:
+        fit_loop, epoch_loop = self._fit_loop, self._epoch_loop
+        while self.has_work() and not fit_loop.done:
+            with self.loop.extend_deadline():
+                fit_loop.on_advance_start()
+            while self.has_work() and (self._batches or not epoch_loop.done):
+                try:
+                    epoch_loop.advance(self)
+                except StopIteration:
+                    refuse_feature(True, "ending an epoch early", "set limit_train_batches")
+                if epoch_loop._should_check_val_fx(self):
+                    self.loop.wait_until_saved()
+                with self.loop.extend_deadline():
+                    epoch_loop.on_advance_end(self)
+            self.loop.wait_until_saved()
+            self._logged.publish_epoch()
+            with self.loop.extend_deadline():
+                fit_loop.on_advance_end()
+            if self.has_work() and not fit_loop.done:
+                epoch_loop.reset()
+        self.loop.stop_job()
+
+    def has_work(self) -> bool:
+        return self.is_dry_run or self.loop.step is not None
+
+    def __next__(self) -> tuple[Any, int, int]:
+        batch_index = self._epoch_loop.batch_progress.current.ready
+        offset = batch_index % self._micro_batch_count
+        refuse_feature(
+            self._batches and not offset, "skipping optimizer.step()", "return None as the loss"
+        )
+        if not self._batches:
+            self._batches = self.loop.load_batches()
+            self._logged.begin_step()
+        self._logged.is_recording = True
+        self.done = batch_index + 1 == self._trainer.num_training_batches
+        return self._batches[offset], batch_index, 0
+
+    def finish_step(self) -> None:
+        """Replaces the optimizer's step. Raises StepUndoneError."""
+        refuse_feature(not self._batches, "two optimizer steps for a batch", "step once")
+        self._logged.is_recording, self._batches = False, []
+        if dry_run := self._dry_run:
+            self._dry_run = None
+            dry_run.close()
+        else:
+            self.loop.values["callbacks"] = self._get_callback_states()
+            self.loop.submit_step(self._logged.collect_metrics())
+        self._load_callback_states()
+        self._logged.publish_step()

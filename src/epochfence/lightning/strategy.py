@@ -1,0 +1,167 @@
+"""A Lightning Strategy in which each process is one replica group."""
+
+import os
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import torch
+from lightning.fabric.utilities.data import sized_len
+from lightning.pytorch.callbacks import ModelCheckpoint
+from lightning.pytorch.loggers import CSVLogger, TensorBoardLogger
+from lightning.pytorch.strategies import SingleDeviceStrategy
+from lightning.pytorch.utilities.model_helpers import is_overridden
+from torch import Tensor
+from torch.utils.data import DataLoader
+
+from epochfence.frameworks.loop import JobOptions, open_writer
+from epochfence.frameworks.output import lock_path
+from epochfence.lightning.fit_loop import FitDriver
+from epochfence.lightning.refusals import refuse_feature, validate_trainer
+
+
+class _EpochLength:
+    """Tells Lightning a group's batches per epoch. The FitDriver supplies them."""
+
+    def __init__(self, batch_count: int | None, source: DataLoader[Any]) -> None:
+        self._batch_count = batch_count
+        self.dataset, self.batch_size = source.dataset, source.batch_size
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(())
+
+    def __len__(self) -> int:
+        if self._batch_count is None:
+            raise TypeError("the training data has no length")
+        return self._batch_count
+
+
+class EpochfenceStrategy(SingleDeviceStrategy):
+    """Pass it as `strategy=` to a Trainer. `options` are keywords for the Replica."""
+
+    strategy_name = "epochfence"
+
+    def __init__(self, **options: Any) -> None:
+        super().__init__("cpu")
+        self._options = JobOptions(options)
+        self._sources: list[DataLoader[Any]] = []
+        self._driver: FitDriver | None = None
+        self._is_configured = False
+
+    @property
+    def _trainer(self) -> Any:
+        assert self.lightning_module is not None
+        return self.lightning_module.trainer
+
+    def setup_environment(self) -> None:
+        super().setup_environment()
+        trainer = self._trainer
+        if trainer.state.fn == "fit":
+            refuse_feature(self._driver, "a second fit()", "run each stage as a job of its own")
+            validate_trainer(trainer)
+            trainer.fit_loop.run = self._run_fit_loop
+        if not self._is_configured:
+            self._is_configured = True
+            self._separate_outputs(trainer)
+
+    def _separate_outputs(self, trainer: Any) -> None:
+        """Give each group its own log files, and all groups one checkpoint directory."""
+        directory = Path(trainer.default_root_dir)
+        if logger := trainer.logger:
+            directory = Path(logger.save_dir or directory, str(logger.name or ""))
+        for callback in trainer.callbacks:
+            if isinstance(callback, ModelCheckpoint):
+                callback.dirpath = callback.dirpath or str(directory / "checkpoints")
+                vars(callback)["file_exists"] = partial(self._is_name_taken, callback)
+        for logger in trainer.loggers:
+            if isinstance(logger, CSVLogger | TensorBoardLogger):
+                logger._name = os.path.join(logger.name, f"group_{self._options.settings.group}")
+            vars(logger)["log_metrics"] = partial(self._log_metrics, logger.log_metrics)
+
+    def _log_metrics(self, log: Callable[..., None], *arguments: Any, **keywords: Any) -> None:
+        if (driver := self._driver) and driver.has_work():
+            if not driver.is_reporting:
+                return
+            driver.loop.wait_until_saved()
+        log(*arguments, **keywords)
+
+    def process_dataloader(self, dataloader: Any) -> object:
+        trainer = self._trainer
+        if not trainer.training:
+            return dataloader
+        refuse_feature(
+            self._sources or not isinstance(dataloader, DataLoader),
+            "training data that is not one DataLoader",
+            "combine the sources in one Dataset",
+        )
+        self._sources.append(dataloader)
+        micro_batch_count = trainer.accumulate_grad_batches
+        if length := sized_len(dataloader):
+            length = self._options.count_epoch_steps(length, micro_batch_count) * micro_batch_count
+        return _EpochLength(length, dataloader)
+
+    def _run_fit_loop(self) -> None:
+        fit_loop = self._trainer.fit_loop
+        fit_loop.setup_data()
+        if fit_loop.max_batches == 0 or not self._sources:
+            return
+        for loop in (fit_loop, fit_loop.epoch_loop, fit_loop.epoch_loop.val_loop):
+            loop.on_iteration_done()  # The job's position replaces that of `ckpt_path`.
+        fit_loop.reset()
+        fit_loop.on_run_start()
+        seed = int(os.environ.get("PL_GLOBAL_SEED", 0))
+        driver = self._driver = FitDriver(self._trainer, self._options, seed)
+        vars(self.precision_plugin).update(
+            clip_grad_by_norm=lambda _, max_norm: driver.loop.clip_mean_gradient(max_norm),
+            clip_grad_by_value=lambda *_: refuse_feature(True, "clipping by value", "clip by norm"),
+        )
+        driver.run_job(self._sources[0])
+        fit_loop.on_run_end()
+
+    def backward(self, closure_loss: Tensor, optimizer: Any, *args: Any, **kwargs: Any) -> Tensor:
+        driver, module, precision = self._driver, self.lightning_module, self.precision_plugin
+        assert driver is not None and module is not None
+        if driver.is_dry_run:
+            return closure_loss
+        if not driver.is_last_micro_batch:
+            return super().backward(closure_loss, optimizer, *args, **kwargs)
+        loss = closure_loss = precision.pre_backward(closure_loss, module)
+        if is_overridden("backward", module):
+            precision.backward(closure_loss, module, optimizer, *args, **kwargs)
+            loss = torch.zeros((), requires_grad=True)  # Only marks the gradients as final.
+        driver.loop.replica.backward(loss)
+        return precision.post_backward(closure_loss, module)
+
+    def optimizer_step(
+        self, optimizer: Any, closure: Callable[[], Any], model: Any = None, **kwargs: Any
+    ) -> Any:
+        assert self._driver is not None and self.lightning_module is not None
+        refuse_feature(kwargs, "arguments of optimizer.step()", "put them in param_groups")
+        loss = closure()
+        if not self._driver.is_dry_run:
+            self.precision_plugin._after_closure(self.lightning_module, optimizer)
+        self._driver.finish_step()
+        return loss
+
+    def _open_writer(self) -> Any:
+        return open_writer(self._options, self._driver.loop if self._driver else None)
+
+    def _is_name_taken(self, callback: ModelCheckpoint, filepath: str, trainer: object) -> bool:
+        """Another group's copy of the same checkpoint must not lead to a version suffix."""
+        with self._open_writer() as writer:
+            return filepath in callback.best_k_models or writer.is_foreign_file(Path(filepath))
+
+    def save_checkpoint(
+        self, checkpoint: dict[str, Any], filepath: Any, storage_options: Any = None
+    ) -> None:
+        refuse_feature("://" in str(filepath), f"the URL {filepath}", "save to a directory")
+        if (driver := self._driver) and (driver.is_dry_run or driver.loop.is_warmup):
+            return
+        save = self.checkpoint_io.save_checkpoint
+        with self._open_writer() as writer:
+            writer.write_path(Path(filepath), lambda path: save(checkpoint, path, storage_options))
+
+    def remove_checkpoint(self, filepath: Any) -> None:
+        with lock_path(Path(filepath)):
+            super().remove_checkpoint(filepath)

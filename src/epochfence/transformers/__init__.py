@@ -1,0 +1,13 @@
+"""A fault-tolerant Hugging Face Trainer. Needs the `transformers` extra."""
+
+import importlib.util
+
+if importlib.util.find_spec("transformers") is None:
+    raise ModuleNotFoundError(
+        "epochfence.transformers needs epochfence with the [transformers] extra",
+        name="transformers",
+    )
+
+from epochfence.transformers.trainer import Trainer
+
+__all__ = ["Trainer"]

@@ -1,0 +1,331 @@
+"""The Trainer of transformers, with its epoch loop on a Replica."""
+
+import copy
+import logging
+import os
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import transformers
+from transformers.trainer_callback import ExportableState, TrainerControl
+from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, has_length, rotate_checkpoints
+
+from epochfence.errors import ConfigurationError
+from epochfence.frameworks.loop import FrameworkLoop, JobOptions, StepUndoneError, open_writer
+from epochfence.frameworks.output import lock_path
+from epochfence.transformers.log_history import LogHistory
+
+if TYPE_CHECKING:
+    _BaseTrainer: Any
+else:
+    _BaseTrainer = transformers.Trainer
+
+logger = logging.getLogger(__name__)
+STATE_FILE_NAME = "trainer_state.json"
+_SAVED_FIELDS = (
+    *("best_metric", "best_global_step", "best_model_checkpoint"),
+    *("num_input_tokens_seen", "total_flos"),
+)
+_SHARDING = "shard the model with epochfence.torch.Replica"
+_ALTERNATIVES = {
+    "deepspeed": _SHARDING,
+    "fsdp": _SHARDING,
+    "parallelism_config": _SHARDING,
+    "auto_find_batch_size": "set per_device_train_batch_size, which all groups must share",
+    "push_to_hub": "upload output_dir after the job",
+    "fp16": "use bf16",
+    "enable_jit_checkpoint": "omit it, since every step is saved and SIGTERM drains the group",
+}
+
+
+class Trainer(_BaseTrainer):  # type: ignore[misc]
+    """Takes the arguments of `transformers.Trainer`. `epochfence` has keywords for the Replica."""
+
+    def __init__(
+        self, *arguments: Any, epochfence: Mapping[str, Any] | None = None, **keywords: Any
+    ) -> None:
+        self._options = JobOptions(epochfence or {})
+        self._loop: FrameworkLoop | None = None
+        super().__init__(*arguments, **keywords)
+        for name, alternative in _ALTERNATIVES.items():
+            if value := getattr(self.args, name, None):
+                raise ConfigurationError(f"{name}={value!r} is not supported; {alternative}")
+
+    def get_total_train_batch_size(self, args: Any) -> int:
+        return int(super().get_total_train_batch_size(args)) * self._options.world_size
+
+    def set_initial_training_values(self, args: Any, dataloader: Any) -> Any:
+        if not has_length(dataloader):
+            return super().set_initial_training_values(args, dataloader)
+        args = copy.copy(args)  # A step consumes the micro-batches of all contributors.
+        args.gradient_accumulation_steps *= self._options.world_size
+        return super().set_initial_training_values(args, dataloader)
+
+    def train(self, resume_from_checkpoint: Any = None, trial: Any = None, **keywords: Any) -> Any:
+        if trial is not None or self._loop is not None:
+            raise ConfigurationError(
+                "a job has one call of train(); run each trial or stage as a job of its own"
+            )
+        self._resumed_checkpoint = resume_from_checkpoint
+        return super().train(**keywords)
+
+    def _run_epoch(
+        self,
+        model: Any,
+        train_dataloader: Any,
+        num_update_steps_per_epoch: int,
+        ignore_keys_for_eval: Any,
+        start_time: float,
+        **_: Any,
+    ) -> None:
+        """Run all epochs, since a heal or a rollback may lead into any of them."""
+        args, self._epoch_step_count = self.args, num_update_steps_per_epoch
+        self._report_keywords = {
+            "ignore_keys_for_eval": ignore_keys_for_eval,
+            "start_time": start_time,
+        }
+        self._history = LogHistory(Path(args.output_dir), self._options.settings.group)
+        self._initial_progress = self._get_progress()
+        self._initial_entries = list(self.state.log_history)
+        self._started_epoch = 0
+        loop = self._loop = FrameworkLoop(
+            self._options,
+            model,
+            [self.optimizer.optimizer],
+            {},
+            scheduler=self.lr_scheduler,
+            seed=args.seed if args.data_seed is None else args.data_seed,
+        )
+        source = getattr(train_dataloader, "base_dataloader", train_dataloader)
+        loop.join_job(source, args.gradient_accumulation_steps, self.state.max_steps)
+        try:
+            if self._resumed_checkpoint:
+                loop.check_resumption(f"resume_from_checkpoint={self._resumed_checkpoint!r}")
+                logger.warning("the job's state replaces resume_from_checkpoint")
+            first_index = loop.completed_index
+            while True:
+                with suppress(StepUndoneError):
+                    self._run_steps(loop, model)
+                    break
+        except BaseException as error:
+            loop.leave_job(error)
+            raise
+        # The base class divides by the steps of this process, but train_loss covers the job.
+        step_count = max(1, self.state.global_step - first_index)
+        self._initial_global_step = self.state.global_step - step_count
+        total_loss = self._total_loss_scalar + self._tr_loss.item()
+        self._total_loss_scalar: float = total_loss * step_count / max(1, self.state.global_step)
+        self._tr_loss.zero_()
+        self.control.should_training_stop = True
+
+    def create_scheduler(self, num_training_steps: int, optimizer: Any = None) -> Any:
+        optimizer = optimizer or self.optimizer
+        return super().create_scheduler(
+            num_training_steps, getattr(optimizer, "optimizer", optimizer)
+        )
+
+    def _list_stateful_callbacks(self) -> list[Any]:
+        return [c for c in self.callback_handler.callbacks if isinstance(c, ExportableState)]
+
+    def _get_progress(self) -> dict[str, Any]:
+        progress = {
+            "state": {name: getattr(self.state, name) for name in _SAVED_FIELDS},
+            "loss": [self._tr_loss.item(), self._total_loss_scalar, self._globalstep_last_logged],
+            "callbacks": [c.state()["attributes"] for c in self._list_stateful_callbacks()],
+        }
+        return copy.deepcopy(progress)
+
+    def _load_progress(self, loop: FrameworkLoop) -> None:
+        progress = copy.deepcopy(loop.values.get("progress", self._initial_progress))
+        vars(self.state).update(progress["state"])
+        unlogged_loss, self._total_loss_scalar, self._globalstep_last_logged = progress["loss"]
+        self._tr_loss.fill_(unlogged_loss)
+        callbacks = self._list_stateful_callbacks()
+        if len(callbacks) != len(progress["callbacks"]):
+            raise ConfigurationError(
+                f"the job has {len(progress['callbacks'])} callbacks with ExportableState, but "
+                f"this program has {len(callbacks)}"
+            )
+        for callback, attributes in zip(callbacks, progress["callbacks"], strict=True):
+            for name, value in attributes.items():
+                setattr(callback, name, value)
+        self.state.global_step = loop.completed_index
+        self.state.epoch = loop.completed_index / self._epoch_step_count
+
+    def _call_callbacks(self, event: str) -> None:
+        method = getattr(self.callback_handler, event)
+        self.control: TrainerControl = method(self.args, self.state, self.control)
+
+    def _run_steps(self, loop: FrameworkLoop, model: Any) -> None:
+        """Continue from the job's step, until its end or the next discontinuity."""
+        self.control = TrainerControl()
+        if loop.is_repeated:
+            entries = self.state.log_history
+            entries[:] = [entry for entry in entries if entry["step"] <= loop.completed_index]
+        elif not loop.is_warmup:
+            entries = self._history.read_entries(loop.values.get("jobs", {}), loop.completed_index)
+            self.state.log_history = self._initial_entries + entries
+        epoch = (loop.completed_index - 1) // self._epoch_step_count
+        if loop.has_epilogue and epoch != self._started_epoch:
+            self._load_progress(loop)
+            self._started_epoch = epoch
+            self._call_callbacks("on_epoch_begin")
+        while True:
+            self._load_progress(loop)
+            jobs, job_id = loop.values.get("jobs", {}), loop.replica.job_id
+            if job_id not in jobs:
+                jobs = {name: index for name, index in jobs.items() if index < loop.completed_index}
+                loop.values["jobs"] = {**jobs, job_id: loop.completed_index}
+            if loop.has_epilogue:
+                self._run_epilogue(loop, model)
+            if self.control.should_training_stop or loop.step is None:
+                loop.stop_job()
+                return
+            self._compute_step(loop, model)
+
+    def _compute_step(self, loop: FrameworkLoop, model: Any) -> None:
+        args, state = self.args, self.state
+        call_callbacks: Callable[[str], None] = (
+            (lambda _: None) if loop.is_warmup else self._call_callbacks
+        )
+        epoch, offset = divmod(loop.completed_index, self._epoch_step_count)
+        if epoch and not offset and not loop.is_warmup:
+            self._started_epoch = epoch
+            call_callbacks("on_epoch_begin")
+        batches, item_count = self.get_batch_samples(
+            iter(loop.load_batches()), args.gradient_accumulation_steps, args.device
+        )
+        weight = item_count if args.average_tokens_across_devices else None
+        self.current_gradient_accumulation_steps = len(batches)
+        token_count, loss, operation_count = state.num_input_tokens_seen, 0.0, 0.0
+        call_callbacks("on_step_begin")
+        for index, inputs in enumerate(batches, 1):
+            is_last = index == len(batches)
+            self.accelerator.gradient_state._set_sync_gradients(is_last)
+            self.accelerator.backward = partial(loop.run_backward, is_last=is_last, weight=weight)
+            try:
+                loss += self.training_step(model, inputs, item_count).item()
+            finally:
+                del self.accelerator.backward
+            operation_count += self.floating_point_ops(inputs)
+            self._track_num_input_tokens(inputs)
+            if not is_last:
+                call_callbacks("on_substep_end")
+        if args.max_grad_norm and args.max_grad_norm > 0:
+            loop.clip_mean_gradient(args.max_grad_norm)
+        call_callbacks("on_pre_optimizer_step")
+        if self.control.should_training_stop:
+            loop.replica.request_stop()
+        counts = {"tokens": state.num_input_tokens_seen - token_count, "flos": operation_count}
+        state.num_input_tokens_seen = token_count
+        loop.values.update(progress=self._get_progress(), rate=self._get_learning_rate())
+        loop.submit_step({"loss": loss}, weight, **counts)
+
+    def _run_epilogue(self, loop: FrameworkLoop, model: Any) -> None:
+        state = self.state
+        self._tr_loss += loop.replica.metrics["loss"]
+        state.num_input_tokens_seen += round(loop.compute_sum("tokens"))
+        state.total_flos += round(loop.compute_sum("flos"))
+        self._call_callbacks("on_optimizer_step")
+        self._call_callbacks("on_step_end")
+        self._report_step(loop, model)
+        if self.control.should_epoch_stop:
+            raise ConfigurationError(
+                "control.should_epoch_stop is not supported, since an epoch has a fixed number of "
+                "steps; set control.should_training_stop or max_steps"
+            )
+        is_last = self.control.should_training_stop or loop.step is None
+        if is_last or loop.completed_index % self._epoch_step_count == 0:
+            self._call_callbacks("on_epoch_end")
+            self._report_step(loop, model)
+
+    def _report_step(self, loop: FrameworkLoop, model: Any) -> None:
+        control = self.control
+        if not (control.should_log or control.should_evaluate or control.should_save):
+            return
+        loop.wait_until_saved()
+        with loop.extend_deadline():
+            self._maybe_log_save_evaluate(
+                self._tr_loss,
+                loop.gradient_norm,
+                model,
+                trial=None,
+                epoch=(loop.completed_index - 1) // self._epoch_step_count,
+                learning_rate=loop.values["rate"],
+                **self._report_keywords,
+            )
+
+    def log(self, logs: dict[str, float], start_time: float | None = None) -> None:
+        loop = self._loop
+        if loop and loop.step and (loop.is_repeated or loop.is_warmup):
+            self.control.should_log = False
+            return
+        super().log(logs, start_time)
+        if loop and loop.step:
+            self._history.append_entry(loop.replica.job_id, self.state.log_history[-1])
+
+    @contextmanager
+    def _replace_attribute(self, name: str, value: object) -> Iterator[None]:
+        setattr(self, name, value)
+        try:
+            yield
+        finally:
+            delattr(self, name)
+
+    def _save_checkpoint(self, model: Any, trial: Any) -> None:
+        state, directory = self.state, Path(self.args.output_dir)
+        path = directory / f"{PREFIX_CHECKPOINT_DIR}-{state.global_step}"
+        best_path = directory / f"{PREFIX_CHECKPOINT_DIR}-{state.best_global_step}"
+        if best_path == path or best_path.exists():
+            state.best_model_checkpoint = str(best_path)
+        save_checkpoint, best_checkpoint = super()._save_checkpoint, state.best_model_checkpoint
+
+        def write_checkpoint(temporary_path: str) -> None:
+            parent = os.path.dirname(temporary_path)
+            with self._replace_attribute("_get_output_dir", lambda trial: parent):
+                save_checkpoint(model, trial)
+            state.best_model_checkpoint = best_checkpoint  # Not the temporary path.
+            state.save_to_json(os.path.join(temporary_path, STATE_FILE_NAME))
+
+        with open_writer(self._options, self._loop) as writer:
+            writer.write_path(path, write_checkpoint)
+        with self._lock_output():
+            rotate_checkpoints(
+                output_dir=str(directory),
+                save_total_limit=self.args.save_total_limit,
+                best_model_checkpoint=state.best_model_checkpoint,
+                use_mtime=True,
+            )
+
+    def save_model(self, output_dir: str | None = None, _internal_call: bool = False) -> None:
+        if _internal_call:  # The directory is a temporary one.
+            super().save_model(output_dir, _internal_call)
+            return
+        with open_writer(self._options, self._loop) as writer:
+            directory = Path(output_dir or self.args.output_dir)
+            writer.write_files(directory, "model", super().save_model)
+
+    def _lock_output(self) -> Any:
+        return lock_path(Path(self.args.output_dir, "output"))
+
+    def _finalize_training(self, *arguments: Any) -> Any:
+        if self.args.save_total_limit != 1:  # Only then does it delete checkpoints.
+            return super()._finalize_training(*arguments)
+        with self._lock_output():
+            return super()._finalize_training(*arguments)
+
+    def save_metrics(self, *arguments: Any, **keywords: Any) -> None:
+        with self._lock_output():
+            super().save_metrics(*arguments, **keywords)
+
+    def create_model_card(self, *arguments: Any, **keywords: Any) -> None:
+        with self._lock_output():
+            super().create_model_card(*arguments, **keywords)
+
+    def save_state(self) -> None:
+        with open_writer(self._options, self._loop) as writer:
+            path = Path(self.args.output_dir, STATE_FILE_NAME)
+            writer.write_path(path, self.state.save_to_json)
