@@ -140,7 +140,8 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
 
     def _load_progress(self, loop: FrameworkLoop) -> None:
         progress = copy.deepcopy(loop.values.get("progress", self._initial_progress))
-        vars(self.state).update(progress["state"])
+        for name, value in progress["state"].items():
+            setattr(self.state, name, value)
         unlogged_loss, self._total_loss_scalar, self._globalstep_last_logged = progress["loss"]
         self._tr_loss.fill_(unlogged_loss)
         callbacks = self._list_stateful_callbacks()
