@@ -183,3 +183,49 @@ is delayed by `--reconfiguration-hold` for those. Its heal took 89 s. The delay 
 step is shorter than it. In those runs, with 1,500-byte packets and two cores per machine and before
 the changes above, a step took 1.14 times the ideal with CUBIC and 1.25 with BBR, and no healthy group
 was removed.
+
+## Version 0.4.0: the stall of an epoch change
+
+The causes were found with 36 groups of 8 on 9 machines, which loads each link like the full job.
+
+**The slow step was a retransmission timeout.** A machine's 32 members send about 1 MB at once, and its
+queue holds 0.75 MB. The lost segments end their frames, so only a timer repairs them. The all-reduce alone,
+48 KiB per rank, about 0.20 s at link rate; the median of 36 samples:
+
+| Minimum retransmission timeout | Seconds |
+|---|---|
+| 200 ms, the default | 0.31 |
+| 20 ms (chosen) | 0.22 |
+| 20 ms, without `TCP_QUICKACK` | 0.23 |
+| 5 ms, with twice the needless retransmissions | 0.23 |
+
+**The 1 s stall was probably the TCP handshake.** The accept queue holds 16,384 and was not examined further.
+
+1. A removal shifted half a row into other columns: on average 112 new connections per rank at 256 groups.
+   Now the row's last group takes the vacant column, which needs 15.
+2. A connect that is not answered in 0.1 s is repeated with a new socket. That was not enough: beside a heal
+   at link rate, three ranks still finished 1 s late and one 3 s. Those are the times at which a server repeats
+   its SYN-ACK. If the client's ACK is lost, `connect` has returned, and the client waits for a challenge that
+   the server has no reason to send. The short timeout now lasts until the server's first byte. No packets were
+   captured, so the timing is the only evidence.
+
+Connecting ahead to the adjacent columns would double a member's connections, and was not built. The changes
+ran at 256 x 8 only together, once, and on other machines than 0.3.0:
+
+| 256 x 8, small gradient | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Fault-free step, s | 1.19 | 1.14 |
+| Removal stall: mean, maximum, s | 0.45, 1.1 | 0.07, 0.39 |
+| Goodput, a crash every 15 s | 95.5% | 98.2% |
+
+In four traced steps the all-reduce ended 0.25 to 0.4 s after the computation, against 0.2 s. Every stage waits
+for the slowest of 64 machines, and one of them lost 16% of its CPU time to its host. Two of 7 process crashes
+copied the snapshot. Both came 0.8 s after a commit, near the end of a computation, which suggests a saved copy
+that was being written.
+
+**With a gradient of 1/7** (all-reduce-pacing.md), a crash at 30 x 1 now costs 1.3 to 2.8 s more than the time
+already spent; it was 2 to 7 s. The repetition shares the links with the crashed group's heal, which also lengthens
+later steps by over 1 s. At 256 x 8 the excess is still 6 s, and the steps after the crashes took 12.9 s against
+11.3 s before them, for an unknown reason. 0.3.0 took 11.1 s, so the windows gain nothing there and may lose: 900
+flows share a queue of 80 segments, and even one segment each overflows it. Ranks on one machine would have to
+share their connections.
