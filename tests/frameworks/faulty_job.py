@@ -99,8 +99,8 @@ class FaultyJob:
         }
         return self._start_program(str(group), environment, (group, *faults))
 
-    def _start_cluster(self):
-        options = {"checkpoint_interval": 4, "retained_checkpoints": 8, "retention_interval": 4}
+    def _start_cluster(self, **options):
+        options |= {"checkpoint_interval": 4, "retained_checkpoints": 8, "retention_interval": 4}
         cluster = Cluster(self.directory, group_count=3, command=["true"], service_options=options)
         self._processes.enter_context(cluster).start(cluster.services[0])
         return cluster
@@ -123,9 +123,9 @@ class FaultyJob:
                 )
             assert self._wait_for_exit(*groups) == 0
 
-    def resume_job(self, expected_code=0):
+    def resume_job(self, expected_code=0, **service_options):
         with self._processes:
-            cluster = self._start_cluster()
+            cluster = self._start_cluster(**service_options)
             groups = [self._start_group(cluster, group, False, False) for group in range(3)]
             assert self._wait_for_exit(*groups) == expected_code
 

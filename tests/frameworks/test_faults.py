@@ -67,12 +67,12 @@ def test_early_stopping_counts_through_a_heal_and_a_rollback(tmp_path, framework
 
 
 @each_framework
-def test_killed_job_resumes_and_finished_job_writes_its_result_again(tmp_path, framework):
+def test_killed_job_resumes_with_a_spare_and_finished_job_runs_again(tmp_path, framework):
     job = FaultyJob(tmp_path, framework, epoch_count=4, fatal_step=7)
     job.resume_job(expected_code=-9)
     assert 7 <= len(job.list_saved_batches()) < 20
     del job.keywords["fatal_step"]
     for _ in range(2):
         (tmp_path / "0.pt").unlink(missing_ok=True)
-        job.resume_job()
+        job.resume_job(contributors=2)  # An epoch keeps its steps.
     assert_equal_to_reference(job)

@@ -71,7 +71,7 @@ def test_strategy_refuses_an_edit_of_the_local_gradient(tmp_path):
         def on_before_optimizer_step(self, optimizer):
             torch.nn.utils.clip_grad_norm_(self.parameters(), 0.1)
 
-    with pytest.raises(ConfigurationError, match="gradient of .* changed"):
+    with pytest.raises(ConfigurationError, match=r"gradient of .* changed"):
         programs.train_lightning(programs.Run(tmp_path), ClippingModule)
 
 

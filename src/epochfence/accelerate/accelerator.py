@@ -165,6 +165,8 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         try:
             epoch_step_count = len(loader) // micro_batch_count
         except TypeError:
+            if max_steps is None:
+                _refuse_call("counting the epochs of data without a length", "pass max_steps")
             epoch_step_count = MAX_STEP
         objects = {f"scheduler_{i}": each.scheduler for i, each in enumerate(self._schedulers)}
         objects |= {f"object_{index}": each for index, each in enumerate(self._custom_objects)}

@@ -68,6 +68,11 @@ class FitDriver:
             f"limit_train_batches={trainer.limit_train_batches}, which splits a step",
             f"use a multiple of accumulate_grad_batches={self._micro_batch_count}",
         )
+        refuse_feature(
+            math.isinf(batch_count) and trainer.max_steps < 0 <= trainer.max_epochs,
+            "max_epochs for data without a length, whose passes form one epoch",
+            "set max_steps or limit_train_batches",
+        )
         self._epoch_step_count = int(min(batch_count, MAX_STEP)) // self._micro_batch_count
         limits = (trainer.max_steps, trainer.max_epochs * self._epoch_step_count, MAX_STEP)
         final_step = min(limit for limit in limits if limit >= 0)

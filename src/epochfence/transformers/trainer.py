@@ -50,6 +50,8 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         self._options = JobOptions(epochfence or {})
         self._loop: FrameworkLoop | None = None
         super().__init__(*arguments, **keywords)
+        # The loader has a seed, and seeks in constant time only with torch's own RandomSampler.
+        self.accelerator.dataloader_config.use_seedable_sampler = False
         for name, alternative in _ALTERNATIVES.items():
             if value := getattr(self.args, name, None):
                 raise ConfigurationError(f"{name}={value!r} is not supported; {alternative}")
