@@ -26,6 +26,8 @@ GROUP_STATES: tuple[GroupState, ...] = get_args(GroupState)
 STALL_KINDS: tuple[StallKind, ...] = get_args(StallKind)
 ACTIVE_STATES: tuple[GroupState, ...] = ("training", "spare", "draining")
 SLOWEST_GROUP_COUNT = 5
+MAX_GROUP_WARNINGS = 5
+MAX_NAMED_GROUPS = 8
 MIN_OVERDUE_SECONDS = 5.0
 OVERDUE_STEP_COUNT = 3
 MIN_SUSPECT_FAULT_COUNT = 3
@@ -77,6 +79,18 @@ def _describe_phase(status: Status, active_count: int) -> tuple[JobPhase, str]:
     return "training", f"Training, and can lose {_format_count(margin, 'group')} without a stall"
 
 
+def _iter_group_warnings(status: Status) -> Iterator[str]:
+    groups_by_text: dict[str, list[int]] = {}
+    for group in status.group_details:
+        if group.warning and group.state in ACTIVE_STATES:
+            groups_by_text.setdefault(group.warning, []).append(group.group)
+    for text, groups in list(groups_by_text.items())[:MAX_GROUP_WARNINGS]:
+        names = ", ".join(map(str, groups[:MAX_NAMED_GROUPS]))
+        if others := groups[MAX_NAMED_GROUPS:]:
+            names += f" and {len(others)} more"
+        yield f"{'Groups' if groups[1:] else 'Group'} {names}: {text}."
+
+
 def _iter_warnings(status: Status, phase: JobPhase, active_count: int) -> Iterator[str]:
     if phase == "training" and active_count <= status.min_replicas:
         remedy = "Bring back the groups that are not training"
@@ -93,6 +107,7 @@ def _iter_warnings(status: Status, phase: JobPhase, active_count: int) -> Iterat
     for refusal in status.refusals:
         subject = "A client" if refusal.group is None else f"Group {refusal.group}"
         yield f"{subject} on {refusal.host} was refused: {refusal.reason}."
+    yield from _iter_group_warnings(status)
     if count := len(status.quarantined_batches):
         yield f"{count} batches quarantined; see `epochfence batches`."
     # With a single host, there is no other machine to compare it with.
