@@ -88,6 +88,11 @@ class FrameworkLoop:
         objects: Mapping[str, Any],
         **keywords: Any,
     ) -> None:
+        if "override_hyperparameters" in options.replica_keywords and "scheduler" not in keywords:
+            raise ConfigurationError(
+                "override_hyperparameters cannot change schedulers that the framework steps; "
+                "assign param_groups and the scheduler's attributes in a training step"
+            )
         self.values: dict[str, Any] = {}
         """Saved with each step. Holds what the framework must restore after a discontinuity."""
         self._model = model
