@@ -55,8 +55,8 @@ def skip_rollback() -> None:
 
 
 def double_gradient() -> None:
-    def store_doubled(original: Any, buffer: GradientBuffer, gradients: Any) -> Any:
-        return original(buffer, {name: 2 * array for name, array in gradients.items()})
+    def store_doubled(original: Any, buffer: GradientBuffer, gradients: Any, *rest: Any) -> Any:
+        return original(buffer, {name: 2 * array for name, array in gradients.items()}, *rest)
 
     wrap_function(GradientBuffer, "store_gradients", store_doubled)
 
