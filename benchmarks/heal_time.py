@@ -92,7 +92,7 @@ def create_bridged_cluster(directory: Path, options: argparse.Namespace) -> Clus
         workload=create_workload(options),
         command=[sys.executable, __file__, "member", f"--start-path={directory / 'start'}"],
         service_options={"reconfiguration_hold": options.reconfiguration_hold},
-        token="benchmark",
+        token="the-token-of-this-benchmark",
     )
     service = cluster.services[0]
     service.address = Address(limited_links.BRIDGE_HOST, service.address.port)

@@ -24,7 +24,7 @@ from epochfence.launcher.watcher import StatusWatcher
 from epochfence.protocol.records import Address, parse_address
 from epochfence.testing.lightweight import GC_THRESHOLD, parse_group_range
 from epochfence.transport.credentials import Credentials
-from epochfence.transport.handshake import RESPONSE, Channel, load_token
+from epochfence.transport.handshake import RESPONSE, Channel, get_requested_channel, load_token
 from epochfence.transport.sockets import LISTEN_BACKLOG, enable_keepalive, raise_file_limit
 
 REPORT_SECONDS = 0.25
@@ -70,7 +70,7 @@ class CountingRelay:
             with closing(upstream[1]):
                 downstream = asyncio.create_task(copy_stream(upstream[0], writer))
                 upstream[1].write(response := await reader.readexactly(RESPONSE.size))
-                if RESPONSE.unpack(response)[2] == Channel.RENDEZVOUS:
+                if get_requested_channel(response) == Channel.RENDEZVOUS:
                     enable_keepalive(connection)  # As the service does.
                 await asyncio.gather(downstream, copy_stream(reader, upstream[1]))
         with connection:

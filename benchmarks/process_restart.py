@@ -29,7 +29,7 @@ from epochfence.transport.client import fetch_status
 
 EPOCHFENCE = (sys.executable, "-m", "epochfence")
 SERVICE = Address(limited_links.BRIDGE_HOST, 29510)
-TOKEN = "benchmark"
+TOKEN = "the-token-of-this-benchmark"
 BASELINE_STEP_COUNT = 4
 
 

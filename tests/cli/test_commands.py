@@ -72,7 +72,7 @@ def test_exit_codes_of_unreachable_refusing_and_locked_services(workspace):
         workspace.run_command(
             "recover", f"--quorum=127.0.0.1:{closed.getsockname()[1]}", exit_code=3
         )
-    (workspace.directory / "token").write_text("secret")
+    (workspace.directory / "token").write_text("the-token-of-this-test")
     _, quorum = workspace.start_service(1, "--token-file=token")
     workspace.run_command("drain", 0, f"--quorum={quorum}", exit_code=4)
     launcher = workspace.run_command("run", f"--quorum={quorum}", "--", "true", exit_code=4)

@@ -23,6 +23,7 @@ from epochfence.collective.frames import (
 )
 from epochfence.transport.handshake import Channel
 from epochfence.transport.sockets import connect_blocking, receive_exactly
+from epochfence.transport.stream import send_bytes
 
 EPOCH, STEP, ATTEMPT = 5, 7, 2
 HELLO = Header(Kind.HELLO, 0, 0, hash_text(JOB_ID), EPOCH, 0, 0, block=1)
@@ -39,7 +40,7 @@ class ScriptedPeer:
     def connect_socket(self, hello: Header) -> socket.socket:
         address = self.cluster.addresses[1]
         connection = connect_blocking(address, Channel.COLLECTIVE, TOKEN, TIMEOUT_SECONDS)
-        connection.sendall(encode_header(hello))
+        send_bytes(connection, encode_header(hello))
         return connection
 
     def start_round(self, attempt: int = ATTEMPT, size: int = 1000) -> None:
@@ -87,21 +88,21 @@ def peer() -> Iterator[ScriptedPeer]:
     "changes", [{"job": 1}, {"epoch": EPOCH - 1}, {"step": STEP - 1}, {"attempt": ATTEMPT - 1}]
 )
 def test_stale_frame_is_counted_and_discarded(peer: ScriptedPeer, changes: dict[str, int]) -> None:
-    peer.socket.sendall(peer.encode_result(bytes(4000), **changes))
+    send_bytes(peer.socket, peer.encode_result(bytes(4000), **changes))
     wait_until(lambda: peer.member.rejected_count == 1)
     assert np.isnan(peer.arrays.outputs[1][0]).all()
-    peer.socket.sendall(peer.encode_result())
+    send_bytes(peer.socket, peer.encode_result())
     peer.arrays.check_group(1)
 
 
 def test_frame_of_completed_operation_is_discarded(peer: ScriptedPeer) -> None:
-    peer.socket.sendall(peer.encode_result() + peer.encode_result(bytes(4000)))
+    send_bytes(peer.socket, peer.encode_result() + peer.encode_result(bytes(4000)))
     wait_until(lambda: peer.member.rejected_count == 1)
     peer.arrays.check_group(1)
 
 
 def test_future_frame_is_kept_behind_an_abort(peer: ScriptedPeer) -> None:
-    peer.socket.sendall(peer.encode_result(attempt=ATTEMPT + 1))
+    send_bytes(peer.socket, peer.encode_result(attempt=ATTEMPT + 1))
     superseded = peer.arrays
     peer.start_round(ATTEMPT + 1)
     peer.arrays.check_group(1)
@@ -112,16 +113,16 @@ def test_future_frame_is_kept_behind_an_abort(peer: ScriptedPeer) -> None:
 def test_frames_of_two_phases_are_not_confused(peer: ScriptedPeer) -> None:
     first, second = peer.arrays, Round([0, 1], (1000,), seed=1)
     next_frame = peer.encode_result(second.expected[0].tobytes(), phase=1)
-    peer.socket.sendall(peer.encode_result())
+    send_bytes(peer.socket, peer.encode_result())
     first.check_group(1)
     peer.cluster.start_round(second, STEP, ATTEMPT, [1], phase=1)
-    peer.socket.sendall(peer.encode_result() + next_frame)
+    send_bytes(peer.socket, peer.encode_result() + next_frame)
     second.check_group(1)
     assert peer.member.rejected_count == 1
 
 
 def test_frame_of_the_next_phase_reveals_lost_frames(peer: ScriptedPeer) -> None:
-    peer.socket.sendall(peer.encode_result(phase=1))
+    send_bytes(peer.socket, peer.encode_result(phase=1))
     peer.check_failure()
 
 
@@ -130,14 +131,14 @@ def test_future_frames_are_not_buffered_without_bound(peer: ScriptedPeer) -> Non
     peer.socket.settimeout(0.5)
     with pytest.raises(TimeoutError):
         for _ in range(256):
-            peer.socket.sendall(frame)
+            send_bytes(peer.socket, frame)
 
 
 @pytest.mark.parametrize("index", [0, 5, 30, HEADER_BYTES - 1, HEADER_BYTES, -1])
 def test_flipped_bit_fails(peer: ScriptedPeer, index: int) -> None:
     frame = bytearray(peer.encode_result())
     frame[index] ^= 1
-    peer.socket.sendall(frame)
+    send_bytes(peer.socket, frame)
     peer.check_failure()
 
 
@@ -157,14 +158,14 @@ def test_flipped_bit_fails(peer: ScriptedPeer, index: int) -> None:
     ],
 )
 def test_frame_outside_the_plan_fails(peer: ScriptedPeer, changes: dict[str, int]) -> None:
-    peer.socket.sendall(peer.encode_result(**changes))
+    send_bytes(peer.socket, peer.encode_result(**changes))
     peer.check_failure()
     assert np.isnan(peer.arrays.outputs[1][0]).all()
 
 
 @pytest.mark.parametrize("byte_count", [10, HEADER_BYTES + 10])
 def test_truncated_stream_fails(peer: ScriptedPeer, byte_count: int) -> None:
-    peer.socket.sendall(peer.encode_result()[:byte_count])
+    send_bytes(peer.socket, peer.encode_result()[:byte_count])
     peer.socket.close()
     peer.check_failure()
 
@@ -172,7 +173,7 @@ def test_truncated_stream_fails(peer: ScriptedPeer, byte_count: int) -> None:
 @pytest.mark.parametrize("byte_count", [0, 10, HEADER_BYTES + 10])
 def test_keepalive_after_lost_bytes_fails(peer: ScriptedPeer, byte_count: int) -> None:
     keepalive = peer.encode_result(b"", kind=Kind.KEEPALIVE, sequence=1)
-    peer.socket.sendall(peer.encode_result()[:byte_count] + keepalive)
+    send_bytes(peer.socket, peer.encode_result()[:byte_count] + keepalive)
     peer.check_failure()
 
 
@@ -181,7 +182,7 @@ def test_foreign_connection_is_closed(peer: ScriptedPeer, changes: dict[str, Any
     with peer.connect_socket(HELLO._replace(**changes)) as connection:
         assert connection.recv(1) == b""
     assert peer.member.rejected_count == 1
-    peer.socket.sendall(peer.encode_result())
+    send_bytes(peer.socket, peer.encode_result())
     peer.arrays.check_group(1)
 
 
@@ -195,18 +196,18 @@ def test_abort_with_frozen_peer_keeps_the_stream_valid(peer: ScriptedPeer) -> No
     peer.start_round(ATTEMPT + 2)
     while peer.receive_contribution().attempt != ATTEMPT + 2:
         assert peer.header.attempt == ATTEMPT + 1
-    peer.socket.sendall(peer.encode_result())
+    send_bytes(peer.socket, peer.encode_result())
     peer.arrays.check_group(1)
 
 
 def test_abort_during_a_frame_stops_writes_to_outputs(peer: ScriptedPeer) -> None:
     frame, output = peer.encode_result(), peer.arrays.outputs[1][0]
-    peer.socket.sendall(frame[:2000])
+    send_bytes(peer.socket, frame[:2000])
     wait_until(lambda: not np.isnan(output[0]))
     peer.start_round(ATTEMPT + 1)
     output[:] = 0
     peer.receive_contribution()
-    peer.socket.sendall(frame[2000:] + peer.encode_result())
+    send_bytes(peer.socket, frame[2000:] + peer.encode_result())
     peer.arrays.check_group(1)
     assert not output.any()
 
@@ -216,8 +217,8 @@ def test_duplicate_frame_is_used_once(peer: ScriptedPeer) -> None:
     peer.receive_contribution()
     peer.receive_contribution()
     first, second = (half.tobytes() for half in np.split(peer.arrays.expected[0], 2))
-    peer.socket.sendall(peer.encode_result(first, block=0, sequence=0))
-    peer.socket.sendall(peer.encode_result(second, block=0, sequence=0))
-    peer.socket.sendall(peer.encode_result(second, block=1, sequence=1))
+    send_bytes(peer.socket, peer.encode_result(first, block=0, sequence=0))
+    send_bytes(peer.socket, peer.encode_result(second, block=0, sequence=0))
+    send_bytes(peer.socket, peer.encode_result(second, block=1, sequence=1))
     peer.arrays.check_group(1)
     assert peer.member.rejected_count == 1

@@ -19,6 +19,7 @@ from epochfence.protocol.records import Term
 from epochfence.protocol.service_messages import SnapshotGrant
 from epochfence.state import Shard
 from epochfence.storage import RecordFile
+from epochfence.transport.encryption import SecureSocket
 from epochfence.transport.framing import encode_frame
 from epochfence.transport.sockets import authenticate_client, create_listener
 
@@ -125,16 +126,19 @@ def serve_grants(listener, job, connection_count):
     async def serve_clients():
         loop = asyncio.get_running_loop()
         for _ in range(connection_count):
-            client, _ = await asyncio.wait_for(loop.sock_accept(listener), 60)
-            with closing(client):
+            accepted, _ = await asyncio.wait_for(loop.sock_accept(listener), 60)
+            with SecureSocket(fileno=accepted.detach()) as client:
+                client.setblocking(False)
                 await authenticate_client(client, TOKEN)
                 info = ServiceInfo(Term(1), JOB_ID, True, True, (), {})
-                await loop.sock_sendall(client, encode_frame(info))
+                await loop.sock_sendall(client, client.encryptor.encrypt_bytes(encode_frame(info)))
                 job.run_steps(1)
                 sources = {group: (each.address,) for group, each in enumerate(job.holders)}
                 for epoch in (1, 2):
                     grant = SnapshotGrant(JOB_ID, epoch, job.write_checkpoint(), 7, sources)
-                    await loop.sock_sendall(client, encode_frame(grant))
+                    await loop.sock_sendall(
+                        client, client.encryptor.encrypt_bytes(encode_frame(grant))
+                    )
                 while await loop.sock_recv(client, 4096):
                     continue
 

@@ -14,28 +14,27 @@ from epochfence.transport.blocking import receive_frame
 from epochfence.transport.framing import HEADER, MAX_FRAME_BYTES, encode_frame
 from epochfence.transport.handshake import Channel
 from epochfence.transport.sockets import connect_blocking
-from epochfence.transport.stream import receive_exactly
+from epochfence.transport.stream import receive_exactly, send_bytes
 
 
-class FaultySocket(socket.socket):
-    """A source's socket that misbehaves whenever it sends chunks."""
+def inject_fault(connection, fault, triggered, released):
+    """Make a source misbehave whenever it sends chunks, before it encrypts them."""
 
-    def __init__(self, connection, fault, triggered, released):
-        super().__init__(fileno=connection.detach())
-        self.fault, self.triggered, self.released = fault, triggered, released
-
-    def sendmsg(self, views, *_):
+    def send_buffers(_, views, *__):
         data = bytearray(b"".join(views))
         middle = len(data) // 2
-        self.sendall(data[:middle])
-        self.triggered.set()
-        if self.fault == "truncate":
+        send_bytes(connection, data[:middle])
+        triggered.set()
+        if fault == "truncate":
             raise ConnectionResetError
-        if self.fault == "freeze":
-            self.released.wait(60)
+        if fault == "freeze":
+            released.wait(60)
         data[middle] ^= 1
-        self.sendall(data[middle:])
+        send_bytes(connection, data[middle:])
         return len(data)
+
+    connection.encryptor.send_buffers = send_buffers
+    return connection
 
 
 @pytest.mark.parametrize("fault", ["corrupt", "truncate", "freeze"])
@@ -43,7 +42,7 @@ def test_faulty_source_costs_only_its_chunks(create_job, fault):
     job = create_job(2)
     faulty, learner = job.holders[0], job.add_member(9)
     triggered, released = threading.Event(), threading.Event()
-    faulty.wrap_connection = lambda each: FaultySocket(each, fault, triggered, released)
+    faulty.wrap_connection = lambda each: inject_fault(each, fault, triggered, released)
     learner.healer.start_heal(job.create_command(sources=[faulty]))
     assert triggered.wait(60)
     if fault == "corrupt":
@@ -69,7 +68,7 @@ def test_save_does_not_spoil_the_chunks_of_a_slow_request(create_job, monkeypatc
     indexes = tuple(range(manifest.chunk_count))
     with closing(connect_blocking(source.address, Channel.CHUNKS, TOKEN)) as connection:
         request = Request(TransferTag(JOB_ID, 1, "t"), 1, manifest.checksum, chunks=indexes)
-        connection.sendall(encode_frame(request))
+        send_bytes(connection, encode_frame(request))
         assert receive_frame(connection, Response, MAX_FRAME_BYTES).chunks == indexes
         assert is_copied.wait(60)
         job.run_steps(1)
@@ -115,7 +114,7 @@ def test_old_epochs_other_jobs_and_aborted_transfers_are_rejected(create_job):
     with closing(connect_blocking(source.address, Channel.CHUNKS, TOKEN)) as connection:
         for tag in tags:
             request = Request(TransferTag(*tag), 1, job.value.checksums[0], chunks=(0, 9999))
-            connection.sendall(encode_frame(request))
+            send_bytes(connection, encode_frame(request))
             served.append(receive_frame(connection, Response, MAX_FRAME_BYTES).chunks)
     assert served == [(), (), (), (0,)]
     assert source.server.rejected_count == 3
@@ -125,7 +124,7 @@ def test_old_epochs_other_jobs_and_aborted_transfers_are_rejected(create_job):
 def test_invalid_frame_closes_the_connection(create_job, frame):
     (source,) = create_job(1).holders
     with closing(connect_blocking(source.address, Channel.CHUNKS, TOKEN)) as connection:
-        connection.sendall(frame)
+        send_bytes(connection, frame)
         assert connection.recv(1) == b""
 
 

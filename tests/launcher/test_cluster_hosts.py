@@ -74,7 +74,11 @@ def test_unsupported_operation_is_named_with_its_path(workspace, start_script, o
 
 @pytest.mark.parametrize(
     ("host", "token", "is_loopback"),
-    [("node1", "secret", False), ("node1", "", True), ("localhost", "secret", True)],
+    [
+        ("node1", "the-token-of-this-test", False),
+        ("node1", "", True),
+        ("localhost", "the-token-of-this-test", True),
+    ],
 )
 def test_advertised_address_if_the_host_name_resolves_to_loopback(
     start_script, host, token, is_loopback

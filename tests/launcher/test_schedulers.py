@@ -149,7 +149,7 @@ def test_kubernetes_example_adds_no_delay_to_the_node_grace_period():
 
 def test_kubernetes_example_commands(workspace):
     specs = load_kubernetes_specs()
-    (workspace.directory / "token").write_text("secret\n")
+    (workspace.directory / "token").write_text("the-token-of-this-test\n")
 
     def get_arguments(kind):
         command = specs[kind]["template"]["spec"]["containers"][0]["command"]

@@ -69,4 +69,6 @@ def test_keyword_overrides_the_environment_and_an_empty_variable_is_unset(
 
 
 def test_token_is_not_in_the_representation_of_the_settings(create_replica):
-    assert "secret" not in repr(create_replica(token="secret").settings)
+    assert "the-token-of-this-test" not in repr(
+        create_replica(token="the-token-of-this-test").settings
+    )

@@ -79,20 +79,20 @@ def test_all_groups_are_visible_without_scrolling(job, page, group_count):
 
 
 def test_browser_authenticates_with_the_token_as_password(job, page):
-    job.environment["EPOCHFENCE_TOKEN"] = "secret"
+    job.environment["EPOCHFENCE_TOKEN"] = "the-token-of-this-test"
     job.start_service(2, http_host="0.0.0.0")
-    page.goto(job.url.replace("//", "//operator:secret@"))
+    page.goto(job.url.replace("//", "//operator:the-token-of-this-test@"))
     expect(page.locator("#phase")).to_have_text("stalled")
 
 
 def test_changed_token_is_not_shown_as_an_outage(job, page):
-    job.environment["EPOCHFENCE_TOKEN"] = "secret"
+    job.environment["EPOCHFENCE_TOKEN"] = "the-token-of-this-test"
     service = job.start_service(2, http_host="0.0.0.0")
-    page.goto(job.url.replace("//", "//operator:secret@"))
+    page.goto(job.url.replace("//", "//operator:the-token-of-this-test@"))
     expect(page.locator("#phase")).to_have_text("stalled")
     service.kill()
     service.wait()
-    job.environment["EPOCHFENCE_TOKEN"] = "other"
+    job.environment["EPOCHFENCE_TOKEN"] = "the-token-of-another-job"
     job.start_service(2, http_host="0.0.0.0")
     expect(page.locator("#headline")).to_have_text("This page needs the job's token")
 

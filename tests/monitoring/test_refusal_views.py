@@ -7,13 +7,13 @@ from monitoring.monitored_job import run_command
 @pytest.mark.parametrize(
     ("environment", "attributes", "expected_reason"),
     [
-        ({"EPOCHFENCE_TOKEN": "other"}, {}, "wrong token"),
+        ({"EPOCHFENCE_TOKEN": "the-token-of-another-job"}, {}, "wrong token"),
         ({"EPOCHFENCE_GROUP_SIZE": "2"}, {}, "group_size=2, but the job has 1"),
         ({}, {"padding_bytes": 8}, "another layout"),
     ],
 )
 def test_refused_group_is_shown_until_it_joins(start_job, environment, attributes, expected_reason):
-    job = start_job(token="secret")
+    job = start_job(token="the-token-of-this-test")
     job.remove_group(2)
     node = job.create_member(2, 0, suffix="-misconfigured")
     node.environment.update(environment)

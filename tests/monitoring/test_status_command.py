@@ -47,7 +47,7 @@ def test_job_text_is_printed_literally(job):
 def test_unreachable_service_and_wrong_token_have_exit_codes(job):
     assert job.run_status().returncode == ExitCode.UNREACHABLE
     token_file = job.directory / "token"
-    token_file.write_text("secret")
+    token_file.write_text("the-token-of-this-test")
     job.start_service(2, "--token-file", token_file)
     assert job.run_status("--watch").returncode == ExitCode.REFUSED
     assert job.run_status("--token-file", token_file).returncode == ExitCode.SUCCESS

@@ -187,8 +187,10 @@ def test_listen_http_log_format_and_directories_of_the_service(start_job):
 
 def test_token_and_token_file(create_job, tmp_path):
     path = tmp_path / "token"
-    path.write_text("secret\n")
-    job = create_job(group_count=2, token="secret", service_options={"token_file": path})
+    path.write_text("the-token-of-this-test\n")
+    job = create_job(
+        group_count=2, token="the-token-of-this-test", service_options={"token_file": path}
+    )
     job.services[0].environment["EPOCHFENCE_TOKEN"] = ""
     job.get_members(1)[0].environment.update(EPOCHFENCE_TOKEN="", EPOCHFENCE_TOKEN_FILE=str(path))
     job.start_all()

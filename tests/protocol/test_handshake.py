@@ -9,6 +9,7 @@ from hypothesis import strategies as st
 
 from epochfence.errors import ConfigurationError, ProtocolError, RefusedError
 from epochfence.transport import handshake
+from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import CHALLENGE, MAGIC, RESPONSE, VERDICT, Channel
 
 # HMAC pads its key with zero bytes, and an environment variable cannot contain one.
@@ -24,14 +25,12 @@ def run_handshake(
     transmit: Callable[[str, bytes], bytes] = lambda _, message: message,
 ) -> int | None:
     challenge = handshake.create_challenge()
-    received_challenge = transmit("challenge", challenge)
-    response = handshake.create_response(client_token, received_challenge, channel)
-    verdict, accepted_channel = handshake.create_verdict(
-        server_token, challenge, transmit("response", response)
+    client = handshake.ClientHandshake(client_token, transmit("challenge", challenge), channel)
+    result = handshake.answer_response(
+        server_token, challenge, transmit("response", client.response)
     )
-    received_verdict = transmit("verdict", verdict)
-    handshake.check_verdict(client_token, received_challenge, response, received_verdict)
-    return accepted_channel
+    client.check_verdict(transmit("verdict", result.verdict))
+    return None if result.refusal else result.channel
 
 
 @given(token=tokens, channel=channels)
@@ -66,29 +65,33 @@ def test_random_response_opens_no_channel(token, has_preamble, data):
     response = preamble + data.draw(st.binary(min_size=byte_count, max_size=byte_count))
     response += crc32(challenge + response).to_bytes(4, "little")
     if response.startswith(MAGIC):
-        assert handshake.create_verdict(token, challenge, response)[1] is None
+        assert handshake.answer_response(token, challenge, response).refusal
     else:
         with pytest.raises(ProtocolError, match="does not use the epochfence protocol"):
-            handshake.create_verdict(token, challenge, response)
+            handshake.answer_response(token, challenge, response)
 
 
 @given(token=tokens, verdict=st.binary(min_size=VERDICT.size, max_size=VERDICT.size))
 def test_random_verdict_is_not_accepted(token, verdict):
     challenge = handshake.create_challenge()
-    response = handshake.create_response(token, challenge, Channel.SERVICE)
+    client = handshake.ClientHandshake(token, challenge, Channel.SERVICE)
     with pytest.raises((ProtocolError, RefusedError)):
-        handshake.check_verdict(token, challenge, response, verdict)
+        client.check_verdict(verdict)
 
 
 def test_response_to_another_challenge_opens_no_channel():
-    response = handshake.create_response("token", handshake.create_challenge(), Channel.SERVICE)
-    assert handshake.create_verdict("token", handshake.create_challenge(), response)[1] is None
+    response = handshake.ClientHandshake(
+        "token", handshake.create_challenge(), Channel.SERVICE
+    ).response[:-4]
+    challenge = handshake.create_challenge()
+    response += crc32(challenge + response).to_bytes(4, "little")
+    assert handshake.answer_response("token", challenge, response).refusal
 
 
 def test_other_protocol_version_is_named():
     version = handshake.PROTOCOL_VERSION + 1
     with pytest.raises(RefusedError, match=f"version {version}, expected {version - 1}"):
-        handshake.create_response("", CHALLENGE.pack(MAGIC, version, bytes(16)), Channel.SERVICE)
+        handshake.ClientHandshake("", CHALLENGE.pack(MAGIC, version, bytes(16)), Channel.SERVICE)
 
 
 @pytest.mark.parametrize("ip_address", ["0.0.0.0", "::", "192.0.2.1"])
@@ -100,14 +103,14 @@ def test_non_loopback_address_requires_a_token(ip_address):
 
 def test_token_sources_and_their_precedence(tmp_path, monkeypatch):
     path = tmp_path / "token"
-    path.write_text("from-file\n")
+    path.write_text("a-long-token-from-file\n")
     assert handshake.load_token() == ""
     monkeypatch.setenv("EPOCHFENCE_TOKEN_FILE", str(path))
-    assert handshake.load_token() == "from-file"
-    monkeypatch.setenv("EPOCHFENCE_TOKEN", "from-environment")
-    assert handshake.load_token() == "from-environment"
-    assert handshake.load_token(token_file=path) == "from-file"
-    assert handshake.load_token("from-argument", path) == "from-argument"
+    assert handshake.load_token() == "a-long-token-from-file"
+    monkeypatch.setenv("EPOCHFENCE_TOKEN", "a-long-token-from-environment")
+    assert handshake.load_token() == "a-long-token-from-environment"
+    assert handshake.load_token(token_file=path) == "a-long-token-from-file"
+    assert handshake.load_token("a-long-token-from-argument", path) == "a-long-token-from-argument"
 
 
 @pytest.mark.parametrize(
@@ -129,11 +132,38 @@ def test_no_flipped_bit_looks_like_a_refusal_to_the_client(name):
     for bit in range(8 * MESSAGE_SIZES[name]):  # noqa: B007
         with pytest.raises(OSError):
             received = transmit("challenge", challenge := handshake.create_challenge())
-            response = handshake.create_response("token", received, Channel.SERVICE)
+            client = handshake.ClientHandshake("token", received, Channel.SERVICE)
             try:
-                verdict, _ = handshake.create_verdict(
-                    "token", challenge, transmit("response", response)
+                verdict, *_ = handshake.answer_response(
+                    "token", challenge, transmit("response", client.response)
                 )
             except RefusedError as error:
                 raise ConnectionResetError from error
-            handshake.check_verdict("token", received, response, transmit("verdict", verdict))
+            client.check_verdict(transmit("verdict", verdict))
+
+
+def test_short_token_is_refused():
+    with pytest.raises(ConfigurationError, match=r"6 characters.*openssl rand"):
+        handshake.load_token("secret")
+
+
+@pytest.mark.parametrize("is_client_encrypted", [False, True])
+def test_encryption_is_never_negotiated_down(is_client_encrypted):
+    client = Credentials("token", is_encrypted=is_client_encrypted)
+    server = Credentials("token", is_encrypted=not is_client_encrypted)
+    subject = "the remote side" if is_client_encrypted else "this process"
+    with pytest.raises(RefusedError, match=f"only {subject} has EPOCHFENCE_ENCRYPTION=off"):
+        run_handshake(client, server, Channel.SERVICE)
+
+
+def test_changed_encryption_flag_fails_the_handshake():
+    challenge = handshake.create_challenge()
+    response = bytearray(
+        handshake.ClientHandshake("token", challenge, Channel.SERVICE).response[:-4]
+    )
+    response[len(MAGIC) + 3] = 0
+    response += crc32(challenge + response).to_bytes(4, "little")
+    server = Credentials("token", is_encrypted=False)
+    assert "wrong token" in str(
+        handshake.answer_response(server, challenge, bytes(response)).refusal
+    )

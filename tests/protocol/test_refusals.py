@@ -27,8 +27,9 @@ from epochfence.transport.client import connect_service, send_command
 from epochfence.transport.framing import encode_frame
 from epochfence.transport.handshake import Channel
 from epochfence.transport.sockets import connect_blocking
+from epochfence.transport.stream import send_bytes
 
-TOKEN = "the-token"
+TOKEN = "the-token-of-this-test"
 VACANT_GROUP = 2
 ENDPOINTS = {
     "service": (None, Channel.SERVICE),
@@ -84,7 +85,7 @@ def send_until_closed(connection: socket.socket, data: bytes = b"") -> bytes:
     """Return the reply. Raises TimeoutError unless the remote side closes the connection."""
     reply = b""
     with connection, suppress(ConnectionError):
-        connection.sendall(data)
+        send_bytes(connection, data)
         while part := connection.recv(1 << 16):
             reply += part
     return reply
@@ -131,7 +132,7 @@ def test_idle_connections_are_closed_and_block_nobody(job):
             for connect in (connect_raw, connect_authenticated) * 25
         ]
         for _, connection in connections[::3]:
-            connection.sendall(b"E")
+            send_bytes(connection, b"E")
         job.wait_for_more_steps()
         for endpoint, connection in connections:
             try:
@@ -142,7 +143,7 @@ def test_idle_connections_are_closed_and_block_nobody(job):
 
 def send_messages(connection: socket.socket, sequence: list[object]) -> None:
     with suppress(ConnectionError):
-        connection.sendall(b"".join(map(encode_frame, sequence)))
+        send_bytes(connection, b"".join(map(encode_frame, sequence)))
         connection.shutdown(socket.SHUT_WR)
     send_until_closed(connection)
 
@@ -208,7 +209,13 @@ def test_impossible_drain_is_refused(job, group, text):
 @pytest.mark.parametrize(
     ("name", "group", "rank", "environment", "text"),
     [
-        ("token", VACANT_GROUP, 0, {"EPOCHFENCE_TOKEN": "other"}, "rejected the token"),
+        (
+            "token",
+            VACANT_GROUP,
+            0,
+            {"EPOCHFENCE_TOKEN": "the-token-of-another-job"},
+            "rejected the token",
+        ),
         ("no-token", VACANT_GROUP, 1, {"EPOCHFENCE_TOKEN": ""}, "requires a token"),
         ("group", 3, 0, {}, "group=3 is outside 0..2"),
         (

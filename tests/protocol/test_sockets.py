@@ -10,7 +10,7 @@ from epochfence.transport.connection import accept_clients, is_process_dead
 from epochfence.transport.handshake import Channel, load_token
 from epochfence.transport.sockets import connect_async, connect_blocking, create_listener
 
-TOKEN = "secret"
+TOKEN = "the-token-of-this-test"
 
 
 async def close_client(client, channel):
@@ -63,8 +63,13 @@ def test_ipv6_wildcard_accepts_ipv4():
 
 
 def test_token_variable_equals_a_file_with_the_same_contents(tmp_path, monkeypatch):
-    (tmp_path / "token").write_text("secret\n")
-    monkeypatch.setenv("EPOCHFENCE_TOKEN", "secret\n")
-    assert load_token() == load_token("secret\r\n") == load_token(None, tmp_path / "token") == TOKEN
+    (tmp_path / "token").write_text("the-token-of-this-test\n")
+    monkeypatch.setenv("EPOCHFENCE_TOKEN", "the-token-of-this-test\n")
+    assert (
+        load_token()
+        == load_token("the-token-of-this-test\r\n")
+        == load_token(None, tmp_path / "token")
+        == TOKEN
+    )
     with pytest.raises(ConfigurationError, match="whitespace only"):
         load_token("\n")

@@ -15,6 +15,7 @@ from epochfence.collective.frames import (
 )
 from epochfence.collective.pacing import FlowLimits, compute_flow_limits
 from epochfence.errors import ProtocolError
+from epochfence.transport.encryption import get_decryptor
 from epochfence.transport.sockets import (
     TCP_NOTSENT_LOWAT,
     TCP_WINDOW_CLAMP,
@@ -47,7 +48,7 @@ class PeerConnection:
         self.is_backoff_bounded = bound_backoff(connected)
         with suppress(OSError):  # Before Linux 6.15.
             connected.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MIN_US, MIN_RETRANSMISSION_TIMEOUT_US)
-        self.socket = connected
+        self.socket, self.decryptor = connected, get_decryptor(connected)
         self.peer: int | None = None
         """None until the HELLO frame of an accepted connection is processed."""
         self.header: Header | None = None
@@ -155,9 +156,10 @@ class PeerConnection:
             byte_count = 0
         while unsent and byte_count >= len(unsent[0]):
             byte_count -= len(unsent.pop(0))
-        if unsent:
-            unsent[0] = unsent[0][byte_count:]
-        elif self._later_fragments:
+        if byte_count:
+            # A one-byte slice of a `bytes` header could be the same object as `_CONTINUE`.
+            unsent[0] = memoryview(unsent[0])[byte_count:]
+        elif not unsent and self._later_fragments:
             self._queue_fragment(_CONTINUE, *self._later_fragments)
         self.is_write_blocked = bool(self.unsent)
         return not self.unsent
@@ -190,9 +192,12 @@ class PeerConnection:
     def _receive_into(self, buffers: list[memoryview]) -> int:
         if self._limits is not UNLIMITED:
             self._clamp_window()  # The kernel's buffer autotuning overwrites the clamp.
+        previous_bytes = self.decryptor.received_bytes if self.decryptor else 0
         try:
             byte_count = receive_buffers(self.socket, buffers)
         except BlockingIOError:
+            if self.decryptor and self.decryptor.received_bytes > previous_bytes:
+                self.silent_ticks = 0
             return 0
         self.silent_ticks = 0
         return byte_count

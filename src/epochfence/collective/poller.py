@@ -15,6 +15,8 @@ class Poller:
         self._selector = selectors.DefaultSelector()
         self._wakeup_reader, self._wakeup_writer = os.pipe()
         self._selector.register(self._wakeup_reader, selectors.EVENT_READ)
+        self._unchecked: set[PeerConnection] = set()
+        """Encrypted connections that may hold bytes of which the kernel does not know."""
         self._lock = threading.Lock()
         self._is_signaled = False
         self._is_closed = False
@@ -31,14 +33,21 @@ class Poller:
         return True
 
     def wait_for_events(self, timeout: float | None) -> list[tuple[PeerConnection, int]]:
-        ready = []
-        for key, events in self._selector.select(timeout):
+        ready = {
+            connection: selectors.EVENT_READ
+            for connection in self._unchecked
+            if connection.selector_events & selectors.EVENT_READ
+            and connection.decryptor
+            and connection.decryptor.has_unread_bytes
+        }
+        for key, events in self._selector.select(0 if ready else timeout):
             if key.data is None:
                 os.read(self._wakeup_reader, 1)
                 self._is_signaled = False
             else:
-                ready.append((key.data, events))
-        return ready
+                ready[key.data] = ready.get(key.data, 0) | events
+        self._unchecked = set(ready)
+        return list(ready.items())
 
     def update_events(self, connection: PeerConnection) -> None:
         """Poll for the events that the state of `connection` requires."""
@@ -55,6 +64,7 @@ class Poller:
         else:
             self._selector.register(connection.socket, events, connection)
         connection.selector_events = events
+        self._unchecked.add(connection)
 
     def refuse_calls(self) -> None:
         with self._lock:

@@ -11,6 +11,13 @@ from epochfence.errors import ProtocolError, RefusedError
 from epochfence.protocol.records import Address
 from epochfence.protocol.service_messages import FromService, ToService
 from epochfence.transport.credentials import Token
+from epochfence.transport.encryption import (
+    FrameDecryptor,
+    FrameEncryptor,
+    SecureSocket,
+    get_decryptor,
+    get_encryptor,
+)
 from epochfence.transport.framing import FrameParser, MessageT, create_frame, encode_payload
 from epochfence.transport.sockets import authenticate_client, find_routes_async, register_socket
 
@@ -30,6 +37,8 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
 
     __slots__ = (
         "_coalesced",
+        "_decryptor",
+        "_encryptor",
         "_on_close",
         "_on_read_end",
         "_parser",
@@ -55,10 +64,16 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
         """The unsent frames while they are coalesced, and None at other times."""
         self._transport: asyncio.Transport | None = None
         self._socket: socket.socket | None = None
+        self._encryptor: FrameEncryptor | None = None
+        self._decryptor: FrameDecryptor | None = None
 
     async def attach_socket(self, authenticated: socket.socket) -> None:
         # The reference keeps the socket registered for closing in forked children.
         self._socket = authenticated
+        self._encryptor, self._decryptor = (
+            get_encryptor(authenticated),
+            get_decryptor(authenticated),
+        )
         await asyncio.get_running_loop().create_connection(lambda: self, sock=authenticated)
 
     @property
@@ -72,6 +87,8 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
     def data_received(self, data: bytes) -> None:
         self._coalesced = b""
         try:
+            if self._decryptor is not None:
+                data = self._decryptor.decrypt_bytes(data)
             for message in self._parser.parse_messages(data):
                 if self._transport is None:
                     return
@@ -100,7 +117,7 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
                 return
             self._coalesced = b""
         if (transport := self._transport) is not None and not transport.is_closing():
-            transport.write(frames)
+            transport.write(self._encryptor.encrypt_bytes(frames) if self._encryptor else frames)
 
     def send_message(self, message: object) -> None:
         frame = create_frame(encode_payload(message), self._sequence)
@@ -167,10 +184,12 @@ async def accept_clients(
 ) -> None:
     """Pass each authenticated socket and its channel to `on_client`, until cancelled."""
 
-    async def admit_client(client: socket.socket, address: tuple[str, int]) -> None:
+    async def admit_client(accepted: socket.socket, address: tuple[str, int]) -> None:
+        client = SecureSocket(family, socket.SOCK_STREAM, 0, accepted.detach())
         try:
             client.setblocking(False)
-            await on_client(client, await authenticate_client(register_socket(client), token))
+            register_socket(client)
+            await on_client(client, await authenticate_client(client, token))
         except (OSError, RefusedError) as error:
             logger.debug("rejected a connection: %r", error)
             client.close()
@@ -179,7 +198,7 @@ async def accept_clients(
             client.close()
             raise
 
-    loop = asyncio.get_running_loop()
+    loop, family = asyncio.get_running_loop(), listener.family
     async with asyncio.TaskGroup() as tasks:
         while True:
             try:

@@ -1,5 +1,6 @@
 """What a process presents in every handshake: the token, and the job that it belongs to."""
 
+import os
 import struct
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
@@ -10,6 +11,13 @@ from epochfence.errors import ConfigurationError
 MAX_RUN_ID_BYTES = 127
 RUN_ID_VARIABLES = ("EPOCHFENCE_RUN_ID", "SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID")
 LABEL = struct.Struct(f"<33p?{MAX_RUN_ID_BYTES + 1}pq")
+ENCRYPTION_VARIABLE = "EPOCHFENCE_ENCRYPTION"
+
+
+def read_encryption_setting() -> bool:
+    if (text := os.environ.get(ENCRYPTION_VARIABLE, "").strip() or "on") not in ("on", "off"):
+        raise ConfigurationError(f"{ENCRYPTION_VARIABLE}={text!r} is neither on nor off")
+    return text == "on"
 
 
 @dataclass
@@ -22,6 +30,8 @@ class Credentials:
     """The first job id that this process has learned. It never changes."""
     group: int = -1
     """A member's group, by which the service reports a refused handshake."""
+    is_encrypted: bool = field(default_factory=read_encryption_setting)
+    """Both sides must agree. It has no effect without a token."""
 
     def learn_job_id(self, job_id: str | None) -> None:
         self.job_id = self.job_id or job_id

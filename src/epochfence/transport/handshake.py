@@ -1,29 +1,51 @@
-"""Mutual challenge authentication, which precedes all other bytes of every connection.
+"""The handshake, which precedes all other bytes of every connection.
 
-The server sends a challenge, the client a response and the server a verdict. All three have a
-fixed size, so an unauthenticated peer cannot cause an allocation. No token is the empty key.
-The response and the verdict sign their sender's job id and run id. CRCs tell a flipped bit from a
-wrong token or version, since only the former is worth a retry.
+The server sends a challenge, the client a response and the server a verdict. The last two carry
+the messages of Noise NNpsk0, whose key comes from the token and whose prologue is the cleartext.
+All three have a fixed size, so an unauthenticated peer cannot cause an allocation. CRCs tell a
+flipped bit from a wrong token or version, since only the former is worth a retry.
 """
 
+import hashlib
 import hmac
 import ipaddress
 import os
 import struct
+from contextlib import suppress
 from enum import IntEnum
 from pathlib import Path
+from typing import TYPE_CHECKING, NamedTuple
 from zlib import crc32
 
 from epochfence.errors import ConfigurationError, ForeignJobError, ProtocolError, RefusedError
-from epochfence.transport.credentials import LABEL, Token, find_label_conflict, get_credentials
+from epochfence.transport.credentials import (
+    ENCRYPTION_VARIABLE,
+    LABEL,
+    Credentials,
+    Token,
+    find_label_conflict,
+    get_credentials,
+    read_encryption_setting,
+)
+
+if TYPE_CHECKING:
+    from epochfence.transport.noise import CipherState, HandshakeState
+
+    Ciphers = tuple[CipherState, CipherState]
+    """For sending and for receiving."""
 
 MAGIC = b"EPOCHFNC"
 PROTOCOL_VERSION = 4
 HANDSHAKE_TIMEOUT_SECONDS = 5.0
 CHALLENGE = struct.Struct("<8sH16s")
-RESPONSE = struct.Struct(f"<8sHB16s{LABEL.size}s32sI")
-VERDICT = struct.Struct(f"<B{LABEL.size}s32s")
-_ACCEPTED, _WRONG_TOKEN = 0xA5, 0x5A
+_NOISE_BYTES = 32 + LABEL.size + 16
+_REQUEST = struct.Struct("<8sHB?q")
+"""Magic, version, channel, whether frames are encrypted, and the client's group."""
+RESPONSE = struct.Struct(f"<{_REQUEST.size}s{_NOISE_BYTES}sI")
+VERDICT = struct.Struct(f"<B{_NOISE_BYTES}s")
+_ACCEPTED, _WRONG_TOKEN, _OTHER_ENCRYPTION = 0xA5, 0x5A, 0x3C
+MIN_TOKEN_LENGTH = 20
+"""One recorded handshake allows unlimited guesses."""
 
 
 class Channel(IntEnum):
@@ -42,9 +64,32 @@ class ClientRefusedError(RefusedError):
         self.group = group
 
 
-def _compute_signature(token: Token, role: bytes, channel: int, *fields: bytes) -> bytes:
-    key = get_credentials(token).token.encode()
-    return hmac.digest(key, b"".join((role, bytes([channel]), *fields)), "sha256")
+class _OpenHandshake:
+    """Without a token there is nothing to prove, and listeners are on loopback."""
+
+    def __init__(self, prologue: bytes) -> None:
+        self._transcript = prologue
+
+    def write_message(self, payload: bytes) -> bytes:
+        self._transcript += payload
+        return payload + hashlib.sha384(self._transcript).digest()
+
+    def read_message(self, message: bytes) -> bytes:
+        if self.write_message(payload := message[: LABEL.size]) != message:
+            raise ProtocolError("the handshake has an incorrect checksum")
+        return payload
+
+    def split_ciphers(self) -> None:
+        return None
+
+
+def _create_state(credentials: Credentials, prologue: bytes) -> "HandshakeState | _OpenHandshake":
+    if not credentials.token:
+        return _OpenHandshake(prologue)
+    from epochfence.transport.noise import HandshakeState  # It would delay a service's start.
+
+    key = hmac.digest(b"epochfence connection", credentials.token.encode(), "sha256")
+    return HandshakeState(key, prologue)
 
 
 def _check_preamble(magic: bytes, version: int) -> None:
@@ -64,61 +109,99 @@ def create_challenge() -> bytes:
     return CHALLENGE.pack(MAGIC, PROTOCOL_VERSION, _append_version_crc(os.urandom(12)))
 
 
-def create_response(token: Token, challenge: bytes, channel: Channel) -> bytes:
-    magic, version, server_nonce = CHALLENGE.unpack(challenge)
-    if version != PROTOCOL_VERSION and server_nonce == _append_version_crc(server_nonce[:12]):
-        raise ProtocolError("the version in the handshake's challenge is corrupt")
-    _check_preamble(magic, version)
-    nonce, label = os.urandom(16), get_credentials(token).create_label()
-    signature = _compute_signature(token, b"client", channel, challenge, nonce, label)
-    fields = RESPONSE.pack(MAGIC, PROTOCOL_VERSION, channel, nonce, label, signature, 0)[:-4]
-    return fields + crc32(challenge + fields).to_bytes(4, "little")
+class ClientHandshake:
+    """Raises OSError or RefusedError."""
 
-
-def create_verdict(token: Token, challenge: bytes, response: bytes) -> tuple[bytes, int | None]:
-    """Return the verdict and the requested channel, which is None if the client is refused."""
-    magic, version, channel, nonce, label, signature, crc = RESPONSE.unpack(response)
-    _check_preamble(magic, version)
-    if crc != crc32(challenge + response[:-4]):
-        raise ProtocolError("the handshake has an incorrect CRC-32")
-    expected = _compute_signature(token, b"client", channel, challenge, nonce, label)
-    if not hmac.compare_digest(signature, expected):
-        return VERDICT.pack(_WRONG_TOKEN, b"", b""), None
-    server_label = get_credentials(token).create_label()
-    server_signature = _compute_signature(
-        token, b"server", channel, challenge, nonce, label, server_label
-    )
-    is_foreign = find_label_conflict(label, server_label) is not None
-    return VERDICT.pack(_ACCEPTED, server_label, server_signature), None if is_foreign else channel
-
-
-def create_refusal_error(response: bytes, verdict: bytes) -> ClientRefusedError:
-    label = RESPONSE.unpack(response)[4]
-    code, server_label, _ = VERDICT.unpack(verdict)
-    conflict = find_label_conflict(label, server_label) if code == _ACCEPTED else None
-    group = LABEL.unpack(label)[-1]
-    reason = conflict or "the client has a wrong token, or none"
-    return ClientRefusedError(reason, group if group >= 0 else None)
-
-
-def check_verdict(token: Token, challenge: bytes, response: bytes, verdict: bytes) -> None:
-    _, _, channel, nonce, label, *_ = RESPONSE.unpack(response)
-    code, server_label, signature = VERDICT.unpack(verdict)
-    if code == _WRONG_TOKEN:
-        problem = "rejected the token" if get_credentials(token).token else "requires a token"
-        raise RefusedError(
-            f"the remote side {problem}; check --token-file, EPOCHFENCE_TOKEN_FILE or "
-            "EPOCHFENCE_TOKEN"
+    def __init__(self, token: Token, challenge: bytes, channel: Channel) -> None:
+        magic, version, nonce = CHALLENGE.unpack(challenge)
+        if version != PROTOCOL_VERSION and nonce == _append_version_crc(nonce[:12]):
+            raise ProtocolError("the version in the handshake's challenge is corrupt")
+        _check_preamble(magic, version)
+        credentials = self._credentials = get_credentials(token)
+        request = _REQUEST.pack(
+            MAGIC, PROTOCOL_VERSION, channel, credentials.is_encrypted, credentials.group
         )
-    expected = _compute_signature(token, b"server", channel, challenge, nonce, label, server_label)
-    if code != _ACCEPTED or not hmac.compare_digest(signature, expected):
-        raise ProtocolError("the remote side did not prove that it has the token")
+        self._label, self._state = (
+            credentials.create_label(),
+            _create_state(credentials, challenge + request),
+        )
+        message = self._state.write_message(self._label)
+        self.response = RESPONSE.pack(request, message, crc32(challenge + request + message))
+
+    def check_verdict(self, verdict: bytes) -> "Ciphers | None":
+        code, message = VERDICT.unpack(verdict)
+        if code == _WRONG_TOKEN:
+            problem = "rejected the token" if self._credentials.token else "requires a token"
+            raise RefusedError(
+                f"the remote side {problem}; check --token-file, EPOCHFENCE_TOKEN_FILE or "
+                "EPOCHFENCE_TOKEN"
+            )
+        if code == _OTHER_ENCRYPTION:
+            subject = "the remote side" if self._credentials.is_encrypted else "this process"
+            raise RefusedError(f"only {subject} has {ENCRYPTION_VARIABLE}=off")
+        server_label = None
+        with suppress(ProtocolError):
+            server_label = self._state.read_message(message) if code == _ACCEPTED else None
+        if server_label is None:
+            raise ProtocolError("the remote side did not prove that it has the token")
+        if conflict := find_label_conflict(self._label, server_label):
+            raise ForeignJobError(conflict)
+        return self._state.split_ciphers() if self._credentials.is_encrypted else None
+
+
+def get_requested_channel(response: bytes) -> Channel:
+    return Channel(_REQUEST.unpack_from(response)[2])
+
+
+class HandshakeResult(NamedTuple):
+    verdict: bytes
+    channel: int
+    refusal: ClientRefusedError | None
+    ciphers: "Ciphers | None" = None
+
+
+def answer_response(token: Token, challenge: bytes, response: bytes) -> HandshakeResult:
+    """Raises OSError or RefusedError if `response` deserves no verdict."""
+    request, message, crc = RESPONSE.unpack(response)
+    magic, version, channel, is_encrypted, group = _REQUEST.unpack(request)
+    _check_preamble(magic, version)
+    if crc != crc32(challenge + request + message):
+        raise ProtocolError("the handshake has an incorrect CRC-32")
+
+    def refuse_client(reason: str, code: int, answer: bytes = b"") -> HandshakeResult:
+        error = ClientRefusedError(reason, group if group >= 0 else None)
+        return HandshakeResult(VERDICT.pack(code, answer), channel, error)
+
+    credentials = get_credentials(token)
+    state = _create_state(credentials, challenge + request)
+    try:
+        label = state.read_message(message)
+    except ProtocolError:
+        return refuse_client("the client has a wrong token, or none", _WRONG_TOKEN)
+    if credentials.token and is_encrypted != credentials.is_encrypted:
+        subject = "this process" if is_encrypted else "the client"
+        return refuse_client(f"only {subject} has {ENCRYPTION_VARIABLE}=off", _OTHER_ENCRYPTION)
+    answer = state.write_message(server_label := credentials.create_label())
     if conflict := find_label_conflict(label, server_label):
-        raise ForeignJobError(conflict)
+        return refuse_client(conflict, _ACCEPTED, answer)
+    ciphers = state.split_ciphers() if is_encrypted else None
+    return HandshakeResult(
+        VERDICT.pack(_ACCEPTED, answer), channel, None, ciphers and ciphers[::-1]
+    )
 
 
 def load_token(token: str | None = None, token_file: str | Path | None = None) -> str:
     """Return the token from the arguments, EPOCHFENCE_TOKEN or EPOCHFENCE_TOKEN_FILE."""
+    read_encryption_setting()
+    if 0 < len(token := _read_token(token, token_file)) < MIN_TOKEN_LENGTH:
+        raise ConfigurationError(
+            f"the token has {len(token)} characters, but one of fewer than {MIN_TOKEN_LENGTH} can "
+            "be guessed from recorded traffic; create one with `openssl rand -hex 32`"
+        )
+    return token
+
+
+def _read_token(token: str | None, token_file: str | Path | None) -> str:
     if token is None and token_file is None:
         token = os.environ.get("EPOCHFENCE_TOKEN") or None
         token_file = os.environ.get("EPOCHFENCE_TOKEN_FILE") or None

@@ -15,6 +15,7 @@ from epochfence.errors import ConfigurationError
 from epochfence.protocol.records import Address
 from epochfence.transport import handshake
 from epochfence.transport.credentials import Token
+from epochfence.transport.encryption import SecureSocket
 from epochfence.transport.handshake import HANDSHAKE_TIMEOUT_SECONDS, Channel
 from epochfence.transport.stream import receive_exactly
 
@@ -149,7 +150,7 @@ def create_listener(host: str, ports: Sequence[int], token: str) -> socket.socke
 async def _connect_first_route(
     address: Address,
     routes: list[Address],
-    connect_route: Callable[[socket.socket, Address, float], Awaitable[None]],
+    connect_route: Callable[[SecureSocket, Address, float], Awaitable[None]],
 ) -> socket.socket:
     """Call `connect_route` with a new socket, a route and a connect timeout until it succeeds."""
     errors: list[OSError] = []
@@ -157,8 +158,9 @@ async def _connect_first_route(
         connect_timeout = math.inf if route == routes[-1] else FALLBACK_TIMEOUT_SECONDS
         try:
             with ExitStack() as cleanup:
-                connection = cleanup.enter_context(socket.socket(get_family(route.host)))
-                await connect_route(register_socket(connection), route, connect_timeout)
+                connection = cleanup.enter_context(SecureSocket(get_family(route.host)))
+                register_socket(connection)
+                await connect_route(connection, route, connect_timeout)
                 cleanup.pop_all()
         except OSError as error:
             errors.append(error)
@@ -171,14 +173,14 @@ async def _connect_first_route(
 
 async def _authenticate_server(
     exchange_bytes: Callable[[socket.socket, bytes, int], Awaitable[bytes]],
-    connection: socket.socket,
+    connection: SecureSocket,
     channel: Channel,
     token: Token,
 ) -> None:
     challenge = await exchange_bytes(connection, b"", handshake.CHALLENGE.size)
-    response = handshake.create_response(token, challenge, channel)
-    verdict = await exchange_bytes(connection, response, handshake.VERDICT.size)
-    handshake.check_verdict(token, challenge, response, verdict)
+    client = handshake.ClientHandshake(token, challenge, channel)
+    verdict = await exchange_bytes(connection, client.response, handshake.VERDICT.size)
+    connection.set_ciphers(client.check_verdict(verdict))
 
 
 async def _exchange_blocking(connection: socket.socket, data: bytes, reply_bytes: int) -> bytes:
@@ -210,7 +212,7 @@ def connect_blocking(
     `challenge_timeout` limits each wait before the server's first byte.
     """
 
-    async def connect_route(connection: socket.socket, route: Address, seconds: float) -> None:
+    async def connect_route(connection: SecureSocket, route: Address, seconds: float) -> None:
         connection.settimeout(min(seconds, timeout, challenge_timeout))
         connection.connect((route.host, route.port))
         connection.settimeout(min(timeout, challenge_timeout))
@@ -229,7 +231,7 @@ def connect_blocking(
 async def connect_async(address: Address, channel: Channel, token: Token) -> socket.socket:
     """Return an authenticated non-blocking socket. Raises OSError or RefusedError."""
 
-    async def connect_route(connection: socket.socket, route: Address, seconds: float) -> None:
+    async def connect_route(connection: SecureSocket, route: Address, seconds: float) -> None:
         connection.setblocking(False)
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
             async with asyncio.timeout(min(seconds, HANDSHAKE_TIMEOUT_SECONDS)):
@@ -244,14 +246,15 @@ async def find_routes_async(address: Address) -> list[Address]:
     return find_routes(address) if is_numeric else await asyncio.to_thread(find_routes, address)
 
 
-async def authenticate_client(connection: socket.socket, token: Token) -> int:
+async def authenticate_client(connection: SecureSocket, token: Token) -> int:
     """Return the channel that an accepted client requests. Raises OSError or RefusedError."""
     loop = asyncio.get_running_loop()
     challenge = handshake.create_challenge()
     async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
         response = await _exchange_async(connection, challenge, handshake.RESPONSE.size)
-        verdict, channel = handshake.create_verdict(token, challenge, response)
-        await loop.sock_sendall(connection, verdict)
-    if channel is None:
-        raise handshake.create_refusal_error(response, verdict)
-    return channel
+        result = handshake.answer_response(token, challenge, response)
+        await loop.sock_sendall(connection, result.verdict)
+    if result.refusal:
+        raise result.refusal
+    connection.set_ciphers(result.ciphers)
+    return result.channel

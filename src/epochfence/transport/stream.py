@@ -1,31 +1,41 @@
 """The system calls that move a connection's bytes outside an event loop.
 
-No other package reads or writes a network socket, so a cipher would go here and in `Connection`.
+No other package reads or writes a network socket, so only this and `Connection` encrypt.
 """
 
 import os
 import socket
 from collections.abc import Sequence
 
+from epochfence.transport.encryption import MAX_PLAINTEXT_BYTES, get_decryptor, get_encryptor
+
 
 def send_bytes(connection: socket.socket, data: bytes) -> None:
-    connection.sendall(data)
+    encryptor = get_encryptor(connection)
+    connection.sendall(encryptor.encrypt_bytes(data) if encryptor else data)
 
 
 def send_buffers(
     connection: socket.socket, buffers: Sequence[bytes | memoryview], flags: int = 0
 ) -> int:
     """Return the number of bytes of `buffers` that one system call sent."""
+    if encryptor := get_encryptor(connection):
+        return encryptor.send_buffers(connection, buffers, flags)
     return connection.sendmsg(buffers, (), flags)
 
 
 def send_file_part(connection: socket.socket, descriptor: int, offset: int, byte_count: int) -> int:
     """Return the number of bytes that one system call sent, which is 0 at the end of the file."""
+    if get_encryptor(connection):
+        data = os.pread(descriptor, min(byte_count, MAX_PLAINTEXT_BYTES), offset)
+        return send_buffers(connection, [data]) if data else 0
     return os.sendfile(connection.fileno(), descriptor, offset, byte_count)
 
 
 def receive_buffers(connection: socket.socket, buffers: list[memoryview], flags: int = 0) -> int:
     """Return the number of bytes that one system call received, which is positive."""
+    if decryptor := get_decryptor(connection):
+        return decryptor.receive_buffers(connection, buffers, flags)
     byte_count = connection.recvmsg_into(buffers, 0, flags)[0]
     if not byte_count:
         raise ConnectionResetError("the remote side closed the connection")

@@ -11,6 +11,7 @@ from epochfence.healing.exchange import Exchange
 from epochfence.healing.server import ChunkServer
 from epochfence.testing.chaos.agent import Agent, replace_attribute
 from epochfence.testing.chaos.fault_schema import LimitChunkRate
+from epochfence.transport.encryption import get_decryptor, get_encryptor
 
 SLICE_BYTES = 32 << 10
 """Concurrent responses alternate in slices, as TCP connections share a link."""
@@ -45,6 +46,7 @@ class _LimitedSocket:
         self._connection, self._link = connection, link
         self.fileno, self.sendall = connection.fileno, connection.sendall
         self.setsockopt = connection.setsockopt
+        self.encryptor, self.decryptor = get_encryptor(connection), get_decryptor(connection)
 
     def sendmsg(self, views: list[memoryview], _: tuple[()], flags: int) -> int:
         return self._link.transfer_slice(

@@ -173,7 +173,7 @@ class Proxy:
             with suppress(OSError, asyncio.IncompleteReadError):
                 if sender == link.client:
                     response = await reader.readexactly(handshake.RESPONSE.size)
-                    channel = handshake.Channel(handshake.RESPONSE.unpack(response)[2])
+                    channel = handshake.get_requested_channel(response)
                     await segments.put((self._loop.time(), response))
                     link.channel = channel.name.lower()
                 while data := await reader.read(SEGMENT_BYTES):

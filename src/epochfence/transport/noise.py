@@ -1,0 +1,118 @@
+"""Noise_NNpsk0_25519_AESGCM_SHA256, of revision 34 of the Noise Protocol Framework.
+
+-> psk, e
+<- e, ee
+"""
+
+import hashlib
+import hmac
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from epochfence.errors import ProtocolError
+
+PROTOCOL_NAME = b"Noise_NNpsk0_25519_AESGCM_SHA256"
+KEY_BYTES = 32
+_NONCE_BYTES = 12
+
+
+class CipherState:
+    """One direction's key, with a counter as the nonce."""
+
+    __slots__ = ("_aead", "_counter")
+
+    def __init__(self, key: bytes) -> None:
+        self._aead, self._counter = AESGCM(key), 0
+
+    def encrypt_message(self, plaintext: bytes | memoryview, associated: bytes | None) -> bytes:
+        nonce = self._counter.to_bytes(_NONCE_BYTES)
+        self._counter += 1
+        return self._aead.encrypt(nonce, plaintext, associated)
+
+    def decrypt_message(
+        self,
+        ciphertext: bytes | memoryview,
+        associated: bytes | None,
+        output: memoryview | None = None,
+    ) -> bytes:
+        """Return the plaintext, or write it to `output`. Raises ProtocolError."""
+        nonce, plaintext = self._counter.to_bytes(_NONCE_BYTES), b""
+        try:
+            if output is None:
+                plaintext = self._aead.decrypt(nonce, ciphertext, associated)
+            else:
+                self._aead.decrypt_into(nonce, ciphertext, associated, output)
+        except InvalidTag:
+            raise ProtocolError(
+                f"encrypted frame {self._counter} was changed, replayed or reordered"
+            ) from None
+        self._counter += 1
+        return plaintext
+
+    def replace_key(self) -> None:
+        nonce = ((1 << 64) - 1).to_bytes(_NONCE_BYTES)
+        self._aead = AESGCM(self._aead.encrypt(nonce, bytes(KEY_BYTES), None)[:KEY_BYTES])
+
+
+class HandshakeState:
+    """The initiator writes a message and then reads one. The responder does the reverse."""
+
+    def __init__(
+        self, shared_key: bytes, prologue: bytes, ephemeral: X25519PrivateKey | None = None
+    ) -> None:
+        """Only test vectors set `ephemeral`."""
+        self._hash = self._chaining_key = PROTOCOL_NAME
+        self._ephemeral = ephemeral
+        self._remote_key = b""
+        self._message_count = 0
+        self._mix_hash(prologue)
+        self._chaining_key, mixed, _ = self._derive_keys(shared_key, 3)
+        self._mix_hash(mixed)
+
+    def _derive_keys(self, material: bytes, count: int) -> list[bytes]:
+        key, outputs = hmac.digest(self._chaining_key, material, "sha256"), [b""]
+        for index in range(count):
+            outputs.append(hmac.digest(key, outputs[-1] + bytes([index + 1]), "sha256"))
+        return outputs[1:]
+
+    def _mix_hash(self, data: bytes) -> None:
+        self._hash = hashlib.sha256(self._hash + data).digest()
+
+    def _mix_ephemeral(self, public_key: bytes) -> CipherState:
+        """Return the cipher of the message's payload."""
+        self._mix_hash(public_key)
+        self._chaining_key, key = self._derive_keys(public_key, 2)
+        if self._message_count:
+            assert self._ephemeral is not None
+            try:
+                secret = self._ephemeral.exchange(
+                    X25519PublicKey.from_public_bytes(self._remote_key)
+                )
+            except ValueError as error:
+                raise ProtocolError("the handshake has an invalid public key") from error
+            self._chaining_key, key = self._derive_keys(secret, 2)
+        self._message_count += 1
+        return CipherState(key)
+
+    def write_message(self, payload: bytes) -> bytes:
+        # A responder does no public-key work for a client without the shared key.
+        self._ephemeral = self._ephemeral or X25519PrivateKey.generate()
+        public_key = self._ephemeral.public_key().public_bytes_raw()
+        ciphertext = self._mix_ephemeral(public_key).encrypt_message(payload, self._hash)
+        self._mix_hash(ciphertext)
+        return public_key + ciphertext
+
+    def read_message(self, message: bytes) -> bytes:
+        """Return the payload. Raises ProtocolError."""
+        self._remote_key, ciphertext = message[:KEY_BYTES], message[KEY_BYTES:]
+        payload = self._mix_ephemeral(self._remote_key).decrypt_message(ciphertext, self._hash)
+        self._mix_hash(ciphertext)
+        return payload
+
+    def split_ciphers(self) -> tuple[CipherState, CipherState]:
+        """Return the cipher of the initiator's messages, and that of the responder's."""
+        assert self._message_count == 2
+        first, second = self._derive_keys(b"", 2)
+        return CipherState(first), CipherState(second)
