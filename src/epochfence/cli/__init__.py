@@ -21,6 +21,7 @@ COMMAND_FUNCTIONS = {
     "rollback": "roll_back_job",
     "recover": "recover_job",
     "export": "export_step",
+    "convert": "convert_export",
     "demo": "run_demo",
     "chaos": "run_chaos",
     "check": "run_check",

@@ -1,5 +1,6 @@
 """The inputs that a program has declared to one member."""
 
+import math
 from collections.abc import Iterable, Mapping
 
 import numpy as np
@@ -37,6 +38,17 @@ def _describe_export(info: ExportInfo) -> str:
     return f"the export of step {info.step} of job {info.job_id}"
 
 
+def _is_batch_repartitioned(name: str, *jobs: Mapping[str, str]) -> bool:
+    """Return whether input `name` only splits a group's batch among another number of ranks."""
+    prefix = name[: name.rfind(".") + 1]
+    factors = (f"{prefix}batch_size", f"{prefix}data_parallel_size")
+    return (
+        name in factors
+        and all(inputs.get(factor, "").isdecimal() for inputs in jobs for factor in factors)
+        and len({math.prod(int(inputs[factor]) for factor in factors) for inputs in jobs}) == 1
+    )
+
+
 class MemberInputs:
     def __init__(self, settings: MemberSettings, arrays: Iterable[object]) -> None:
         """`arrays` is the state, into which an export may have been loaded."""
@@ -70,6 +82,7 @@ class MemberInputs:
                 name
                 for name in find_conflicts(inputs, export.inputs)
                 if not name.startswith(LAYOUT_PREFIX)
+                and not _is_batch_repartitioned(name, inputs, export.inputs)
             ]
             if names := [name for name in conflicts if name not in self._settings.override_inputs]:
                 owner = f"{_describe_export(export)}, which batch_position continues,"

@@ -188,7 +188,8 @@ def expand_report(state: JobState, group: Group, report: Report) -> Report:
 
 def handle_report(state: JobState, group: Group, report: Report) -> None:
     for record in filter(None, (report.membership.epoch, *report.membership.proposals)):
-        state.add_groups(record.job.group_count)
+        if record.job.group_count <= MAX_GROUP_COUNT:
+            state.add_groups(record.job.group_count)
     group.record_report(report, state.now)
     state.recovery.add_report(group.id, report)
     state.readers.record_new_source()

@@ -1,6 +1,6 @@
 """The inputs that say what the state's bytes mean: the sharding and the parameter groups."""
 
-from collections.abc import Mapping
+from collections.abc import Container, Iterable, Mapping
 from itertools import groupby
 
 import msgspec
@@ -13,6 +13,7 @@ from epochfence.torch.parameters import MODEL_PREFIX, unwrap_model
 from epochfence.torch.sharding import Sharding, describe_sharding
 
 MAX_LISTED_PARAMETER_GROUPS = 8
+_SHARDING_PREFIX = f"{LAYOUT_PREFIX}sharding."
 _WRAPPER_ATTRIBUTES = ("_orig_mod", "_checkpoint_wrapped_module")
 """torch.compile and checkpoint_wrapper insert these into the tensor names of a submodule."""
 _Encoding = tuple[list[Sharding], list[tuple[int, int]]]
@@ -41,14 +42,14 @@ def _get_tensors(model: nn.Module) -> dict[str, Tensor]:
 
 class ModelLayout:
     def __init__(self, model: nn.Module) -> None:
-        self._tensors = _get_tensors(model)
-        self.digest = _compute_digest([(n, list(t.shape)) for n, t in self._tensors.items()])
+        self.tensors = _get_tensors(model)
+        self.digest = self._compute_stage_digest(self.tensors)
         """Of the names and the unsharded shapes. It tells apart the stages of a pipeline."""
-        self._sharding_name = f"{LAYOUT_PREFIX}sharding.{self.digest}"
+        self._sharding_name = _SHARDING_PREFIX + self.digest
         self.parameter_groups_name = f"{LAYOUT_PREFIX}parameter_groups.{self.digest}"
 
     def describe_inputs(self, optimizer: OptimizerArgument | None) -> dict[str, str]:
-        shardings = list(map(describe_sharding, self._tensors.values()))
+        shardings = list(map(describe_sharding, self.tensors.values()))
         distinct = list(dict.fromkeys(shardings))
         runs = [(distinct.index(sharding), len(list(run))) for sharding, run in groupby(shardings)]
         inputs = {self._sharding_name: msgspec.json.encode((distinct, runs)).decode()}
@@ -60,17 +61,31 @@ class ModelLayout:
         descriptions = []
         for group in Optimizers(optimizer).param_groups:
             ids = set(map(id, group["params"]))
-            names = [name for name, tensor in self._tensors.items() if id(tensor) in ids]
+            names = [name for name, tensor in self.tensors.items() if id(tensor) in ids]
             suffix = f" and {len(names) - 1} more ({_compute_digest(names)})" if names[1:] else ""
             descriptions.append("".join(names[:1]) + suffix)
         if len(descriptions) > MAX_LISTED_PARAMETER_GROUPS:
             descriptions[MAX_LISTED_PARAMETER_GROUPS:] = [f"... ({_compute_digest(descriptions)})"]
         return f"[{', '.join(descriptions)}]"
 
-    def find_shardings(self, inputs: Mapping[str, str]) -> dict[str, Sharding] | None:
-        """Return the sharding of each tensor in the job of `inputs`, if that recorded it."""
-        if self._sharding_name not in inputs:
-            return None
-        distinct, runs = msgspec.json.decode(inputs[self._sharding_name], type=_Encoding)
+    @staticmethod
+    def is_recorded(inputs: Mapping[str, str]) -> bool:
+        return any(name.startswith(_SHARDING_PREFIX) for name in inputs)
+
+    def may_equal(self, inputs: Mapping[str, str]) -> bool:
+        """Return False if the job of `inputs` recorded another sharding or other stages."""
+        return not self.is_recorded(inputs) or self.describe_inputs(None).items() <= inputs.items()
+
+    def find_shardings(
+        self, inputs: Mapping[str, str], stage_names: Container[str]
+    ) -> dict[str, Sharding]:
+        """Return how the job of `inputs` sharded the stage with the tensors `stage_names`."""
+        names = [name for name in self.tensors if name in stage_names]
+        if (text := inputs.get(_SHARDING_PREFIX + self._compute_stage_digest(names))) is None:
+            return {}
+        distinct, runs = msgspec.json.decode(text, type=_Encoding)
         shardings = (distinct[index] for index, count in runs for _ in range(count))
-        return dict(zip(self._tensors, shardings, strict=True))
+        return dict(zip(names, shardings, strict=True))
+
+    def _compute_stage_digest(self, names: Iterable[str]) -> str:
+        return _compute_digest([(name, list(self.tensors[name].shape)) for name in names])

@@ -1,6 +1,7 @@
 """Refuses parallelism inside a group whose result would differ from a plain loop's."""
 
 import math
+from typing import TYPE_CHECKING
 
 import torch.distributed
 import xxhash
@@ -8,6 +9,9 @@ from torch import nn
 
 from epochfence.errors import ConfigurationError
 from epochfence.torch.tensors import is_distributed, view_as_array
+
+if TYPE_CHECKING:
+    from torch.distributed.device_mesh import DeviceMesh
 
 MAX_RELATIVE_NORM_DIFFERENCE = 1e-2
 
@@ -71,14 +75,25 @@ class UnshardedReplicas:
                 )
 
 
+def count_stage_ranks(group_size: int, pipeline_mesh: "DeviceMesh | None") -> int:
+    stage_count = 1 if pipeline_mesh is None else pipeline_mesh.size()
+    if group_size % stage_count:
+        raise ConfigurationError(
+            f"pipeline_mesh has {stage_count} ranks, which does not divide group_size={group_size}"
+        )
+    return group_size // stage_count
+
+
 def validate_parallelism(model: nn.Module, group_size: int, max_grad_norm: float | None) -> None:
+    """`group_size` counts the ranks of one pipeline stage, if the program has declared stages."""
     wrappers = [m for m in model.modules() if isinstance(m, nn.parallel.DistributedDataParallel)]
     rank_counts = [p.device_mesh.size() for p in model.parameters() if is_distributed(p)]
     rank_counts += [wrapper.process_group.size() for wrapper in wrappers]
     if group_size > 1 and not rank_counts:
         raise ConfigurationError(
             f"group_size={group_size}, but the model has no sharded parameter and is not a "
-            "DistributedDataParallel, so the ranks would train different models"
+            "DistributedDataParallel, so the ranks would train different models; for pipeline "
+            "stages, pass pipeline_mesh="
         )
     if (rank_count := max(rank_counts, default=1)) > group_size:
         raise ConfigurationError(
@@ -102,6 +117,6 @@ def validate_parallelism(model: nn.Module, group_size: int, max_grad_norm: float
         return
     raise ConfigurationError(
         f"max_grad_norm={max_grad_norm} must count each parameter once, but {cause}, so other "
-        "ranks may hold replicas or different parameters; omit max_grad_norm, and clip the "
-        "group's gradient before submit_gradients()"
+        "ranks may hold replicas or different parameters; pass pipeline_mesh= for stages, or "
+        "omit max_grad_norm and clip the group's gradient before submit_gradients()"
     )

@@ -29,7 +29,7 @@ from epochfence.torch.loader_inputs import LoaderInputs
 from epochfence.torch.loader_options import find_sequential_source, is_stream, read_data_loader
 from epochfence.torch.loss_scaling import OVERFLOW_KEY
 from epochfence.torch.optimizers import OptimizerArgument
-from epochfence.torch.parallelism import UnshardedReplicas, validate_parallelism
+from epochfence.torch.parallelism import UnshardedReplicas, count_stage_ranks, validate_parallelism
 from epochfence.torch.sampling import SampleOrder
 from epochfence.torch.sequential_source import compute_order_digest
 from epochfence.torch.streaming import GradientStream
@@ -64,6 +64,7 @@ class Replica:
         seed: int = 0,
         override_hyperparameters: Iterable[str] = (),
         data_mesh: "DeviceMesh | None" = None,
+        pipeline_mesh: "DeviceMesh | None" = None,
         on_saved: Callable[[SavedStep], object] | None = None,
         on_rollback: Callable[[JobRollback], object] | None = None,
         environment: Mapping[str, str] | None = None,
@@ -74,17 +75,18 @@ class Replica:
                 raise ConfigurationError(f"{name} is a {type(callback).__name__}, not callable")
         self.settings = load_settings(**settings)
         group_size = self.settings.group_size
+        stage_size = count_stage_ranks(group_size, pipeline_mesh)
         training = self._state = TrainingState(
             model,
             optimizer,
             scheduler,
             max_grad_norm,
-            group_size,
+            stage_size,
             objects=state,
             group=self.settings.group,
         )
         optimizers = self._optimizers = training.optimizers.members
-        validate_parallelism(model, group_size, max_grad_norm)
+        validate_parallelism(model, stage_size, max_grad_norm)
         self._constructor_values = ConstructorValues(
             training.optimizers,
             training.hyperparameters.schedulers.members,
@@ -126,6 +128,8 @@ class Replica:
         # Tensor-parallel ranks need equal dropout masks, and pipeline stages independent ones.
         is_batch_shared = partition.count < group_size
         self._seed_key = f"{partition.index}{layout.digest if is_batch_shared else ''}"
+        if pipeline_mesh is not None:
+            self._seed_key += f"stage {pipeline_mesh.get_local_rank()}"
         self._contribution: dict[str, Array] | None = None
         self._optimizer_guard = StepCallGuard(optimizers, lambda: training.is_updating)
         self._resources = ExitStack()
@@ -244,7 +248,8 @@ class Replica:
         if step is not None:
             if not step.is_warmup:
                 self._constructor_values.assign_overrides(step.index)
-            self._loaders.current_batch_index, self._step_index = step.batch_index, step.index
+            self._loaders.current_batch_index = step.batch_index
+            self._step_index = 0 if step.is_warmup else step.index
             self._seed_step(step)
         return step
 

@@ -1,4 +1,4 @@
-"""How the ranks of a group split a tensor, and the join of its shards without a process group."""
+"""How the ranks of a group split a tensor, computed without a process group."""
 
 import math
 from collections.abc import Sequence
@@ -8,7 +8,6 @@ from torch import Tensor
 
 from epochfence.errors import ConfigurationError
 from epochfence.protocol.records import Record
-from epochfence.state.memory import Array
 from epochfence.torch.tensors import is_distributed
 
 
@@ -56,62 +55,49 @@ def _order_splits(name: str, sharding: Sharding) -> list[int]:
             order.append(dimension)
         elif placement.kind != "Replicate":
             raise ConfigurationError(
-                f"tensor {name!r} was exported with {placement}, whose shards cannot be joined; "
+                f"tensor {name!r} has {placement}, whose shards cannot be joined or split; "
                 "load it into a model with the job's sharding"
             )
     return order
 
 
-def join_shards(
-    name: str, shards: Sequence[Array], sharding: Sharding, template: Array
-) -> tuple[Array, list[int]]:
-    """Return the tensor whose shard on rank r is `shards[r]`, and the ranks that it is from."""
-    if not sharding.placements and (shards[0].shape, shards[0].dtype) == (
-        template.shape,
-        template.dtype,
-    ):
-        return shards[0], [0]
-    joined, order = np.empty_like(template), _order_splits(name, sharding)
-    ranks = []
-    for coordinate, rank in zip(np.ndindex(sharding.mesh_shape), sharding.ranks, strict=True):
-        if any(index for dimension, index in enumerate(coordinate) if dimension not in order):
-            continue  # A replica.
-        view, shard = joined, shards[rank]
-        for dimension in order if shard.ndim == joined.ndim else ():
-            axis = sharding.placements[dimension].axis
-            length = -(-view.shape[axis] // sharding.mesh_shape[dimension])  # As in torch.chunk.
-            start = length * coordinate[dimension]
-            view = view[(slice(None),) * axis + (slice(start, start + length),)]
-        if (shard.shape, shard.dtype) != (view.shape, view.dtype):
-            subject = f"the shard of rank {rank} of tensor" if order else "tensor"
-            raise ConfigurationError(
-                f"{subject} {name!r} is {shard.dtype}{list(shard.shape)} in the export, "
-                f"but {view.dtype}{list(view.shape)} in the model"
-            )
-        view[...] = shard
-        ranks.append(rank)
-    return joined, ranks
+def _compute_bounds(
+    name: str, sharding: Sharding, shape: Sequence[int], coordinate: Sequence[int]
+) -> list[range]:
+    bounds = list(map(range, shape))
+    for dimension in _order_splits(name, sharding):
+        axis = sharding.placements[dimension].axis
+        length = -(-len(bounds[axis]) // sharding.mesh_shape[dimension])  # As in torch.chunk.
+        start = length * coordinate[dimension]
+        bounds[axis] = bounds[axis][start : start + length]
+    return bounds
 
 
-def check_replicas(name: str, shards: Sequence[Array], joined_ranks: list[int]) -> None:
-    """Raise if a rank holds values that the join has left out, as another pipeline stage does."""
-    if other_ranks := sorted(set(range(len(shards))).difference(joined_ranks)):
-        joined = {shards[rank].tobytes() for rank in joined_ranks}
-        for rank in other_ranks:
-            if shards[rank].size and shards[rank].tobytes() not in joined:
-                raise ConfigurationError(
-                    f"tensor {name!r} of rank {rank} in the export is no replica of that of ranks "
-                    f"{joined_ranks}, so one model cannot hold both; load each rank with rank="
-                )
+def locate_shard(
+    name: str, sharding: Sharding, shape: Sequence[int], rank_offset: int
+) -> list[range] | None:
+    """Return the indexes per axis that a rank holds, or None if it has a replica of another's."""
+    coordinates = dict(zip(sharding.ranks, np.ndindex(sharding.mesh_shape), strict=True))
+    if (coordinate := coordinates.get(rank_offset)) is None:
+        return None
+    order = _order_splits(name, sharding)
+    if any(index for dimension, index in enumerate(coordinate) if dimension not in order):
+        return None
+    return _compute_bounds(name, sharding, shape, coordinate)
 
 
-def infer_sharding(shards: Sequence[Array], template: Array) -> Sharding:
-    """Return the split along one axis, over the first ranks, that gives the shape of `template`."""
-    if shards[0].shape == template.shape or shards[0].ndim != template.ndim:
+def locate_local_shard(name: str, tensor: Tensor) -> list[range]:
+    coordinate = tensor.device_mesh.get_coordinate() if is_distributed(tensor) else None
+    return _compute_bounds(name, describe_sharding(tensor), tensor.shape, coordinate or ())
+
+
+def infer_sharding(shapes: Sequence[tuple[int, ...]], full_shape: tuple[int, ...]) -> Sharding:
+    """Return the split along one axis, over the first ranks, that gives `full_shape`."""
+    if shapes[0] == full_shape or len(shapes[0]) != len(full_shape):
         return Sharding()
-    axis = int(np.argmax(np.not_equal(shards[0].shape, template.shape)))
-    totals = np.cumsum([shard.shape[axis] for shard in shards])
-    count = int(np.searchsorted(totals, template.shape[axis], side="right"))
+    axis = int(np.argmax(np.not_equal(shapes[0], full_shape)))
+    totals = np.cumsum([shape[axis] for shape in shapes])
+    count = int(np.searchsorted(totals, full_shape[axis], side="right"))
     if count < 2:
         return Sharding()
     return Sharding((count,), tuple(range(count)), (Placement("Shard", axis),))

@@ -92,6 +92,11 @@ class TrainingState:
             step.state.load_state()
         self.hyperparameters.load_state()
 
+    def find_state_owners(self) -> dict[str, str]:
+        """Return the parameter of each optimizer tensor that has a parameter's shape."""
+        owned = (item for step in self._steps for item in step.state.row_array_names.items())
+        return {name: owner for owner, names in owned for name in names}
+
     def load_requires_grad(self) -> None:
         self._flags.load_mask(self.hyperparameters.requires_grad_mask)
 

@@ -5,7 +5,8 @@ import errno
 import logging
 import math
 import os
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -191,23 +192,7 @@ def read_job_id(directory: Path) -> str:
         return "unknown"
 
 
-def _read_rank_file(path: Path, rank: int) -> tuple[dict[str, Array], ExportInfo]:
-    with files.open_descriptor(path) as descriptor:
-        encoding = _read_header(descriptor)
-        header, header_bytes = _decode_verified_header(encoding), len(encoding)
-        metadata = header[METADATA_KEY]
-        tensors = msgspec.json.decode(metadata["tensors"], type=tuple[TensorSpec, ...])
-        byte_count = sum(math.prod(spec.shape) * spec.item_bytes for spec in tensors)
-        if 8 + header_bytes + byte_count != (file_bytes := os.fstat(descriptor).st_size):
-            raise ValueError(f"it has {file_bytes} bytes, expected {8 + header_bytes + byte_count}")
-        buffer = allocate_buffer(byte_count)
-        views = create_tensor_views(tensors, buffer)
-        for name, view in views.items():
-            array = view if view.flags.c_contiguous else np.empty(view.shape, view.dtype)
-            offset = 8 + header_bytes + header[name]["data_offsets"][0]
-            files.read_at(descriptor, offset, [array.reshape(-1).view(np.uint8).data])
-            if array is not view:
-                view[...] = array
+def _decode_metadata(metadata: dict[str, str]) -> tuple[tuple[TensorSpec, ...], ExportInfo]:
     info = ExportInfo(
         metadata["job_id"],
         int(metadata["step"]),
@@ -219,6 +204,42 @@ def _read_rank_file(path: Path, rank: int) -> tuple[dict[str, Array], ExportInfo
         msgspec.json.decode(metadata.get("inputs", "{}"), type=dict[str, str]),
         msgspec.json.decode(metadata.get("quarantined_batch_indexes", "[]"), type=tuple[int, ...]),
     )
+    return msgspec.json.decode(metadata["tensors"], type=tuple[TensorSpec, ...]), info
+
+
+@contextmanager
+def _translate_read_errors(path: Path | str, rank: int) -> Iterator[Path]:
+    rank_path = get_rank_path(Path(path), rank)
+    try:
+        yield rank_path
+    except FileNotFoundError as error:
+        raise ConfigurationError(f"export {path} has no file {rank_path.name}") from error
+    except _READ_ERRORS as error:
+        raise StorageError(f"{rank_path} is not a valid export: {error!r}") from error
+
+
+def read_metadata(path: Path | str, rank: int) -> tuple[tuple[TensorSpec, ...], ExportInfo]:
+    """Verify and decode only the header of the file of `rank`."""
+    with _translate_read_errors(path, rank) as file, files.open_descriptor(file) as descriptor:
+        return _decode_metadata(_decode_verified_header(_read_header(descriptor))[METADATA_KEY])
+
+
+def _read_rank_file(path: Path, rank: int) -> tuple[dict[str, Array], ExportInfo]:
+    with files.open_descriptor(path) as descriptor:
+        encoding = _read_header(descriptor)
+        header, header_bytes = _decode_verified_header(encoding), len(encoding)
+        tensors, info = _decode_metadata(header[METADATA_KEY])
+        byte_count = sum(math.prod(spec.shape) * spec.item_bytes for spec in tensors)
+        if 8 + header_bytes + byte_count != (file_bytes := os.fstat(descriptor).st_size):
+            raise ValueError(f"it has {file_bytes} bytes, expected {8 + header_bytes + byte_count}")
+        buffer = allocate_buffer(byte_count)
+        views = create_tensor_views(tensors, buffer)
+        for name, view in views.items():
+            array = view if view.flags.c_contiguous else np.empty(view.shape, view.dtype)
+            offset = 8 + header_bytes + header[name]["data_offsets"][0]
+            files.read_at(descriptor, offset, [array.reshape(-1).view(np.uint8).data])
+            if array is not view:
+                view[...] = array
     chunk_bytes = choose_chunk_bytes(byte_count, is_update=False)
     digests = compute_digests(split_chunks(buffer.data, chunk_bytes))
     checksum = Manifest(tensors, byte_count, chunk_bytes, digests).checksum
@@ -229,13 +250,8 @@ def _read_rank_file(path: Path, rank: int) -> tuple[dict[str, Array], ExportInfo
 
 def read_export(path: Path | str, rank: int) -> tuple[dict[str, Array], ExportInfo]:
     """Return the verified tensors of `rank` in the export directory `path`."""
-    rank_path = get_rank_path(Path(path), rank)
-    try:
+    with _translate_read_errors(path, rank) as rank_path:
         return _read_rank_file(rank_path, rank)
-    except FileNotFoundError as error:
-        raise ConfigurationError(f"export {path} has no file {rank_path.name}") from error
-    except _READ_ERRORS as error:
-        raise StorageError(f"{rank_path} is not a valid export: {error!r}") from error
 
 
 def load_export(path: Path | str, rank: int, state: Mapping[str, Array]) -> ExportInfo:

@@ -1,0 +1,54 @@
+"""Converts an export to a directory that `transformers`' `from_pretrained` reads."""
+
+import tempfile
+from pathlib import Path
+from typing import Any
+
+import torch
+import transformers
+
+from epochfence.errors import ConfigurationError
+from epochfence.healing.export.file import ExportInfo, read_metadata
+from epochfence.torch.export import load_export
+from epochfence.torch.layout_inputs import ModelLayout, strip_wrappers
+
+
+def _create_model(config_source: str, class_name: str | None) -> Any:
+    try:
+        config = transformers.AutoConfig.from_pretrained(config_source, trust_remote_code=False)
+    except (OSError, ValueError) as error:
+        raise ConfigurationError(f"cannot read --config={config_source}: {error}") from error
+    if not (class_name := class_name or next(iter(config.architectures or ()), None)):
+        raise ConfigurationError(
+            f"--config={config_source} has no architectures; pass --model-class"
+        )
+    model_class = getattr(transformers, class_name, None)
+    if not (
+        isinstance(model_class, type) and issubclass(model_class, transformers.PreTrainedModel)
+    ):
+        raise ConfigurationError(f"transformers has no model class {class_name!r}")
+    return model_class(config)
+
+
+def convert_export(
+    path: Path, output_directory: Path, config_source: str, class_name: str | None = None
+) -> ExportInfo:
+    """Write the weights of export `path`, in their dtypes, with the model's configuration."""
+    if output_directory.exists():
+        raise ConfigurationError(f"--output={output_directory} exists; name a new directory")
+    _, info = read_metadata(path, 0)
+    dtypes = {
+        strip_wrappers(spec.name): spec.dtype
+        for rank in range(len(info.checksums))
+        for spec in read_metadata(path, rank)[0]
+    }
+    model = _create_model(config_source, class_name)
+    for name, tensor in ModelLayout(model).tensors.items():
+        if name in dtypes and tensor.is_floating_point():
+            tensor.data = tensor.data.to(getattr(torch, dtypes[name]))
+    load_export(path, model)
+    output_directory.parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=output_directory.parent) as partial_directory:
+        model.save_pretrained(Path(partial_directory, "model"))
+        Path(partial_directory, "model").rename(output_directory)
+    return info
