@@ -2,6 +2,7 @@
 
 import logging
 import operator
+import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, MutableMapping
 from contextlib import ExitStack, contextmanager, suppress
@@ -161,6 +162,14 @@ class Replica:
             if is_clean and not runtime.executor.trainer.has_failed:
                 self._leave_job(runtime)
 
+    def open(self) -> Self:
+        """Begin a `with` block that `close` ends."""
+        return self.__enter__()
+
+    def close(self) -> None:
+        """Leave the job. A process that exits without this counts as crashed."""
+        self.__exit__(*sys.exc_info())
+
     def _get_log_fields(self) -> dict[str, object]:
         fields: dict[str, object] = {"group": self.settings.group, "rank": self.settings.rank}
         if (runtime := self._runtime) and (epoch := runtime.executor.epoch):
@@ -177,7 +186,9 @@ class Replica:
 
     def _get_runtime(self) -> MemberRuntime:
         if self._runtime is None:
-            raise RuntimeError("the Replica is not open; use it in a `with` statement")
+            raise RuntimeError(
+                "the Replica is not open; use it in a `with` statement, or call open()"
+            )
         return self._runtime
 
     @property

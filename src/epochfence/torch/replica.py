@@ -1,5 +1,6 @@
 """The core Replica, with a model, an optimizer and a scheduler as its state."""
 
+import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
@@ -161,6 +162,13 @@ class Replica:
     ) -> None:
         with self._resources:
             self._core.__exit__(error_type, error, traceback)
+
+    def open(self) -> Self:
+        """Begin a `with` block that `close` ends."""
+        return self.__enter__()
+
+    def close(self) -> None:
+        self.__exit__(*sys.exc_info())
 
     @property
     def gradient_norm(self) -> float | None:
