@@ -26,7 +26,7 @@ with Replica(model, torch.optim.AdamW(model.parameters(), 0.1)) as replica:
         tokens = torch.randint(32, (2, 8))
         model(tokens, labels=tokens).loss.backward()
         replica.submit_gradients()
-    export_from_service(replica.settings.quorum, "", directory / "export")
+    export_from_service(replica.settings.quorum, "", directory / "export", is_weights_only=True)
 torch.save(model.state_dict(), directory / "weights.pt")
 """
 
@@ -105,3 +105,5 @@ def test_converted_export_is_read_by_from_pretrained(tmp_path):
     model = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "a/b", dtype="auto")
     expected = torch.load(tmp_path / "weights.pt")
     torch.testing.assert_close(model.state_dict(), expected, rtol=0, atol=0)
+    with pytest.raises(ConfigurationError, match="is weights-only, so it has no optimizer state"):
+        load_export(tmp_path / "export", model, torch.optim.AdamW(model.parameters()))

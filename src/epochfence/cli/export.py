@@ -18,6 +18,8 @@ from epochfence.monitoring.text import escape_control_characters
 if TYPE_CHECKING:
     from epochfence.healing.export import ExportInfo
 
+RETRY_SECONDS = 2.0
+
 
 def _import_function(reference: str) -> Callable[..., Any]:
     module_name, _, function_name = reference.partition(":")
@@ -43,7 +45,9 @@ def export_step(
     output: Annotated[
         Path,
         typer.Option(
-            "--output", "-o", help="A new directory; with --interval, the parent of the exports."
+            "--output",
+            "-o",
+            help="A new directory; with --interval or --every, the parent of the exports.",
         ),
     ],
     quorum: options.OptionalQuorumOption = None,
@@ -67,6 +71,15 @@ def export_step(
         float | None,
         typer.Option(metavar="SECONDS", help="Export periodically, until SIGTERM or SIGINT."),
     ] = None,
+    every: Annotated[
+        int | None,
+        typer.Option(
+            min=1, max=2**62, metavar="STEPS", help="Export at each multiple of this step."
+        ),
+    ] = None,
+    is_weights_only: Annotated[
+        bool, typer.Option("--weights-only", help="Export only the tensors named model.*.")
+    ] = False,
     keep: Annotated[int, typer.Option(min=1, help="The periodic exports to retain.")] = 3,
     timeout: Annotated[
         float, typer.Option(metavar="SECONDS", help="How long one export waits for its data.")
@@ -88,10 +101,17 @@ def export_step(
     if data_directories:
         if job_id is not None:
             raise ConfigurationError("--job-id needs a running job, not --data-dir")
-        if interval is not None:
-            raise ConfigurationError("--interval needs a running job, not --data-dir")
+        if interval is not None or every:
+            option = "--every" if every else "--interval"
+            raise ConfigurationError(f"{option} needs a running job, not --data-dir")
         function = None if apply_update is None else _import_function(apply_update)
-        info = export.export_from_disks(data_directories, output, function, allow_older=allow_older)
+        info = export.export_from_disks(
+            data_directories,
+            output,
+            function,
+            allow_older=allow_older,
+            is_weights_only=is_weights_only,
+        )
         _print_export(output, info)
         return
     if quorum is None:
@@ -102,12 +122,26 @@ def export_step(
         parse_addresses(quorum),
         Credentials(load_token(token_file=token_file), job_id=job_id and get_lineage_id(job_id)),
     )
+    if every:
+        if interval is not None:
+            raise ConfigurationError("--interval and --every exclude each other")
+        interval = RETRY_SECONDS
     if interval is None:
         options.require_positive("--timeout", timeout)
-        _print_export(output, export.export_from_service(addresses, token, output, timeout))
+        info = export.export_from_service(
+            addresses, token, output, timeout, is_weights_only=is_weights_only
+        )
+        _print_export(output, info)
         return
     options.require_positive("--interval", interval)
     with suppress(KeyboardInterrupt):
         export.export_periodically(
-            addresses, token, output, interval, keep, on_export=_print_export
+            addresses,
+            token,
+            output,
+            interval,
+            keep,
+            on_export=_print_export,
+            interval_steps=every,
+            is_weights_only=is_weights_only,
         )

@@ -135,6 +135,13 @@ def run_members(
     export_interval: Annotated[
         float, typer.Option(metavar="SECONDS", help="Time between exports.")
     ] = LauncherSettings.export_interval,
+    export_every: Annotated[
+        int | None,
+        typer.Option(min=1, max=2**62, metavar="STEPS", help="Steps between exports."),
+    ] = None,
+    export_weights_only: Annotated[
+        bool, typer.Option("--export-weights-only", help="Periodic exports omit the optimizer.")
+    ] = False,
     export_keep: Annotated[
         int, typer.Option(min=1, help="The periodic exports to retain.")
     ] = LauncherSettings.export_keep,
@@ -180,6 +187,10 @@ def run_members(
     default_exports = (LauncherSettings.export_interval, LauncherSettings.export_keep)
     if export_directory is None and (export_interval, export_keep) != default_exports:
         raise ConfigurationError("--export-interval and --export-keep need --export-dir")
+    if export_directory is None and (export_every or export_weights_only):
+        raise ConfigurationError("--export-every and --export-weights-only need --export-dir")
+    if export_every and export_interval != LauncherSettings.export_interval:
+        raise ConfigurationError("--export-interval and --export-every exclude each other")
     try:
         ports = None if port_range is None else parse_port_range(port_range)
     except ValueError as error:
@@ -269,5 +280,7 @@ def run_members(
         drain_timeout=drain_timeout,
         export_interval=export_interval,
         export_keep=export_keep,
+        export_interval_steps=export_every,
+        is_export_weights_only=export_weights_only,
     )
     raise SystemExit(int(asyncio.run(Launcher(settings).run_job())))

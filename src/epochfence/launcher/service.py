@@ -129,7 +129,10 @@ async def supervise_exports(
         f"--quorum={quorum}",
         f"--job-id={job_id}",
         f"--output={directory}",
-        f"--interval={settings.export_interval}",
+        f"--every={steps}"
+        if (steps := settings.export_interval_steps)
+        else f"--interval={settings.export_interval}",
+        *(["--weights-only"] if settings.is_export_weights_only else []),
         f"--keep={settings.export_keep}",
     ]
     failures = FailureHistory()

@@ -66,3 +66,7 @@ class LauncherSettings:
     drain_timeout: float = 10.0
     export_interval: float = 600.0
     export_keep: int = 3
+    export_interval_steps: int | None = None
+    """Replaces `export_interval`."""
+    is_export_weights_only: bool = False
+    """Not of the final export, which may be the only copy of the optimizer's state."""

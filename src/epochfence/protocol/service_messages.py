@@ -503,6 +503,11 @@ class ClaimExports(Message, frozen=True):
 class RequestSnapshot(Message, frozen=True):
     """Leases a snapshot until the connection closes. The grant is repeated in each epoch."""
 
+    interval_steps: int | None = None
+    """If positive, the lease begins at a saved step that is a multiple of it."""
+    exported_step: int = 0
+    """If this is the last saved step, the lease begins at the next multiple."""
+
 
 class RequeueBatches(Message, frozen=True):
     batch_indexes: tuple[int, ...] | None

@@ -146,6 +146,16 @@ def end_write(state: JobState, group: Group, *, is_written: bool) -> None:
         state.request_advance()
 
 
+def _is_checkpoint_due(state: JobState, log_length: int) -> bool:
+    """One that would run at a scheduled export's step, and so delay that export, starts early."""
+    interval = _get_checkpoint_interval(state)
+    distances = (-state.saved_step % steps for steps in state.readers.scheduled_leases.values())
+    return log_length >= interval or any(
+        interval - log_length < distance and interval / 2 < distance <= 3 * interval / 4
+        for distance in distances
+    )
+
+
 def advance_checkpoints(state: JobState) -> None:
     if write := state.checkpoints.write:
         elapsed = state.now - write.started_at
@@ -171,7 +181,7 @@ def advance_checkpoints(state: JobState) -> None:
             or _has_failed_holder(state)
             or state.has_reached(state.history.epoch_started_at + MAX_REPAIR_DELAY_SECONDS)
         )
-        if is_repair_due or log_length >= _get_checkpoint_interval(state):
+        if is_repair_due or _is_checkpoint_due(state, log_length):
             start_checkpoint(state)
 
 

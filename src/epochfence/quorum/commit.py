@@ -15,7 +15,7 @@ from epochfence.protocol.service_messages import (
     StateModified,
     TensorDigests,
 )
-from epochfence.quorum import checkpoints, restore_points
+from epochfence.quorum import checkpoints, restore_points, transfers
 from epochfence.quorum.boundary import plan_hold
 from epochfence.quorum.detector import remove_link_cover
 from epochfence.quorum.removal import (
@@ -123,6 +123,7 @@ def _commit_step(state: JobState, value: StepValue) -> None:
         restore_points.add_point(state, restore_points.describe_head(state, state.epoch.holders))
     else:
         checkpoints.update_retention(state, members, previous.checkpoint)
+    transfers.start_scheduled_leases(state)
     if state.change.hold or state.change.causes:
         state.request_advance()
 

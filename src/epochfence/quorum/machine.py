@@ -111,7 +111,8 @@ class QuorumMachine:
         ]
         if old.operation and old.operation.connection is not None:
             commands.append(old.operation.connection)
-        for connection in [*self._sessions, *old.readers.leases, *commands]:
+        exports = [*old.readers.leases, *old.readers.scheduled_leases]
+        for connection in [*self._sessions, *exports, *commands]:
             self.state.add_effect(Close(connection))
         self._sessions.clear()
 
@@ -426,8 +427,7 @@ class QuorumMachine:
                 result = messages.CommandResult(writer == message.group, f"group {writer}")
                 state.send_reply(connection, result)
             case messages.RequestSnapshot():
-                state.readers.request_lease(connection)
-                state.request_advance()
+                transfers.handle_lease_request(state, connection, message)
             case _:
                 # A session of an earlier term, or a client that skipped its Hello.
                 state.count_events(Counter.STALE_MESSAGES)

@@ -13,6 +13,7 @@ from epochfence.protocol.service_messages import (
     AbortTransfers,
     Follow,
     OpenTransfer,
+    RequestSnapshot,
     SnapshotGrant,
     TransferFailed,
 )
@@ -246,6 +247,24 @@ def advance_transfers(state: JobState) -> None:
             due_learners.append(group)
     _announce_transfers(state, due_learners)
     if None in state.readers.leases.values():
+        renew_leases(state)
+
+
+def handle_lease_request(state: JobState, connection: int, request: RequestSnapshot) -> None:
+    step, interval = state.saved_step, request.interval_steps or 0
+    if interval > 0 and (step <= 0 or step % interval or step == request.exported_step):
+        state.readers.schedule_lease(connection, interval)
+    else:
+        state.readers.request_lease(connection)
+        state.request_advance()
+
+
+def start_scheduled_leases(state: JobState) -> None:
+    """Call this at each commit, since another may follow before the next advance."""
+    scheduled, step = state.readers.scheduled_leases, state.saved_step
+    if step > 0 and (due := [c for c, interval in scheduled.items() if step % interval == 0]):
+        for connection in due:
+            state.readers.request_lease(connection)
         renew_leases(state)
 
 

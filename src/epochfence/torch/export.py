@@ -45,6 +45,8 @@ def load_export(
     parameters, layout = ModelParameters(unwrap_model(model)), ModelLayout(model)
     inputs = layout.describe_inputs(optimizer)
     _, info = export_file.read_metadata(path, rank or 0)
+    if optimizer is not None:
+        export_file.require_whole_state(path, info)
     if (
         rank is None
         and any(map(is_distributed, parameters.named.values()))

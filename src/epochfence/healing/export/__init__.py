@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from epochfence.errors import (
     ConfigurationError,
@@ -26,6 +27,7 @@ from epochfence.healing.export.file import (
     ExportInfo,
     create_tensor_views,
     load_export,
+    locate_weights,
     read_job_id,
     write_rank_file,
 )
@@ -56,7 +58,7 @@ logger = logging.getLogger(__name__)
 EXPORT_TIMEOUT_SECONDS = 60.0
 POLL_SECONDS = 0.1
 ApplyUpdate = Callable[[dict[str, Array], dict[str, Array], int], Any]
-_PERIODIC_NAME = re.compile(r"step-(?:r\d{10,}-)?\d{10,}")
+_PERIODIC_NAME = re.compile(r"(?:step|weights)-(?:r\d{10,}-)?\d{10,}")
 
 
 def _check_output(output: Path) -> None:
@@ -105,14 +107,31 @@ def _create_atomically(output: Path) -> Iterator[Path]:
 
 
 def _fetch_state(
-    fetcher: Fetcher, snapshot: Snapshot, rank: int, scope: FetchScope
+    fetcher: Fetcher,
+    snapshot: Snapshot,
+    rank: int,
+    scope: FetchScope,
+    *,
+    is_weights_only: bool = False,
 ) -> tuple[dict[str, Array], Manifest]:
     checksum = snapshot.checksums[rank]
     (manifest,) = fetcher.fetch_manifests(checksum, snapshot.step, scope, is_update=False)
     buffer = allocate_buffer(manifest.byte_count)
     staging = Staging(manifest, split_chunks(buffer.data, manifest.chunk_bytes))
+    tensors, extent = manifest.tensors, slice(None)
+    if is_weights_only:
+        tensors, extent = locate_weights(tensors)
+        needed = range(
+            extent.start // manifest.chunk_bytes, -(-extent.stop // manifest.chunk_bytes)
+        )
+        # A fetch skips the chunks that are present.
+        staging.chunks.update((i, t) for i, t in enumerate(staging.targets) if i not in needed)
     fetcher.fetch_state(staging, snapshot.step, scope)
-    return create_tensor_views(manifest.tensors, buffer), manifest
+    return create_tensor_views(tensors, buffer[extent]), manifest
+
+
+class _NoGrantError(TimeoutError):
+    """The service granted no snapshot in time."""
 
 
 class _Lease:
@@ -128,10 +147,12 @@ class _Lease:
         self._scope = FetchScope(threading.Event())
         self._fetcher = Fetcher(token)
 
-    def acquire(self) -> ExportInfo:
-        self._client.send_message(RequestSnapshot())
-        if (grant := self._receive_grant(self._timeout)) is None:
-            raise TimeoutError(f"the service granted no snapshot within {self._timeout} s")
+    def acquire(self, request: RequestSnapshot, stopped: threading.Event) -> ExportInfo:
+        self._client.send_message(request)
+        deadline = time.monotonic() + self._timeout
+        while (grant := self._receive_grant(POLL_SECONDS)) is None:
+            if stopped.is_set() or time.monotonic() >= deadline:
+                raise _NoGrantError(f"the service granted no snapshot within {self._timeout} s")
         self._grant = grant
         self._thread.start()
         snapshot = grant.snapshot
@@ -184,7 +205,13 @@ class _Lease:
         self._rank = rank
         self._select_sources()
         try:
-            state, manifest = _fetch_state(self._fetcher, self._grant.snapshot, rank, self._scope)
+            state, manifest = _fetch_state(
+                self._fetcher,
+                self._grant.snapshot,
+                rank,
+                self._scope,
+                is_weights_only=info.is_weights_only,
+            )
         except DownloadCancelledError:
             assert self._error is not None
             raise self._error from None
@@ -207,10 +234,15 @@ def _export_leased(
     token: Token,
     choose_output: Callable[[ExportInfo], Path | None],
     timeout: float,
+    request: RequestSnapshot,
+    stopped: threading.Event,
+    *,
+    is_weights_only: bool,
 ) -> ExportInfo:
     while True:
         with suppress(_SnapshotReplacedError), closing(_Lease(addresses, token, timeout)) as lease:
-            info = lease.acquire()
+            info = replace(lease.acquire(request, stopped), is_weights_only=is_weights_only)
+            request = RequestSnapshot()  # A lost snapshot is replaced at once.
             if (output := choose_output(info)) is not None:
                 with _create_atomically(output) as directory:
                     for rank in range(len(info.checksums)):
@@ -223,13 +255,23 @@ def export_from_service(
     token: Token,
     output: Path,
     timeout: float = EXPORT_TIMEOUT_SECONDS,
+    *,
+    is_weights_only: bool = False,
 ) -> ExportInfo:
     """Export a recent saved step of a running job, which keeps stepping.
 
     `timeout` bounds the wait for a snapshot, and the wait for chunks that no source has.
     """
     _check_output(Path(output))
-    return _export_leased(addresses, token, lambda _: Path(output), timeout)
+    return _export_leased(
+        addresses,
+        token,
+        lambda _: Path(output),
+        timeout,
+        RequestSnapshot(),
+        threading.Event(),
+        is_weights_only=is_weights_only,
+    )
 
 
 def export_periodically(
@@ -240,8 +282,15 @@ def export_periodically(
     keep_count: int,
     stopped: threading.Event | None = None,
     on_export: Callable[[Path, ExportInfo], None] = lambda path, info: None,
+    *,
+    interval_steps: int | None = None,
+    is_weights_only: bool = False,
 ) -> None:
-    """Export to `output_directory/step-N` until `stopped` is set. Failures are retried."""
+    """Export to `output_directory/step-N`, or `weights-N`, until `stopped` is set.
+
+    Failures are retried after `interval_seconds`. With `interval_steps`, that is its only use, and
+    an export is due at each multiple of `interval_steps`.
+    """
     token = get_credentials(token)
     if not interval_seconds > 0 or keep_count < 1:
         raise ConfigurationError(
@@ -262,27 +311,42 @@ def export_periodically(
         created[:] = [] if output.exists() else [output]
         return created[0] if created else None
 
+    request = RequestSnapshot(interval_steps)
     while not stopped.is_set():
         start_time = time.monotonic()
         try:
-            info = _export_leased(addresses, token, choose_output, EXPORT_TIMEOUT_SECONDS)
+            info = _export_leased(
+                addresses,
+                token,
+                choose_output,
+                EXPORT_TIMEOUT_SECONDS,
+                request,
+                stopped,
+                is_weights_only=is_weights_only,
+            )
             token.learn_job_id(get_lineage_id(info.job_id))
             # A parent's exports are the only copies of its abandoned steps.
             paths, prefix = _list_exports(output_directory), _get_name_prefix(info)
             for path in [p for p in paths if p.name.rpartition("-")[0] == prefix][:-keep_count]:
                 _delete_atomically(path)
         except (OSError, StorageError) as error:
+            if interval_steps and isinstance(error, _NoGrantError):
+                continue  # A new connection finds a service that has taken over.
             logger.warning("export failed; the next one is in %g s: %s", interval_seconds, error)
         else:
             for path in created:
                 on_export(path, info)
+            if interval_steps:
+                request = RequestSnapshot(interval_steps, exported_step=info.step)
+                continue
         stopped.wait(start_time + interval_seconds - time.monotonic())
 
 
 def _get_name_prefix(info: ExportInfo) -> str:
     """The names of a rollback's exports sort after those of its parent."""
     fork_epoch = info.job_id.removeprefix(get_lineage_id(info.job_id)).removeprefix("-r")
-    return f"step-r{fork_epoch:0>10}" if fork_epoch else "step"
+    kind = "weights" if info.is_weights_only else "step"
+    return f"{kind}-r{fork_epoch:0>10}" if fork_epoch else kind
 
 
 def _list_exports(directory: Path) -> list[Path]:
@@ -313,9 +377,14 @@ def _replay_rank(
 
 
 def _write_from_disks(
-    job: StoppedJob, snapshot: Snapshot, output: Path, apply_update: ApplyUpdate | None
+    job: StoppedJob,
+    snapshot: Snapshot,
+    output: Path,
+    apply_update: ApplyUpdate | None,
+    *,
+    is_weights_only: bool,
 ) -> ExportInfo:
-    info = job.create_export_info(snapshot)
+    info = replace(job.create_export_info(snapshot), is_weights_only=is_weights_only)
     scope = FetchScope(threading.Event(), is_missing_fatal=True)
     with _create_atomically(output) as directory:
         for rank in range(len(snapshot.checksums)):
@@ -323,7 +392,9 @@ def _write_from_disks(
             fetcher.transfer = Transfer(TransferTag(job.epoch.job.job_id, job.epoch.number, ""), ())
             try:
                 if apply_update is None:
-                    state, manifest = _fetch_state(fetcher, snapshot, rank, scope)
+                    state, manifest = _fetch_state(
+                        fetcher, snapshot, rank, scope, is_weights_only=is_weights_only
+                    )
                 else:
                     state, manifest = _replay_rank(job, fetcher, rank, scope, apply_update)
             except MissingDataError as error:
@@ -338,6 +409,7 @@ def export_from_disks(
     apply_update: ApplyUpdate | None = None,
     *,
     allow_older: bool = False,
+    is_weights_only: bool = False,
 ) -> ExportInfo:
     """Export the step at which a cold start from `directories` would resume.
 
@@ -354,7 +426,9 @@ def export_from_disks(
         options += [(job.checkpoint, None)] if has_log and allow_older else []
         for snapshot, replay in options:
             try:
-                return _write_from_disks(job, snapshot, output, replay)
+                return _write_from_disks(
+                    job, snapshot, output, replay, is_weights_only=is_weights_only
+                )
             except MissingDataError as error:
                 reason = str(error)
     if has_log and len(options) == 1:

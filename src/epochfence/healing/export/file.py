@@ -7,6 +7,7 @@ import math
 import os
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
+from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
@@ -21,13 +22,21 @@ from epochfence.protocol.records import Record
 from epochfence.protocol.schedule import BatchPosition
 from epochfence.state import Manifest, TensorSpec
 from epochfence.state.layout import Layout
-from epochfence.state.manifest import choose_chunk_bytes, compute_digests, split_chunks
+from epochfence.state.manifest import (
+    choose_chunk_bytes,
+    compute_digest,
+    compute_digests,
+    split_chunks,
+)
 from epochfence.state.memory import Array, allocate_buffer
 from epochfence.storage import files
 
 logger = logging.getLogger(__name__)
 FORMAT_VERSION = "2"
-READABLE_VERSIONS = ("1", FORMAT_VERSION)
+WEIGHTS_FORMAT_VERSION = "3"
+"""Holds only the tensors with WEIGHTS_PREFIX, which `weights_checksum` covers."""
+WEIGHTS_PREFIX = "model."
+READABLE_VERSIONS = ("1", FORMAT_VERSION, WEIGHTS_FORMAT_VERSION)
 """Version 1 has no header checksum."""
 _CHECKSUM_PLACEHOLDER = b"0" * 32
 """The value of `header_checksum` while the header is hashed."""
@@ -64,6 +73,7 @@ class ExportInfo(Record, frozen=True):
     """The job's inputs, such as its batch size."""
     quarantined_batch_indexes: tuple[int, ...] = ()
     """A job that continues from `batch_position` tries them again."""
+    is_weights_only: bool = False
 
     @property
     def batch_position(self) -> BatchPosition:
@@ -109,6 +119,27 @@ def create_tensor_views(tensors: tuple[TensorSpec, ...], buffer: Array) -> dict[
     return views
 
 
+def locate_weights(tensors: tuple[TensorSpec, ...]) -> tuple[tuple[TensorSpec, ...], slice]:
+    """Return the weights and their bytes in the state. Name order makes them contiguous."""
+    indexes = [index for index, spec in enumerate(tensors) if spec.name.startswith(WEIGHTS_PREFIX)]
+    if not indexes:
+        raise ConfigurationError(
+            f"a weights-only export needs tensors whose names start with {WEIGHTS_PREFIX!r}, but "
+            f"the state's begin with {[spec.name for spec in tensors[:3]]}"
+        )
+    offsets = [0, *accumulate(math.prod(spec.shape) * spec.item_bytes for spec in tensors)]
+    start, end = indexes[0], indexes[-1] + 1
+    return tensors[start:end], slice(offsets[start], offsets[end])
+
+
+def _compute_weights_checksum(state: Mapping[str, Array], tensors: tuple[TensorSpec, ...]) -> str:
+    return compute_digest(_get_bytes(state[spec.name]) for spec in tensors).hex()
+
+
+def _get_bytes(array: Array) -> memoryview:
+    return np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
+
+
 def write_rank_file(
     directory: Path,
     rank: int,
@@ -119,6 +150,8 @@ def write_rank_file(
     """A dtype that safetensors lacks is stored as U8 with one more dimension."""
     if METADATA_KEY in state:
         raise ConfigurationError(f"safetensors reserves the tensor name {METADATA_KEY!r}")
+    if info.is_weights_only:
+        tensors, _ = locate_weights(tensors)
     metadata = {
         "header_checksum": _CHECKSUM_PLACEHOLDER.decode(),
         "epochfence_format": FORMAT_VERSION,
@@ -132,6 +165,9 @@ def write_rank_file(
         "inputs": msgspec.json.encode(info.inputs, order="sorted").decode(),
         "tensors": msgspec.json.encode(tensors).decode(),
     }
+    if info.is_weights_only:
+        metadata["epochfence_format"] = WEIGHTS_FORMAT_VERSION
+        metadata["weights_checksum"] = _compute_weights_checksum(state, tensors)
     header: dict[str, object] = {METADATA_KEY: metadata}
     by_alignment = sorted(tensors, key=lambda s: -s.item_bytes if s.dtype in _DTYPE_CODES else 0)
     offset = 0
@@ -152,7 +188,7 @@ def write_rank_file(
     with open(os.open(get_rank_path(directory, rank), flags, 0o600), "wb") as file:
         file.write(len(encoding).to_bytes(8, "little") + encoding)
         for spec in by_alignment:
-            file.write(np.ascontiguousarray(state[spec.name]).reshape(-1).view(np.uint8).data)
+            file.write(_get_bytes(state[spec.name]))
         file.flush()
         os.fsync(file.fileno())
 
@@ -171,7 +207,7 @@ def _decode_verified_header(encoding: bytes) -> Any:
         raise ValueError(
             f"it has format version {version}, expected {' or '.join(READABLE_VERSIONS)}"
         )
-    if version == FORMAT_VERSION or "header_checksum" in metadata:
+    if version != "1" or "header_checksum" in metadata:
         expected = metadata["header_checksum"]
         checksum = xxhash.xxh3_128_hexdigest(
             encoding.replace(expected.encode(), _CHECKSUM_PLACEHOLDER, 1)
@@ -203,6 +239,7 @@ def _decode_metadata(metadata: dict[str, str]) -> tuple[tuple[TensorSpec, ...], 
         ),
         msgspec.json.decode(metadata.get("inputs", "{}"), type=dict[str, str]),
         msgspec.json.decode(metadata.get("quarantined_batch_indexes", "[]"), type=tuple[int, ...]),
+        metadata["epochfence_format"] == WEIGHTS_FORMAT_VERSION,
     )
     return msgspec.json.decode(metadata["tensors"], type=tuple[TensorSpec, ...]), info
 
@@ -240,11 +277,16 @@ def _read_rank_file(path: Path, rank: int) -> tuple[dict[str, Array], ExportInfo
             files.read_at(descriptor, offset, [array.reshape(-1).view(np.uint8).data])
             if array is not view:
                 view[...] = array
-    chunk_bytes = choose_chunk_bytes(byte_count, is_update=False)
-    digests = compute_digests(split_chunks(buffer.data, chunk_bytes))
-    checksum = Manifest(tensors, byte_count, chunk_bytes, digests).checksum
-    if checksum != info.checksums[rank]:
-        raise ValueError(f"its checksum is {checksum}, expected {info.checksums[rank]}")
+    if info.is_weights_only:
+        checksum = _compute_weights_checksum(views, tensors)
+        expected = header[METADATA_KEY]["weights_checksum"]
+    else:
+        chunk_bytes = choose_chunk_bytes(byte_count, is_update=False)
+        digests = compute_digests(split_chunks(buffer.data, chunk_bytes))
+        checksum = Manifest(tensors, byte_count, chunk_bytes, digests).checksum
+        expected = info.checksums[rank]
+    if checksum != expected:
+        raise ValueError(f"its checksum is {checksum}, expected {expected}")
     return views, info
 
 
@@ -254,9 +296,19 @@ def read_export(path: Path | str, rank: int) -> tuple[dict[str, Array], ExportIn
         return _read_rank_file(rank_path, rank)
 
 
+def require_whole_state(path: Path | str, info: ExportInfo) -> None:
+    if info.is_weights_only:
+        raise ConfigurationError(
+            f"export {path} is weights-only, so it has no optimizer state and no tensors but "
+            f"{WEIGHTS_PREFIX}*; load the model alone, or use an export without --weights-only"
+        )
+
+
 def load_export(path: Path | str, rank: int, state: Mapping[str, Array]) -> ExportInfo:
     """Verify the file of `rank` in the export directory `path`, then copy it into `state`."""
     views, info = read_export(path, rank)
+    if not all(name.startswith(WEIGHTS_PREFIX) for name in map(str, state)):
+        require_whole_state(path, info)
     copy_tensors(path, rank, views, state)
     record_loaded_export(info, state.values())
     return info

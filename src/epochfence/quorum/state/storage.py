@@ -104,6 +104,8 @@ class Readers:
     def __init__(self) -> None:
         self.leases: dict[int, SnapshotGrant | None] = {}
         """The first grant to each export connection."""
+        self.scheduled_leases: dict[int, int] = {}
+        """The step interval of each export connection that waits for a multiple of it."""
         self.directory_version = 0
         self._export_group, self._export_expires_at = 0, -math.inf
         self._transfer_count = 0
@@ -117,7 +119,11 @@ class Readers:
     def get_exporting_group(self, now: float) -> int | None:
         return self._export_group if now < self._export_expires_at else None
 
+    def schedule_lease(self, connection: int, interval_steps: int) -> None:
+        self.scheduled_leases[connection] = interval_steps
+
     def request_lease(self, connection: int) -> None:
+        self.scheduled_leases.pop(connection, None)
         self.leases.setdefault(connection, None)
 
     def grant_lease(self, connection: int, grant: SnapshotGrant) -> None:
@@ -125,6 +131,7 @@ class Readers:
 
     def end_lease(self, connection: int) -> None:
         self.leases.pop(connection, None)
+        self.scheduled_leases.pop(connection, None)
 
     def record_new_source(self) -> None:
         self.directory_version += 1
