@@ -75,7 +75,7 @@ class FaultyJob:
         self._context.set_forkserver_preload(
             [*integrations, "transformers.models.llama.modeling_llama"]
         )
-        self._processes = ExitStack()
+        self._processes, self.group_keywords = ExitStack(), {}
 
     def _start_program(self, name, environment, faults=None, **keywords):
         arguments = (self.directory, self.framework, self.keywords | keywords, name)
@@ -97,7 +97,9 @@ class FaultyJob:
             "EPOCHFENCE_GROUP": str(group),
             "EPOCHFENCE_DATA_DIR": str(self.directory / "members"),
         }
-        return self._start_program(str(group), environment, (group, *faults))
+        return self._start_program(
+            str(group), environment, (group, *faults), **self.group_keywords.get(group, {})
+        )
 
     def _start_cluster(self, **options):
         options |= {"checkpoint_interval": 4, "retained_checkpoints": 8, "retention_interval": 4}

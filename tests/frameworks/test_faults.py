@@ -1,5 +1,6 @@
 """Through aborts, a kill, a heal, a rollback and a resume, a job equals the plain framework."""
 
+import json
 from collections import Counter
 
 import pytest
@@ -76,3 +77,11 @@ def test_killed_job_resumes_with_a_spare_and_finished_job_runs_again(tmp_path, f
         (tmp_path / "0.pt").unlink(missing_ok=True)
         job.resume_job(contributors=2)  # An epoch keeps its steps.
     assert_equal_to_reference(job)
+
+
+def test_decision_of_one_group_stops_all_and_the_latest_step_is_written(tmp_path):
+    job = FaultyJob(tmp_path, "transformers")
+    job.group_keywords[1] = {"evaluation_limit": 2}
+    job.resume_job()
+    state = json.loads((tmp_path / "output" / "trainer_state.json").read_text())
+    assert 10 <= state["global_step"] == len(job.list_saved_batches()) < 15
