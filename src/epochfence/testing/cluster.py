@@ -31,6 +31,7 @@ from epochfence.protocol.service_messages import GetStatus
 from epochfence.protocol.status import Status
 from epochfence.testing.workload import WORKLOAD_FILE_NAME, WorkloadSettings, write_workload_file
 from epochfence.transport.client import ServiceConnection
+from epochfence.transport.credentials import ENCRYPTION_VARIABLE
 from epochfence.transport.sockets import raise_file_limit
 
 WORKER_COMMAND = (sys.executable, "-m", "epochfence.testing.chaos.worker")
@@ -114,11 +115,16 @@ class Cluster:
         # A bound socket that does not listen reserves a port while its service is down.
         self._reservations = [_reserve_port() for _ in range(service_count + standby_count)]
         self.addresses = tuple(Address(*s.getsockname()) for s in self._reservations)
+        # This process connects to the nodes, so they need its encryption setting.
+        self.credential_variables = {
+            "EPOCHFENCE_TOKEN": token,
+            ENCRYPTION_VARIABLE: os.environ.get(ENCRYPTION_VARIABLE, ""),
+        }
         self._environment = {
             "EPOCHFENCE_QUORUM": ",".join(map(str, self.addresses)),
             "EPOCHFENCE_GROUP_SIZE": str(self.group_size),
             "EPOCHFENCE_HISTORY_DIR": str(self.history_directory),
-            "EPOCHFENCE_TOKEN": token,
+            **self.credential_variables,
             "OPENBLAS_NUM_THREADS": "1",
             **({} if final_step is None else {"EPOCHFENCE_FINAL_STEP": str(final_step)}),
             **(environment or {}),

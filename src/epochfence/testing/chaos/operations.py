@@ -16,7 +16,7 @@ def _start_command(testbed: Testbed, *arguments: str) -> Callable[[], bool]:
     environment = {k: v for k, v in os.environ.items() if not k.startswith("EPOCHFENCE_")}
     process = subprocess.Popen(
         [sys.executable, "-m", "epochfence", *arguments, f"--quorum={quorum}"],
-        env={**environment, "EPOCHFENCE_TOKEN": testbed.cluster.token},
+        env=environment | testbed.cluster.credential_variables,
         stdin=subprocess.DEVNULL,
         stdout=subprocess.DEVNULL,
         stderr=subprocess.PIPE,

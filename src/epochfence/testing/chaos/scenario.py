@@ -20,6 +20,7 @@ class ClusterSettings(Table, frozen=True, kw_only=True):
     groups: Count
     min_replicas: Count | None = None
     standbys: Annotated[int, msgspec.Meta(ge=0, le=7)] = 0
+    is_encrypted: bool = True
     copy_seconds: Rate | None = None
     final_step: Count | None = None
     lightweight_processes: Count | None = None

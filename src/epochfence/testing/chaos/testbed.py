@@ -1,6 +1,7 @@
 """The running cluster of one scenario, with its proxy, its agents and its latest status."""
 
 import random
+import secrets
 import sys
 import threading
 import time
@@ -103,6 +104,7 @@ class Testbed:
             service_options=msgspec.to_builtins(scenario.service),
             service_count=2 if moves_service else 1,
             standby_count=settings.standbys,
+            token=secrets.token_hex() if settings.is_encrypted else "",
         )
 
     def _create_members(self) -> list[list[Node]]:
