@@ -33,7 +33,7 @@ from epochfence.collective import Collective, Topology, Tuning
 from epochfence.collective.reduction import Segment
 from epochfence.protocol.records import Address
 from epochfence.state.encodings import Encoding
-from epochfence.transport.connection import accept_clients
+from epochfence.transport.listener import accept_clients
 from epochfence.transport.sockets import create_listener
 
 BARRIER_TIMEOUT_SECONDS = 300

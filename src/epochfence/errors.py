@@ -13,6 +13,10 @@ class ProtocolError(EpochfenceError, ConnectionError):
     """The remote side sent bytes that violate the protocol."""
 
 
+class WrongPortError(ProtocolError):
+    """The address belongs to another kind of listener than the expected one."""
+
+
 class RefusedError(EpochfenceError):
     """The remote side refused this process: wrong token, version, job, layout or identity."""
 

@@ -14,7 +14,7 @@ from epochfence.collective import Collective, Tuning
 from epochfence.collective.reduction import Array, InputProgress, Segment
 from epochfence.protocol.records import Address
 from epochfence.state.encodings import Encoding
-from epochfence.transport.connection import accept_clients
+from epochfence.transport.listener import accept_clients
 from epochfence.transport.sockets import create_listener
 
 JOB_ID = "job"

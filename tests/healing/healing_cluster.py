@@ -15,7 +15,7 @@ from epochfence.protocol.rank_messages import Heal, RankPosition
 from epochfence.protocol.records import Address, Snapshot, StepValue, Stripe
 from epochfence.state import GradientBuffer, Shard, Update, UpdateLink
 from epochfence.storage import DiskStore
-from epochfence.transport.connection import accept_clients
+from epochfence.transport.listener import accept_clients
 from epochfence.transport.sockets import create_listener
 
 JOB_ID = "job"

@@ -6,8 +6,9 @@ import pytest
 
 from epochfence.errors import ConfigurationError
 from epochfence.protocol.records import Address
-from epochfence.transport.connection import accept_clients, is_process_dead
+from epochfence.transport.connection import is_process_dead
 from epochfence.transport.handshake import Channel, load_token
+from epochfence.transport.listener import accept_clients
 from epochfence.transport.sockets import connect_async, connect_blocking, create_listener
 
 TOKEN = "the-token-of-this-test"

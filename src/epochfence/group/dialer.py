@@ -11,7 +11,7 @@ from contextlib import suppress
 from ipaddress import ip_address
 from pathlib import Path
 
-from epochfence.errors import ConfigurationError, ProgramRefusedError, RefusedError
+from epochfence.errors import ConfigurationError, ProgramRefusedError, RefusedError, WrongPortError
 from epochfence.protocol.records import Address
 from epochfence.protocol.service_messages import FromService, Hello, Refusal
 from epochfence.transport.connection import request_answer
@@ -96,6 +96,10 @@ def create_connect_error(connect_timeout: float, failure: str) -> ConnectionErro
     )
 
 
+def create_wrong_port_error(failure: str) -> ConfigurationError:
+    return ConfigurationError(f"--quorum or EPOCHFENCE_QUORUM names {failure}")
+
+
 class RefusalPolicy:
     """Decides which refusals end the process.
 
@@ -104,11 +108,15 @@ class RefusalPolicy:
     """
 
     def __init__(
-        self, fail: Callable[[BaseException], None], connect_timeout: float = math.inf
+        self,
+        fail: Callable[[BaseException], None],
+        connect_timeout: float = math.inf,
+        quorum: Sequence[Address] = (),
     ) -> None:
         self._fail, self._connect_timeout = fail, connect_timeout
         self._connect_deadline = time.monotonic() + connect_timeout
         self._was_accepted = False
+        self._quorum, self._wrong_addresses = set(quorum), set[Address]()
         self._first_refused_at = self._last_refused_at = -DUPLICATE_TIMEOUT_SECONDS
 
     def record_acceptance(self) -> None:
@@ -120,6 +128,11 @@ class RefusalPolicy:
     def handle_unreachable_service(self, failure: str) -> None:
         if time.monotonic() > self._connect_deadline:
             self._fail(create_connect_error(self._connect_timeout, failure))
+
+    def handle_wrong_port(self, address: Address, failure: str) -> None:
+        self._wrong_addresses.add(address)
+        if not self._was_accepted and self._wrong_addresses >= self._quorum:
+            self._fail(create_wrong_port_error(failure))
 
     def handle_refusal(self, refusal: Refusal) -> None:
         is_fatal = refusal.is_fatal or not self._was_accepted
@@ -145,6 +158,8 @@ class Dialer:
             connected = await connect_async(address, Channel.SERVICE, self._token)
         except OSError as error:
             self.failure = f"{address}: {str(error) or 'timed out'}"
+            if isinstance(error, WrongPortError):
+                self._refusals.handle_wrong_port(address, self.failure)
             self._refusals.handle_unreachable_service(self.failure)
         except RefusedError as error:
             self.failure = f"{address}: {error}"

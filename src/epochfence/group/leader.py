@@ -38,10 +38,9 @@ from epochfence.protocol.service_messages import (
 from epochfence.transport.connection import Connection
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.packing import unpack_proposal
-from epochfence.transport.sockets import extend_user_timeout
+from epochfence.transport.sockets import EXTENDED_USER_TIMEOUT_MS, extend_user_timeout
 
 WELCOME_TIMEOUT_SECONDS = 10.0
-JOIN_TIMEOUT_SECONDS = 10.0
 PROBE_SECONDS = 1.0
 STORAGE_RETRY_SECONDS = 1.0
 _get_ranks, _get_command = attrgetter("ranks"), attrgetter("command")
@@ -158,7 +157,6 @@ class Leader:
 
         def handle_message(message: RankReply) -> None:
             nonlocal rank
-            timer.cancel()
             if isinstance(message, KeepAlive):
                 self.handle_reply(message.rank, message)
             elif isinstance(message, ProcessExited):
@@ -166,6 +164,7 @@ class Leader:
                 connection.close()
             elif isinstance(message, Join) and self._admit_rank(message, connection):
                 rank = message.rank
+                connection.frame_timeout = EXTENDED_USER_TIMEOUT_MS / 1000
                 connection.on_message = partial(self.handle_reply, rank)
             else:
                 connection.close()
@@ -177,8 +176,7 @@ class Leader:
                 self._execute_effects()
 
         connection: Connection[RankReply] = Connection(RankReply, handle_message, handle_close)
-        timer = asyncio.get_running_loop().call_later(JOIN_TIMEOUT_SECONDS, connection.close)
-        await connection.attach_socket(extend_user_timeout(client))
+        await connection.attach_client(extend_user_timeout(client))
 
     def _close_exited_rank(self, exited: ProcessExited) -> None:
         identities = {(join.rank, join.process_id) for join in self._machine.ranks.get_joins()}

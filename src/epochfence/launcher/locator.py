@@ -4,11 +4,14 @@ import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
 
-from epochfence.errors import RefusedError
+from epochfence.errors import RefusedError, WrongPortError
+from epochfence.group.dialer import create_wrong_port_error
 from epochfence.protocol.discovery import GetServiceInfo, ServiceAddresses, ServiceInfo
 from epochfence.protocol.records import Address
-from epochfence.transport.client import fetch_service_info
+from epochfence.transport.client import INFO_TIMEOUT_SECONDS, fetch_service_info
 from epochfence.transport.credentials import Token
+from epochfence.transport.handshake import Channel
+from epochfence.transport.sockets import connect_async
 
 STRAGGLER_SECONDS = 0.3
 """After one answer, a lost machine delays the choice by at most this long."""
@@ -25,6 +28,20 @@ class ServiceLocator:
         queries = (fetch_service_info(each, self._token, GetServiceInfo()) for each in addresses)
         answers = await asyncio.gather(*queries, return_exceptions=True)
         return any(isinstance(info, ServiceInfo) and not info.is_active for info in answers)
+
+    async def check_ports(self) -> None:
+        """Raise ConfigurationError if every address belongs to another kind of listener."""
+        failures = []
+        for address in self.known.get_addresses():
+            try:
+                async with asyncio.timeout(INFO_TIMEOUT_SECONDS):
+                    (await connect_async(address, Channel.SERVICE, self._token)).close()
+                return
+            except WrongPortError as error:
+                failures.append(f"{address}: {error}")
+            except (OSError, RefusedError):
+                return
+        raise create_wrong_port_error("; ".join(failures))
 
     async def locate_service(self) -> None:
         """Update `address`. It stays if no service answers."""

@@ -86,7 +86,7 @@ class RendezvousServer:
         connection: Connection[LauncherState] = Connection(
             LauncherState, handle_state, handle_close
         )
-        await connection.attach_socket(enable_keepalive(client))
+        await connection.attach_client(enable_keepalive(client))
 
     def _handle_state(self, connection: Connection[LauncherState], state: LauncherState) -> None:
         peers = self._groups.setdefault(state.group, {})

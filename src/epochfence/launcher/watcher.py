@@ -8,7 +8,7 @@ import time
 from collections.abc import Iterable, Sequence
 from contextlib import closing, suppress
 
-from epochfence.errors import RefusedError
+from epochfence.errors import RefusedError, WrongPortError
 from epochfence.launcher.locator import ServiceLocator
 from epochfence.protocol.records import Address, get_lineage_id, parse_address
 from epochfence.protocol.service_messages import FromService, ToService
@@ -76,11 +76,13 @@ class StatusWatcher:
     async def send_command(self, command: ToService, timeout: float) -> FromService | None:
         """Return the answer of the service that was last located. Raises RefusedError."""
         if address := self.locator.address:
-            with suppress(OSError):
+            try:
                 async with asyncio.timeout(timeout):
                     connected = await connect_async(address, Channel.SERVICE, self.credentials)
-                    if answer := await request_answer(connected, command):
-                        return answer
+                    return await request_answer(connected, command)
+            except OSError as error:
+                if isinstance(error, WrongPortError) and self.status is None:
+                    await self.locator.check_ports()
         return None
 
     async def refresh_status(self) -> None:

@@ -42,14 +42,15 @@ from epochfence.quorum.service import ServiceMachine, StandbySettings
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.quorum.subscriptions import CHECK_SECONDS, Subscriptions
 from epochfence.transport.client import fetch_service_info
-from epochfence.transport.connection import Connection, accept_clients, is_process_dead
+from epochfence.transport.connection import Connection, is_process_dead
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import Channel, ClientRefusedError
+from epochfence.transport.listener import accept_clients
 from epochfence.transport.packing import pack_proposal
+from epochfence.transport.peer_log import PeerLog
 from epochfence.transport.sockets import raise_file_limit
 
 logger = logging.getLogger(__name__)
-FIRST_MESSAGE_TIMEOUT_SECONDS = 10.0
 TIMER_RESOLUTION_SECONDS = 0.001
 _QUERY_TYPES = frozenset({Subscribe, GetStatus, GetIncidents})
 
@@ -95,7 +96,7 @@ class QuorumServer:
         self._subscriptions = Subscriptions()
         self._relay = Relay(self._token)
         self._connection_ids = itertools.count()
-        self._idle_timers: dict[int, asyncio.TimerHandle] = {}
+        self._refusal_log = PeerLog(logger)
         self._probes: set[asyncio.Task[None]] = set()
         self._queries: dict[Address, asyncio.Task[None]] = {}
         self._timer: asyncio.Handle | None = None
@@ -120,10 +121,22 @@ class QuorumServer:
         return self._incidents.extend_status(status)
 
     def _record_rejection(self, host: str, error: Exception) -> None:
+        if isinstance(error, RefusedError):
+            group = error.group if isinstance(error, ClientRefusedError) else None
+            self.report_refusal(host, str(error), group)
+        else:
+            self._machine.count_refusal()
+
+    def report_refusal(self, host: str, reason: str, group: int | None = None) -> None:
+        """Add a refusal from outside the state machine to the log and the status."""
         self._machine.count_refusal()
-        if isinstance(error, ClientRefusedError):
-            event = IncidentEvent("refusal", str(error), error.group, host=host, delays_step=False)
-            self._incidents.record_event(event)
+        self._record_event(IncidentEvent("refusal", reason, group, host=host, delays_step=False))
+
+    def _record_event(self, event: IncidentEvent) -> None:
+        if event.kind == "refusal":
+            fields = self._create_log_fields(event.cause, event.group)
+            self._refusal_log.log_refusal(str(event.host), event.cause, **fields)
+        self._incidents.record_event(event)
 
     async def serve_forever(self) -> None:
         """Raises StorageError."""
@@ -178,8 +191,6 @@ class QuorumServer:
         connection_id = next(self._connection_ids)
 
         def handle_message(message: ToService) -> None:
-            if self._idle_timers and (timer := self._idle_timers.pop(connection_id, None)):
-                timer.cancel()
             if type(message) in _QUERY_TYPES:
                 connection.send_message(self._answer_query(connection_id, message))
                 return
@@ -193,17 +204,13 @@ class QuorumServer:
 
         def handle_close() -> None:
             del self._connections[connection_id]
-            self._idle_timers.pop(connection_id, None)
             self._subscriptions.remove_subscription(connection_id)
             self._machine.handle_disconnect(connection_id, time.monotonic())
             self._execute_effects()
 
         connection: Connection[ToService] = Connection(ToService, handle_message, handle_close)
         self._connections[connection_id] = connection
-        self._idle_timers[connection_id] = self._loop.call_later(
-            FIRST_MESSAGE_TIMEOUT_SECONDS, connection.close
-        )
-        await connection.attach_socket(client)
+        await connection.attach_client(client)
 
     def _notify_launchers(self) -> None:
         if self._failure.done():
@@ -272,7 +279,7 @@ class QuorumServer:
         for connection in coalescing:
             connection.flush_frames()
         for event in events:
-            self._incidents.record_event(event)
+            self._record_event(event)
         self._incidents.follow_effects()
 
     def _iter_connections(self, connection_ids: Iterable[int]) -> Iterator[Connection[ToService]]:
@@ -284,13 +291,16 @@ class QuorumServer:
         packed = pack_proposal(message) if type(message) is Propose else message
         Connection.broadcast_messages(self._iter_connections(connection_ids), [packed])
 
-    def _log_notice(self, notice: Notice) -> None:
+    def _create_log_fields(self, cause: str, group: int | None) -> dict[str, object]:
         state = self._machine.state
         epoch, step = (state.epoch_number, state.saved_step) if state else (0, NO_STEP)
-        fields = {"epoch": epoch, "step": step, "cause": notice.text}
+        return {"epoch": epoch, "step": step, "cause": cause, "group": group}
+
+    def _log_notice(self, notice: Notice) -> None:
+        fields = self._create_log_fields(notice.text, notice.group)
         prefix = "" if notice.group is None else f"group {notice.group}: "
         level = logging.WARNING if notice.is_warning else logging.INFO
-        logger.log(level, "%s%s", prefix, notice.text, extra={**fields, "group": notice.group})
+        logger.log(level, "%s%s", prefix, notice.text, extra=fields)
 
     async def _query_peer(self, query: QueryPeer) -> None:
         info = None

@@ -28,7 +28,6 @@ def refuse_connection(state: JobState, connection: int, hello: Hello, refusal: R
     identity = (hello.group, hello.rank, hello.address.host)
     state.add_effect(IncidentEvent("refusal", refusal.reason, *identity, delays_step=False))
     state.count_events(Counter.REFUSED_CONNECTIONS)
-    state.add_notice(f"refused a connection: {refusal.reason}")
     state.send_reply(connection, refusal)
 
 

@@ -36,9 +36,10 @@ from epochfence.protocol.service_messages import (
     Stop,
 )
 from epochfence.storage.group_directories import find_stored_sibling
-from epochfence.transport.connection import Connection, accept_clients
+from epochfence.transport.connection import Connection
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import Channel
+from epochfence.transport.listener import accept_clients
 from epochfence.transport.sockets import connect_async, create_listener, extend_user_timeout
 
 logger = logging.getLogger(__name__)
@@ -92,7 +93,7 @@ class MemberClient:
         # A launcher knows whether its job has finished, and a new member has no job.
         is_bounded = settings.launcher_id is None and executor.describe_rank().job_id is not None
         self._refusals = RefusalPolicy(
-            executor.fail, settings.connect_timeout if is_bounded else math.inf
+            executor.fail, settings.connect_timeout if is_bounded else math.inf, settings.quorum
         )
         self._stale_counts: dict[str, int] = {}
         self._requests: dict[Leave | Stop, float] = {}
@@ -137,7 +138,9 @@ class MemberClient:
         self._heartbeat_timer: asyncio.Handle = self._loop.call_soon(self._send_heartbeat)
         own = self._executor.credentials
         # Only the service compares run ids. Peers have passed that check.
-        accepted = Credentials(own.token, None, lambda: own.job_id or own.find_job_id())
+        accepted = Credentials(
+            own.token, None, lambda: own.job_id or own.find_job_id(), is_member_port=True
+        )
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(accept_clients(self._listener, accepted, self._accept_client))

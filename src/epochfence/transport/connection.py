@@ -1,31 +1,35 @@
-"""Control connections and listeners on an asyncio event loop."""
+"""Control connections on an asyncio event loop."""
 
 import asyncio
 import itertools
 import logging
 import socket
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any, Generic, cast
 
-from epochfence.errors import ProtocolError, RefusedError
+from epochfence.errors import ProtocolError
 from epochfence.protocol.records import Address
 from epochfence.protocol.service_messages import FromService, ToService
-from epochfence.transport.credentials import Token
 from epochfence.transport.encryption import (
     FrameDecryptor,
     FrameEncryptor,
-    SecureSocket,
     get_decryptor,
     get_encryptor,
 )
 from epochfence.transport.framing import FrameParser, MessageT, create_frame, encode_payload
-from epochfence.transport.sockets import authenticate_client, find_routes_async, register_socket
+from epochfence.transport.peer_log import PeerLog
+from epochfence.transport.sockets import (
+    TCP_USER_TIMEOUT_MS,
+    find_routes_async,
+)
 
-logger = logging.getLogger(__name__)
+_peer_log = PeerLog(logging.getLogger(__name__))
 MAX_WRITE_BUFFER_BYTES = 64 << 20
 MAX_COALESCED_BYTES = 16 << 10
-ACCEPT_RETRY_SECONDS = 0.1
-MAX_ACCEPT_BATCH = 256
+FIRST_MESSAGE_TIMEOUT_SECONDS = 10.0
+FRAME_TIMEOUT_SECONDS = TCP_USER_TIMEOUT_MS / 1000
+"""Without any byte. On a link that delivers none for this long, the sender's TCP times out too."""
+PROGRESS_CHECK_SECONDS = 2.0
 PROBE_TIMEOUT_SECONDS = 1.0
 
 
@@ -39,12 +43,15 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
         "_coalesced",
         "_decryptor",
         "_encryptor",
+        "_has_message",
         "_on_close",
         "_on_read_end",
         "_parser",
         "_sequence",
+        "_silent_seconds",
         "_socket",
         "_transport",
+        "frame_timeout",
         "on_message",
     )
 
@@ -66,6 +73,15 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
         self._socket: socket.socket | None = None
         self._encryptor: FrameEncryptor | None = None
         self._decryptor: FrameDecryptor | None = None
+        self.frame_timeout: float | None = None
+        self._has_message = False
+        self._silent_seconds: float | None = None
+        """None unless a progress check is scheduled."""
+
+    async def attach_client(self, accepted: socket.socket) -> None:
+        """Like `attach_socket`, with timeouts for the first message and for incomplete frames."""
+        self.frame_timeout = FRAME_TIMEOUT_SECONDS
+        await self.attach_socket(accepted)
 
     async def attach_socket(self, authenticated: socket.socket) -> None:
         # The reference keeps the socket registered for closing in forked children.
@@ -80,9 +96,43 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
     def is_open(self) -> bool:
         return self._transport is not None
 
+    @property
+    def peer_host(self) -> str:
+        address = self._transport and self._transport.get_extra_info("peername")
+        return str(address[0]) if address else "an unknown host"
+
+    def _has_incomplete_frame(self) -> bool:
+        return self._parser.has_incomplete_frame or (
+            self._decryptor is not None and self._decryptor.has_incomplete_frame
+        )
+
+    def _record_progress(self) -> None:
+        if self._silent_seconds is None:
+            asyncio.get_running_loop().call_later(PROGRESS_CHECK_SECONDS, self._check_progress)
+        self._silent_seconds = 0.0
+
+    def _check_progress(self) -> None:
+        silent_seconds, self._silent_seconds = self._silent_seconds, None
+        if self._transport is None or (self._has_message and not self._has_incomplete_frame()):
+            return
+        timeout = self.frame_timeout if self._has_message else FIRST_MESSAGE_TIMEOUT_SECONDS
+        assert silent_seconds is not None and timeout is not None
+        if silent_seconds >= timeout:
+            self._log_closure(f"no byte of an expected frame arrived for {timeout:g} s")
+            self._transport.abort()
+        else:  # Counting checks, unlike reading a clock, excludes a pause of this process.
+            self._record_progress()
+            self._silent_seconds = silent_seconds + PROGRESS_CHECK_SECONDS
+
+    def _log_closure(self, reason: str) -> None:
+        host = self.peer_host
+        _peer_log.log_warning(host, f"closing a control connection with {host}: {reason}")
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._transport.set_write_buffer_limits(MAX_WRITE_BUFFER_BYTES)
+        if self.frame_timeout:
+            self._record_progress()
 
     def data_received(self, data: bytes) -> None:
         self._coalesced = b""
@@ -92,9 +142,12 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
             for message in self._parser.parse_messages(data):
                 if self._transport is None:
                     return
+                self._has_message = True
                 self.on_message(message)
+            if self.frame_timeout and self._has_incomplete_frame():
+                self._record_progress()
         except ProtocolError as error:
-            logger.warning("closing a control connection: %s", error)
+            self._log_closure(str(error))
             self.close()
         finally:
             self.flush_frames()
@@ -174,43 +227,6 @@ async def request_answer(
             return await answers.get()
     finally:
         connection.close()
-
-
-async def accept_clients(
-    listener: socket.socket,
-    token: Token,
-    on_client: Callable[[socket.socket, int], Awaitable[None]],
-    on_rejection: Callable[[str, Exception], None] = lambda host, error: None,
-) -> None:
-    """Pass each authenticated socket and its channel to `on_client`, until cancelled."""
-
-    async def admit_client(accepted: socket.socket, address: tuple[str, int]) -> None:
-        client = SecureSocket(family, socket.SOCK_STREAM, 0, accepted.detach())
-        try:
-            client.setblocking(False)
-            register_socket(client)
-            await on_client(client, await authenticate_client(client, token))
-        except (OSError, RefusedError) as error:
-            logger.debug("rejected a connection: %r", error)
-            client.close()
-            on_rejection(address[0], error)
-        except asyncio.CancelledError:
-            client.close()
-            raise
-
-    loop, family = asyncio.get_running_loop(), listener.family
-    async with asyncio.TaskGroup() as tasks:
-        while True:
-            try:
-                tasks.create_task(admit_client(*await loop.sock_accept(listener)))
-                # sock_accept alone takes one connection per iteration, too few after a restart.
-                for _ in range(MAX_ACCEPT_BATCH):
-                    tasks.create_task(admit_client(*listener.accept()))
-            except BlockingIOError:
-                continue
-            except OSError as error:
-                logger.warning("cannot accept a connection: %s", error)
-                await asyncio.sleep(ACCEPT_RETRY_SECONDS)
 
 
 async def _is_route_closed(route: Address) -> bool:

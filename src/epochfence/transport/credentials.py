@@ -32,6 +32,8 @@ class Credentials:
     """A member's group, by which the service reports a refused handshake."""
     is_encrypted: bool = field(default_factory=read_encryption_setting)
     """Both sides must agree. It has no effect without a token."""
+    is_member_port: bool = False
+    """The listener tells clients of the quorum service that they have a wrong address."""
 
     def learn_job_id(self, job_id: str | None) -> None:
         self.job_id = self.job_id or job_id

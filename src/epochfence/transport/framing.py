@@ -51,6 +51,10 @@ class FrameParser(Generic[MessageT]):
         self._required_bytes = 0
         self._sequence = 0
 
+    @property
+    def has_incomplete_frame(self) -> bool:
+        return self._buffer is not None
+
     def parse_messages(self, data: bytes) -> Iterator[MessageT]:
         """Yield the messages that `data` completes. Raises ProtocolError on an invalid frame.
 

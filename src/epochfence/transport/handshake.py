@@ -3,7 +3,8 @@
 The server sends a challenge, the client a response and the server a verdict. The last two carry
 the messages of Noise NNpsk0, whose key comes from the token and whose prologue is the cleartext.
 All three have a fixed size, so an unauthenticated peer cannot cause an allocation. CRCs tell a
-flipped bit from a wrong token or version, since only the former is worth a retry.
+flipped bit from a wrong token or version, since only the former is worth a retry. The client
+sends the response's preamble at once, so that an HTTP server answers it instead of waiting.
 """
 
 import hashlib
@@ -17,7 +18,13 @@ from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 from zlib import crc32
 
-from epochfence.errors import ConfigurationError, ForeignJobError, ProtocolError, RefusedError
+from epochfence.errors import (
+    ConfigurationError,
+    ForeignJobError,
+    ProtocolError,
+    RefusedError,
+    WrongPortError,
+)
 from epochfence.transport.credentials import (
     ENCRYPTION_VARIABLE,
     LABEL,
@@ -37,13 +44,14 @@ if TYPE_CHECKING:
 MAGIC = b"EPOCHFNC"
 PROTOCOL_VERSION = 4
 HANDSHAKE_TIMEOUT_SECONDS = 5.0
+PREAMBLE = struct.Struct("<8sH")
 CHALLENGE = struct.Struct("<8sH16s")
 _NOISE_BYTES = 32 + LABEL.size + 16
 _REQUEST = struct.Struct("<8sHB?q")
 """Magic, version, channel, whether frames are encrypted, and the client's group."""
 RESPONSE = struct.Struct(f"<{_REQUEST.size}s{_NOISE_BYTES}sI")
 VERDICT = struct.Struct(f"<B{_NOISE_BYTES}s")
-_ACCEPTED, _WRONG_TOKEN, _OTHER_ENCRYPTION = 0xA5, 0x5A, 0x3C
+_ACCEPTED, _WRONG_TOKEN, _OTHER_ENCRYPTION, _MEMBER_PORT = 0xA5, 0x5A, 0x3C, 0xC3
 MIN_TOKEN_LENGTH = 20
 """One recorded handshake allows unlimited guesses."""
 
@@ -92,7 +100,11 @@ def _create_state(credentials: Credentials, prologue: bytes) -> "HandshakeState 
     return HandshakeState(key, prologue)
 
 
-def _check_preamble(magic: bytes, version: int) -> None:
+def create_preamble() -> bytes:
+    return PREAMBLE.pack(MAGIC, PROTOCOL_VERSION)
+
+
+def check_preamble(magic: bytes, version: int) -> None:
     if magic != MAGIC:
         raise ProtocolError("the remote side does not use the epochfence protocol")
     if version != PROTOCOL_VERSION:
@@ -114,9 +126,14 @@ class ClientHandshake:
 
     def __init__(self, token: Token, challenge: bytes, channel: Channel) -> None:
         magic, version, nonce = CHALLENGE.unpack(challenge)
+        if magic.startswith(b"HTTP/"):
+            raise WrongPortError(
+                "this is an HTTP port, such as the dashboard's (--http), not the quorum service's "
+                "(--listen)"
+            )
         if version != PROTOCOL_VERSION and nonce == _append_version_crc(nonce[:12]):
             raise ProtocolError("the version in the handshake's challenge is corrupt")
-        _check_preamble(magic, version)
+        check_preamble(magic, version)
         credentials = self._credentials = get_credentials(token)
         request = _REQUEST.pack(
             MAGIC, PROTOCOL_VERSION, channel, credentials.is_encrypted, credentials.group
@@ -130,6 +147,8 @@ class ClientHandshake:
 
     def check_verdict(self, verdict: bytes) -> "Ciphers | None":
         code, message = VERDICT.unpack(verdict)
+        if code == _MEMBER_PORT:
+            raise WrongPortError("this is a member's port, not the quorum service's (--listen)")
         if code == _WRONG_TOKEN:
             problem = "rejected the token" if self._credentials.token else "requires a token"
             raise RefusedError(
@@ -164,7 +183,7 @@ def answer_response(token: Token, challenge: bytes, response: bytes) -> Handshak
     """Raises OSError or RefusedError if `response` deserves no verdict."""
     request, message, crc = RESPONSE.unpack(response)
     magic, version, channel, is_encrypted, group = _REQUEST.unpack(request)
-    _check_preamble(magic, version)
+    check_preamble(magic, version)
     if crc != crc32(challenge + request + message):
         raise ProtocolError("the handshake has an incorrect CRC-32")
 
@@ -173,6 +192,8 @@ def answer_response(token: Token, challenge: bytes, response: bytes) -> Handshak
         return HandshakeResult(VERDICT.pack(code, answer), channel, error)
 
     credentials = get_credentials(token)
+    if credentials.is_member_port and channel in (Channel.SERVICE, Channel.RENDEZVOUS):
+        return refuse_client("the client expects the quorum service on this port", _MEMBER_PORT)
     state = _create_state(credentials, challenge + request)
     try:
         label = state.read_message(message)

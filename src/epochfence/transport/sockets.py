@@ -177,9 +177,11 @@ async def _authenticate_server(
     channel: Channel,
     token: Token,
 ) -> None:
-    challenge = await exchange_bytes(connection, b"", handshake.CHALLENGE.size)
+    preamble = handshake.create_preamble()
+    challenge = await exchange_bytes(connection, preamble, handshake.CHALLENGE.size)
     client = handshake.ClientHandshake(token, challenge, channel)
-    verdict = await exchange_bytes(connection, client.response, handshake.VERDICT.size)
+    remainder = client.response.removeprefix(preamble)
+    verdict = await exchange_bytes(connection, remainder, handshake.VERDICT.size)
     connection.set_ciphers(client.check_verdict(verdict))
 
 
@@ -250,10 +252,15 @@ async def authenticate_client(connection: SecureSocket, token: Token) -> int:
     """Return the channel that an accepted client requests. Raises OSError or RefusedError."""
     loop = asyncio.get_running_loop()
     challenge = handshake.create_challenge()
-    async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
-        response = await _exchange_async(connection, challenge, handshake.RESPONSE.size)
-        result = handshake.answer_response(token, challenge, response)
-        await loop.sock_sendall(connection, result.verdict)
+    await loop.sock_sendall(connection, challenge)
+    response = b""
+    with suppress(BlockingIOError):  # The preamble has mostly arrived, which saves an iteration.
+        response = connection.recv(handshake.PREAMBLE.size)
+    response += await _exchange_async(connection, b"", handshake.PREAMBLE.size - len(response))
+    handshake.check_preamble(*handshake.PREAMBLE.unpack(response))
+    response += await _exchange_async(connection, b"", handshake.RESPONSE.size - len(response))
+    result = handshake.answer_response(token, challenge, response)
+    await loop.sock_sendall(connection, result.verdict)
     if result.refusal:
         raise result.refusal
     connection.set_ciphers(result.ciphers)

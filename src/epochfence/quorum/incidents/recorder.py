@@ -53,9 +53,9 @@ class IncidentRecorder:
         return time.monotonic() + self._clock_offset
 
     def record_event(self, event: IncidentEvent) -> None:
-        if (state := self._get_state()) and (
-            event.kind != "refusal" or self._refusals.record_refusal(state, event, self._get_time())
-        ):
+        state, now = self._get_state(), self._get_time()
+        is_new = event.kind != "refusal" or self._refusals.record_refusal(state, event, now)
+        if state and is_new:
             self._tracker.record_event(state, event)
             self._changed.set()
 
@@ -117,7 +117,7 @@ class IncidentRecorder:
     def _observe_state(self) -> None:
         if state := self._get_state():
             self._tracker.update_roster(state)
-            self._refusals.remove_obsolete(state, self._get_time())
+        self._refusals.remove_obsolete(state, self._get_time())
         self._tracker.observe_state(state)
         self._history.evict_oldest()
 

@@ -17,6 +17,11 @@ LISTED_SECONDS = 600.0
 MAX_REASON_LENGTH = 1000
 
 
+def _is_absent(state: JobState | None, group: int) -> bool:
+    groups = state.groups if state else ()
+    return 0 <= group < len(groups) and not groups[group].has_reported
+
+
 class RefusalTable:
     def __init__(self) -> None:
         self._by_group: dict[int, RefusalStatus] = {}
@@ -24,12 +29,11 @@ class RefusalTable:
         self._others: dict[tuple[int | None, str | None], RefusalStatus] = {}
         self._recorded_at: dict[tuple[int | None, str | None, str], float] = {}
 
-    def record_refusal(self, state: JobState, event: IncidentEvent, now: float) -> bool:
-        """Return whether the refusal is a new incident."""
+    def record_refusal(self, state: JobState | None, event: IncidentEvent, now: float) -> bool:
+        """Return whether the refusal is a new incident. `state` is None on a standby."""
         group, host, reason = event.group, event.host, event.cause[:MAX_REASON_LENGTH]
         refusal = RefusalStatus(datetime.fromtimestamp(now, UTC), group, host, reason)
-        is_known = group is not None and 0 <= group < len(state.groups)
-        if group is not None and is_known and not state.groups[group].has_reported:
+        if group is not None and _is_absent(state, group):
             self._by_group[group] = refusal
         else:
             self._others.pop((group, host), None)
@@ -42,11 +46,9 @@ class RefusalTable:
         self._recorded_at = recorded | {(group, host, reason): now}
         return True
 
-    def remove_obsolete(self, state: JobState, now: float) -> None:
+    def remove_obsolete(self, state: JobState | None, now: float) -> None:
         self._by_group = {
-            group: refusal
-            for group, refusal in self._by_group.items()
-            if group < len(state.groups) and not state.groups[group].has_reported
+            group: refusal for group, refusal in self._by_group.items() if _is_absent(state, group)
         }
         self._others = {
             key: refusal

@@ -1,0 +1,160 @@
+"""Accepts connections, and bounds those that have not proved the job's token."""
+
+import asyncio
+import logging
+import resource
+import socket
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
+from contextlib import contextmanager
+from typing import NamedTuple
+
+from epochfence.errors import RefusedError
+from epochfence.transport.credentials import Token
+from epochfence.transport.encryption import SecureSocket
+from epochfence.transport.handshake import HANDSHAKE_TIMEOUT_SECONDS
+from epochfence.transport.peer_log import PeerLog
+from epochfence.transport.sockets import authenticate_client, register_socket
+from epochfence.transport.tcp_progress import read_tcp_progress
+
+logger = logging.getLogger(__name__)
+ACCEPT_RETRY_SECONDS = 0.1
+MAX_ACCEPT_BATCH = 256
+MAX_HANDSHAKE_COUNT = 8192
+HANDSHAKE_FILE_FRACTION = 1 / 4
+EVICTED_FRACTION = 1 / 2
+MIN_EVICTION_AGE_SECONDS = 0.1
+"""Plus two round trips, so that a burst of valid clients waits in the backlog instead."""
+MAX_ROUND_TRIP_SECONDS = 0.5
+CAPACITY_POLL_SECONDS = 0.01
+_overload_log, _refusal_log = PeerLog(logger), PeerLog(logger)
+
+
+class _Entry(NamedTuple):
+    client: socket.socket
+    host: str
+    started_at: float
+
+    def is_evictable(self, now: float) -> bool:
+        if (excess_seconds := now - self.started_at - MIN_EVICTION_AGE_SECONDS) < 0:
+            return False
+        progress = read_tcp_progress(self.client)
+        round_trip_seconds = progress.min_round_trip_us / 1e6 if progress else 0.0
+        return excess_seconds >= 2 * min(round_trip_seconds, MAX_ROUND_TRIP_SECONDS)
+
+
+class ConnectionLimiter:
+    """Allows `max_count` connections, but at most `file_fraction` of the limit on open files.
+
+    At the limit, it expires the timeouts of the oldest connections of the hosts that have the most.
+    """
+
+    def __init__(self, max_count: int, file_fraction: float) -> None:
+        file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        if file_limit != resource.RLIM_INFINITY:
+            max_count = min(max_count, int(file_limit * file_fraction))
+        self._max_count = max(2, max_count)
+        self._entries: dict[asyncio.Timeout, _Entry] = {}
+        """Oldest first."""
+
+    @contextmanager
+    def track_connection(
+        self, client: socket.socket, host: str, timeout: asyncio.Timeout
+    ) -> Iterator[None]:
+        self._entries[timeout] = _Entry(client, host, time.monotonic())
+        try:
+            yield
+        finally:
+            del self._entries[timeout]
+
+    def renew_connection(self, timeout: asyncio.Timeout, seconds: float) -> None:
+        """Treat a tracked connection as the newest, and let it expire after `seconds`."""
+        if not timeout.expired():
+            self._entries[timeout] = self._entries.pop(timeout)._replace(
+                started_at=time.monotonic()
+            )
+            timeout.reschedule(asyncio.get_running_loop().time() + seconds)
+
+    def _evict_connections(self) -> None:
+        host_counts = Counter(entry.host for entry in self._entries.values())
+        newer_counts = {}
+        for timeout, entry in self._entries.items():
+            host_counts[entry.host] -= 1
+            newer_counts[timeout] = host_counts[entry.host]
+        candidates = sorted(newer_counts, key=newer_counts.__getitem__, reverse=True)
+        now = time.monotonic()
+        for timeout in candidates[: int(self._max_count * EVICTED_FRACTION)]:
+            if (entry := self._entries[timeout]).is_evictable(now) and not timeout.expired():
+                timeout.reschedule(0)
+                _overload_log.log_warning(
+                    entry.host,
+                    f"closing idle connections from {entry.host}: a port has reached its limit of "
+                    f"{self._max_count} connections without the job's token",
+                )
+
+    async def _wait_for_capacity(self) -> int:
+        await asyncio.sleep(0)  # The tasks of the previous batch track their connections.
+        while len(self._entries) >= self._max_count:
+            self._evict_connections()
+            await asyncio.sleep(CAPACITY_POLL_SECONDS)
+        return self._max_count - len(self._entries)
+
+    async def accept_connections(
+        self,
+        listener: socket.socket,
+        serve_client: Callable[[socket.socket, str], Coroutine[None, None, None]],
+    ) -> None:
+        """Run until cancelled. `serve_client` calls `track_connection` before it first suspends."""
+
+        def start_task(client: socket.socket, address: tuple[str, int]) -> None:
+            tasks.create_task(serve_client(client, address[0].removeprefix("::ffff:")))
+
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                free_count = await self._wait_for_capacity()
+                try:
+                    start_task(*await asyncio.get_running_loop().sock_accept(listener))
+                    # sock_accept alone takes one connection per iteration, too few after a restart.
+                    for _ in range(min(free_count - 1, MAX_ACCEPT_BATCH)):
+                        start_task(*listener.accept())
+                except BlockingIOError:
+                    continue
+                except OSError as error:
+                    _overload_log.log_warning("", f"cannot accept a connection: {error}")
+                    await asyncio.sleep(ACCEPT_RETRY_SECONDS)
+
+
+def log_rejection(host: str, error: Exception) -> None:
+    if isinstance(error, RefusedError):
+        _refusal_log.log_refusal(host, str(error))
+
+
+async def accept_clients(
+    listener: socket.socket,
+    token: Token,
+    on_client: Callable[[socket.socket, int], Awaitable[None]],
+    on_rejection: Callable[[str, Exception], None] = log_rejection,
+) -> None:
+    """Pass each authenticated socket and its channel to `on_client`, until cancelled."""
+
+    async def admit_client(accepted: socket.socket, host: str) -> None:
+        client = SecureSocket(family, socket.SOCK_STREAM, 0, accepted.detach())
+        try:
+            client.setblocking(False)
+            register_socket(client)
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS) as timeout:
+                with limiter.track_connection(client, host, timeout):
+                    channel = await authenticate_client(client, token)
+            await on_client(client, channel)
+        except (OSError, RefusedError) as error:
+            logger.debug("rejected a connection: %r", error)
+            client.close()
+            on_rejection(host, error)
+        except asyncio.CancelledError:
+            client.close()
+            raise
+
+    family = listener.family
+    limiter = ConnectionLimiter(MAX_HANDSHAKE_COUNT, HANDSHAKE_FILE_FRACTION)
+    await limiter.accept_connections(listener, admit_client)
