@@ -6,7 +6,10 @@ import shutil
 import pytest
 from monitoring.monitored_job import EPOCHFENCE, MARKUP_NAME, MEMBER_COMMAND, wait_until
 
+from epochfence.monitoring.access import derive_read_only_credential
 from epochfence.monitoring.advice import STALL_ADVICE
+
+TOKEN = "the-token-of-this-test"
 
 expect = pytest.importorskip("playwright.sync_api").expect
 
@@ -78,23 +81,23 @@ def test_all_groups_are_visible_without_scrolling(job, page, group_count):
     assert page.evaluate("document.documentElement.scrollWidth") <= 390
 
 
-def test_browser_authenticates_with_the_token_as_password(job, page):
-    job.environment["EPOCHFENCE_TOKEN"] = "the-token-of-this-test"
+def test_browser_authenticates_with_the_credential_as_password(job, page):
+    job.environment["EPOCHFENCE_TOKEN"] = TOKEN
     job.start_service(2, http_host="0.0.0.0")
-    page.goto(job.url.replace("//", "//operator:the-token-of-this-test@"))
+    page.goto(job.url.replace("//", f"//operator:{derive_read_only_credential(TOKEN)}@"))
     expect(page.locator("#phase")).to_have_text("stalled")
 
 
 def test_changed_token_is_not_shown_as_an_outage(job, page):
-    job.environment["EPOCHFENCE_TOKEN"] = "the-token-of-this-test"
+    job.environment["EPOCHFENCE_TOKEN"] = TOKEN
     service = job.start_service(2, http_host="0.0.0.0")
-    page.goto(job.url.replace("//", "//operator:the-token-of-this-test@"))
+    page.goto(job.url.replace("//", f"//operator:{derive_read_only_credential(TOKEN)}@"))
     expect(page.locator("#phase")).to_have_text("stalled")
     service.kill()
     service.wait()
     job.environment["EPOCHFENCE_TOKEN"] = "the-token-of-another-job"
     job.start_service(2, http_host="0.0.0.0")
-    expect(page.locator("#headline")).to_have_text("This page needs the job's token")
+    expect(page.locator("#headline")).to_have_text("This page needs the job's read-only credential")
 
 
 def test_keyboard_reaches_every_group_and_table(job, page):

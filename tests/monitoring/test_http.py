@@ -9,10 +9,12 @@ from monitoring.monitored_job import send_request, wait_until
 
 from epochfence.errors import ConfigurationError
 from epochfence.monitoring import sampler
+from epochfence.monitoring.access import derive_read_only_credential
 from epochfence.monitoring.http import serve_http
 from epochfence.protocol.records import Address
 
 TOKEN = "secret:token"
+CREDENTIAL = derive_read_only_credential(TOKEN)
 PROTECTED_PATHS = ("/", "/dashboard.js", "/api/status", "/api/dashboard", "/metrics")
 
 
@@ -31,17 +33,21 @@ def encode_basic(credentials):
 @pytest.mark.parametrize(
     ("authorization", "expected_code"),
     [
-        (f"Bearer {TOKEN}", 200),
-        (encode_basic(f"anyone:{TOKEN}"), 200),
+        (f"Bearer {CREDENTIAL}", 200),
+        (encode_basic(f"anyone:{CREDENTIAL}"), 200),
+        (f"Bearer {TOKEN}", 401),
+        (encode_basic(f"anyone:{TOKEN}"), 401),
         ("", 401),
-        ("Bearer secret", 401),
+        (f"Bearer {CREDENTIAL[:-1]}", 401),
         ("Bearer \xff", 401),
         ("Basic a", 401),
-        (encode_basic("secret:token"), 401),
-        (f"Digest {TOKEN}", 401),
+        (encode_basic(CREDENTIAL), 401),
+        (f"Digest {CREDENTIAL}", 401),
     ],
 )
-def test_non_loopback_address_checks_the_token(create_initial_status, authorization, expected_code):
+def test_non_loopback_address_checks_the_credential(
+    create_initial_status, authorization, expected_code
+):
     def fetch_codes(url):
         headers = {"Authorization": authorization}
         return [send_request(url + path, headers)[0] for path in (*PROTECTED_PATHS, "/healthz")]

@@ -174,7 +174,11 @@ def test_nonsensical_messages_in_a_session_change_nothing(job):
         send_messages(connect_authenticated(job, "service"), [hello, *sequence])
 
     send_examples()
-    assert job.require_status().group_details[VACANT_GROUP].state == "absent"
+    status = job.require_status()
+    # A generated Report that does not fit the job is refused, and the status then says so.
+    is_refused = any(refusal.group == VACANT_GROUP for refusal in status.refusals)
+    assert status.group_details[VACANT_GROUP].state == ("refused" if is_refused else "absent")
+    assert status.groups == (0, 1)
 
 
 @pytest.mark.parametrize(

@@ -15,6 +15,7 @@ COMMAND_FUNCTIONS = {
     "serve": "run_service",
     "status": "show_status",
     "incidents": "show_incidents",
+    "credential": "print_credential",
     "drain": "drain_group",
     "batches": "manage_batches",
     "resize": "resize_job",

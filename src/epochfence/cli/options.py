@@ -47,3 +47,10 @@ HttpOption = Annotated[
     str | None,
     typer.Option(metavar="HOST:PORT", help="Serve the dashboard, metrics and health endpoint."),
 ]
+HttpCertificateOption = Annotated[
+    Path | None, typer.Option("--http-cert", help="Serve HTTPS with this PEM certificate chain.")
+]
+HttpKeyOption = Annotated[
+    Path | None,
+    typer.Option("--http-key", help="The certificate's private key. Default: in --http-cert."),
+]

@@ -160,6 +160,8 @@ def run_members(
         typer.Option(min=0, max=7, help="Machines 1 to this run a standby of the quorum service."),
     ] = 2,
     http: options.HttpOption = None,
+    certificate_file: options.HttpCertificateOption = None,
+    key_file: options.HttpKeyOption = None,
     *,
     job_options: JobOptions,
 ) -> None:
@@ -169,6 +171,7 @@ def run_members(
 
     from epochfence.launcher.job import Launcher
     from epochfence.member.settings import MAX_GROUP_SIZE, parse_port_range
+    from epochfence.monitoring.access import load_tls_context
     from epochfence.monitoring.logs import LOG_FORMAT_VARIABLE, configure_logging
     from epochfence.protocol.member_settings import DEFAULT_DATA_DIRECTORY
     from epochfence.protocol.records import MAX_GROUP_COUNT, Address, parse_address, parse_addresses
@@ -204,7 +207,7 @@ def run_members(
     # The count of an existing service is not known yet, so any count must pass the checks.
     group_count = groups or (1 if has_service else MAX_GROUP_COUNT)
     service_options = format_job_options(group_count, job_options)
-    if not has_service and (service_options or http):
+    if not has_service and (service_options or http or certificate_file or key_file):
         raise ConfigurationError(
             f"{[*service_options, '--http'][0]} configures a service, but --quorum names an "
             "existing one; pass it to `epochfence serve`"
@@ -222,6 +225,9 @@ def run_members(
     service = None
     if has_service and position.index == 0:
         listen_address = parse_address(listen or "127.0.0.1:0")
+        load_tls_context(certificate_file, key_file, has_http=http is not None)
+        service_options += [f"--http-cert={certificate_file}"] if certificate_file else []
+        service_options += [f"--http-key={key_file}"] if key_file else []
         http_address = None if http is None else parse_address(http)
         if data_directory is None:
             data_directory = _create_run_directory(DEFAULT_DATA_DIRECTORY)

@@ -11,6 +11,8 @@ from epochfence.cli.job_options import JobOptions, add_job_options, create_quoru
 from epochfence.errors import ConfigurationError
 
 if TYPE_CHECKING:
+    from ssl import SSLContext
+
     from epochfence.protocol.records import Address
     from epochfence.quorum.server import QuorumServer
     from epochfence.quorum.service import StandbySettings
@@ -63,6 +65,8 @@ def run_service(
         str | None, typer.Option(help="Refuse new members and launchers of any other run.")
     ] = None,
     http: options.HttpOption = None,
+    certificate_file: options.HttpCertificateOption = None,
+    key_file: options.HttpKeyOption = None,
     history_directory: options.HistoryDirectoryOption = None,
     token_file: options.TokenFileOption = None,
     log_format: options.LogFormatOption = options.LogFormat.TEXT,
@@ -72,6 +76,7 @@ def run_service(
 ) -> None:
     """Run the quorum service until SIGTERM or SIGINT."""
     gc.set_threshold(GC_THRESHOLD, 1, 1)
+    from epochfence.monitoring.access import load_tls_context
     from epochfence.monitoring.logs import configure_logging
     from epochfence.protocol.records import parse_address
     from epochfence.transport.credentials import find_run_id
@@ -87,6 +92,7 @@ def run_service(
         _create_standby_settings(address, quorum, advertise_host, token) if is_standby else None
     )
     http_address = None if http is None else parse_address(http)
+    tls_context = load_tls_context(certificate_file, key_file, has_http=http is not None)
     configure_logging(log_format.value)
     run_id = find_run_id(run_id, {})
     # The groups' retry delays and TCP handshakes overlap with the imports and the log's check.
@@ -99,11 +105,15 @@ def run_service(
             settings, listener, data_directory, token, history_directory, standby, run_id
         )
         gc.freeze()
-        uvloop.run(_serve_until_signal(server, is_supervised, http_address, token))
+        uvloop.run(_serve_until_signal(server, is_supervised, http_address, token, tls_context))
 
 
 async def _serve_until_signal(
-    server: "QuorumServer", is_supervised: bool, http_address: "Address | None", token: str
+    server: "QuorumServer",
+    is_supervised: bool,
+    http_address: "Address | None",
+    token: str,
+    tls_context: "SSLContext | None",
 ) -> None:
     import asyncio
     from contextlib import AsyncExitStack, suppress
@@ -112,14 +122,18 @@ async def _serve_until_signal(
     from epochfence.launcher.shutdown import cancel_on_signal
     from epochfence.transport.handshake import Channel
 
-    server.channel_handlers[Channel.RENDEZVOUS] = RendezvousServer().attach_launcher
+    rendezvous = RendezvousServer(server.report_refusal)
+    server.channel_handlers[Channel.RENDEZVOUS] = rendezvous.attach_launcher
     async with AsyncExitStack() as stack:
         lines = [f"listening on {server.address}"]
         if http_address is not None:
             from epochfence.monitoring.http import serve_http
 
-            dashboard = serve_http(server.get_status, http_address, token)
-            lines.append(f"dashboard on http://{await stack.enter_async_context(dashboard)}")
+            dashboard = serve_http(
+                server.get_status, http_address, token, tls_context, server.report_refusal
+            )
+            scheme = "https" if tls_context else "http"
+            lines.append(f"dashboard on {scheme}://{await stack.enter_async_context(dashboard)}")
         serving = asyncio.create_task(server.serve_forever())
         stack.enter_context(
             cancel_on_signal(serving, server.get_status, is_supervised=is_supervised)

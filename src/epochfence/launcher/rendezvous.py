@@ -12,6 +12,7 @@ import random
 import secrets
 import socket
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -67,7 +68,8 @@ class _Peer:
 
 
 class RendezvousServer:
-    def __init__(self) -> None:
+    def __init__(self, on_refusal: Callable[[str, str], None] = lambda host, reason: None) -> None:
+        self._on_refusal = on_refusal
         self._groups: dict[int, dict[int, _Peer]] = {}
 
     async def attach_launcher(self, client: socket.socket) -> None:
@@ -88,17 +90,21 @@ class RendezvousServer:
         )
         await connection.attach_client(enable_keepalive(client))
 
+    def _send_refusal(self, connection: Connection[LauncherState], reason: str) -> None:
+        self._on_refusal(connection.peer_host, reason)
+        connection.send_message(Refusal(reason))
+
     def _handle_state(self, connection: Connection[LauncherState], state: LauncherState) -> None:
         peers = self._groups.setdefault(state.group, {})
         name = f"launcher {state.index} of group {state.group}"
         if any(peer.state.count != state.count for peer in peers.values()):
             reason = f"{name} expects {state.count} launchers in its group, but the others do not"
-            connection.send_message(Refusal(reason))
+            self._send_refusal(connection, reason)
             connection.close()
             return
         if (previous := peers.get(state.index)) and previous.connection is not connection:
             if previous.state.launcher_id != state.launcher_id:
-                previous.connection.send_message(Refusal(f"another process replaced {name}"))
+                self._send_refusal(previous.connection, f"another process replaced {name}")
             previous.connection.close()
         peers[state.index] = _Peer(connection, state)
         self._advance_group(peers, state.count)

@@ -27,7 +27,7 @@ from epochfence.protocol.status import LauncherStatus
 
 logger = logging.getLogger(__name__)
 LISTENING_PREFIX = "listening on "
-DASHBOARD_PREFIX = "dashboard on http://"
+DASHBOARD_PREFIX = "dashboard on "
 STOP_TIMEOUT_SECONDS = 2.0
 MAX_SERVICE_FAILURES = 10
 """Consecutive starts that end before the service listens."""
@@ -61,7 +61,7 @@ class ServiceSupervisor:
                 self._failed_start_count = 0
                 self.listening.set()
             elif line.startswith(DASHBOARD_PREFIX):
-                self._http = parse_address(line.removeprefix(DASHBOARD_PREFIX))
+                self._http = parse_address(line.partition("://")[2])
             logger.info("%s: %s", self._name, line)
 
     async def _run_service(self) -> int:

@@ -4,8 +4,8 @@ import asyncio
 import base64
 import hmac
 import ipaddress
-import logging
 import re
+import ssl
 import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, closing
@@ -13,21 +13,14 @@ from importlib.resources import files
 from pathlib import PurePath
 
 from aiohttp import web
-from aiohttp.http_exceptions import HttpProcessingError
 
+from epochfence.monitoring.access import derive_read_only_credential
+from epochfence.monitoring.http_server import HttpServer
 from epochfence.monitoring.sampler import Document, Sample, StatusSampler
 from epochfence.protocol.records import Address
 from epochfence.protocol.status import FINAL_STATUS_SECONDS, Status
 from epochfence.transport.sockets import create_listener
 
-logger = logging.getLogger(__name__)
-# A client's malformed request is no error of the service.
-logger.addFilter(
-    lambda record: not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
-)
-
-KEEPALIVE_TIMEOUT_SECONDS = 75.0
-SHUTDOWN_TIMEOUT_SECONDS = 0.5
 ASSET_CONTENT_TYPES = {
     ".html": "text/html; charset=utf-8",
     ".css": "text/css; charset=utf-8",
@@ -86,10 +79,16 @@ def _create_text_response(status_code: int, text: str, **headers: str) -> web.Re
 
 
 class _RequestHandler:
-    def __init__(self, sampler: StatusSampler, required_token: str, host: str) -> None:
-        self._host = host
+    def __init__(
+        self,
+        sampler: StatusSampler,
+        credential: str,
+        host: str,
+        on_refusal: Callable[[str, str], None],
+    ) -> None:
+        self._host, self._on_refusal = host, on_refusal
         self._sampler = sampler
-        self._required_token = required_token.encode()
+        self._credential = credential.encode()
         self._assets = _load_assets()
         self._viewed_at = 0.0
         """When a dashboard last got the status of an unfinished job."""
@@ -109,15 +108,20 @@ class _RequestHandler:
             # A restart ends no stall, so this reports only that the event loop runs.
             return _create_text_response(200, "ok")
         host_header = request.headers.get("Host", "localhost")
-        if not self._required_token and not _is_trusted_host(host_header, self._host):
+        if not self._credential and not _is_trusted_host(host_header, self._host):
             return _create_text_response(
                 403, "the Host header must be localhost, an IP address or the host of --http"
             )
-        if self._required_token and not hmac.compare_digest(
-            _parse_credential(request.headers.get("Authorization", "")), self._required_token
+        if self._credential and not hmac.compare_digest(
+            _parse_credential(request.headers.get("Authorization", "")), self._credential
         ):
+            if "Authorization" in request.headers:  # A browser's first request has none.
+                reason = "the HTTP client did not send the output of `epochfence credential`"
+                self._on_refusal(str(request.remote), reason)
             response = _create_text_response(
-                401, "send the job's token as a Bearer token, or as the password of any user name"
+                401,
+                "send the output of `epochfence credential`, not the job's token, as a Bearer "
+                "token or as the password of any user name",
             )
             # A browser holds a poll with a Basic challenge for its prompt, until it times out.
             scheme = "Bearer" if request.path == "/api/dashboard" else "Basic"
@@ -144,32 +148,31 @@ class _RequestHandler:
 
 @asynccontextmanager
 async def serve_http(
-    get_status: Callable[[], Status], address: Address, token: str
+    get_status: Callable[[], Status],
+    address: Address,
+    token: str,
+    tls_context: ssl.SSLContext | None = None,
+    on_refusal: Callable[[str, str], None] = lambda host, reason: None,
 ) -> AsyncIterator[Address]:
     """Serve on the running event loop, and yield the bound address.
 
-    On a non-loopback `address`, every path but /healthz requires `token`. Raises
-    ConfigurationError if that token is empty or the address cannot be bound.
+    On a non-loopback `address`, every path but /healthz requires the read-only credential of
+    `token`. Raises ConfigurationError if that token is empty or the address cannot be bound.
     """
     with closing(create_listener(address.host, [address.port], token)) as listener:
         bound_address = Address(*listener.getsockname()[:2])
         is_loopback = ipaddress.ip_address(bound_address.host).is_loopback
         sampler = StatusSampler(get_status)
         sampler.take_sample()
-        handler = _RequestHandler(sampler, "" if is_loopback else token, address.host)
-        server = web.Server(
-            handler.handle_request,
-            access_log=None,
-            logger=logger,
-            keepalive_timeout=KEEPALIVE_TIMEOUT_SECONDS,
-        )
-        runner = web.ServerRunner(server, shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS)
-        await runner.setup()
+        credential = "" if is_loopback else derive_read_only_credential(token)
+        handler = _RequestHandler(sampler, credential, address.host, on_refusal)
+        server = HttpServer(handler.handle_request, tls_context)
         sampling = asyncio.create_task(sampler.sample_forever())
+        serving = asyncio.create_task(server.serve_forever(listener))
         try:
-            await web.SockSite(runner, listener).start()
             yield bound_address
             await handler.publish_final_status()
         finally:
             sampling.cancel()
-            await runner.cleanup()
+            serving.cancel()
+            await asyncio.wait([serving])

@@ -16,8 +16,8 @@ const UNREACHABLE_ADVICE =
   "down, members wait and no saved step is lost. This page reconnects by itself.";
 // The service answers these requests, so they say nothing about the job.
 const HTTP_FAILURES = {
-  401: ["unauthorized", "This page needs the job's token",
-    "Reload the page, and enter the token as the password, with any user name."],
+  401: ["unauthorized", "This page needs the job's read-only credential",
+    "Reload the page, and enter the output of `epochfence credential` as the password of any user."],
   403: ["forbidden", "The service does not accept this host name",
     "Open the page by localhost, an IP address or the host of --http."],
 };

@@ -1,0 +1,112 @@
+"""The dashboard's connections: their number, their timeouts and TLS."""
+
+import asyncio
+import logging
+import socket
+import ssl
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import NamedTuple
+
+from aiohttp import web
+from aiohttp.http_exceptions import HttpProcessingError
+
+from epochfence.transport.handshake import MAGIC
+from epochfence.transport.listener import ConnectionLimiter
+
+logger = logging.getLogger(__name__)
+# A client's malformed request is no error of the service.
+_CLIENT_ERRORS = (HttpProcessingError, web.RequestPayloadError)
+logger.addFilter(
+    lambda record: not (record.exc_info and isinstance(record.exc_info[1], _CLIENT_ERRORS))
+)
+
+MAX_CONNECTION_COUNT = 1024
+FILE_FRACTION = 1 / 8
+FIRST_REQUEST_TIMEOUT_SECONDS = 10.0
+KEEPALIVE_TIMEOUT_SECONDS = 75.0
+MAX_DISCARDED_BYTES = 1 << 16
+_TLS_HANDSHAKE_RECORD = b"\x16"
+
+
+class _Connection(NamedTuple):
+    timeout: asyncio.Timeout
+    closed: asyncio.Event
+
+
+async def _peek_first_bytes(client: socket.socket) -> bytes:
+    loop, readable = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(client, readable.set)
+    try:
+        await readable.wait()
+    finally:
+        loop.remove_reader(client)
+    return client.recv(len(MAGIC), socket.MSG_PEEK)
+
+
+class HttpServer(web.Server):
+    """Limits all connections, since a viewer must not use up the service's open files either."""
+
+    def __init__(
+        self,
+        handle_request: Callable[[web.BaseRequest], Awaitable[web.Response]],
+        tls_context: ssl.SSLContext | None,
+    ) -> None:
+        super().__init__(
+            self._answer_request,
+            access_log=None,
+            logger=logger,
+            keepalive_timeout=KEEPALIVE_TIMEOUT_SECONDS,
+        )
+        self._handle_request, self._tls_context = handle_request, tls_context
+        self._limiter = ConnectionLimiter(MAX_CONNECTION_COUNT, FILE_FRACTION)
+        self._clients: dict[web.RequestHandler, _Connection] = {}
+
+    async def serve_forever(self, listener: socket.socket) -> None:
+        await self._limiter.accept_connections(listener, self._serve_client)
+
+    def connection_lost(
+        self, handler: web.RequestHandler, exc: BaseException | None = None
+    ) -> None:
+        super().connection_lost(handler, exc)
+        if connection := self._clients.get(handler):
+            connection.closed.set()
+
+    async def _answer_request(self, request: web.BaseRequest) -> web.Response:
+        response = await self._handle_request(request)
+        if response.status == 200 and (connection := self._clients.get(request.protocol)):
+            self._limiter.renew_connection(connection.timeout, KEEPALIVE_TIMEOUT_SECONDS)
+        return response
+
+    async def _serve_client(self, client: socket.socket, host: str) -> None:
+        with client, suppress(OSError):
+            client.setblocking(False)
+            async with asyncio.timeout(FIRST_REQUEST_TIMEOUT_SECONDS) as timeout:
+                with self._limiter.track_connection(client, host, timeout):
+                    if self._is_expected_protocol(await _peek_first_bytes(client)):
+                        await self._serve_requests(client, timeout)
+                    else:
+                        self._reject_protocol(client)
+
+    def _is_expected_protocol(self, first_bytes: bytes) -> bool:
+        is_tls = first_bytes.startswith(_TLS_HANDSHAKE_RECORD)
+        return first_bytes not in (b"", MAGIC) and is_tls == (self._tls_context is not None)
+
+    def _reject_protocol(self, client: socket.socket) -> None:
+        client.recv(MAX_DISCARDED_BYTES)  # Closing with unread bytes would reset the connection.
+        protocol = b"HTTPS" if self._tls_context else b"HTTP"
+        client.send(b"HTTP/1.0 400 Bad Request\r\n\r\nthis port serves %s only\n" % protocol)
+
+    async def _serve_requests(self, client: socket.socket, timeout: asyncio.Timeout) -> None:
+        handler, transport = self(), None
+        self._clients[handler] = connection = _Connection(timeout, asyncio.Event())
+        try:
+            # The transport becomes the only owner of the descriptor.
+            transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
+                lambda: handler, socket.socket(fileno=client.detach()), ssl=self._tls_context
+            )
+            await connection.closed.wait()
+        finally:
+            del self._clients[handler]
+            if transport:
+                transport.abort()
