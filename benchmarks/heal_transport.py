@@ -93,6 +93,17 @@ class Worker:
         assert self.member.shard.compute_manifest().checksum == target.checksums[0]
         return seconds
 
+    def start_python_loop(self) -> None:
+        def compute_sums() -> None:
+            deadline = time.monotonic() + REPLY_TIMEOUT_SECONDS
+            while time.monotonic() < deadline:
+                sum(range(100))
+
+        threading.Thread(target=compute_sums, daemon=True).start()
+
+    def get_cpu_seconds(self) -> float:
+        return time.process_time()
+
     def get_sent_bytes(self) -> int:
         return self.member.server.sent_bytes
 
@@ -155,9 +166,13 @@ def measure_heal(options: argparse.Namespace, hosts: list[str]) -> dict[str, Any
             for index in range(len(sources), len(pipes))
             for peers in [{group: each for group, each in addresses.items() if group != index}]
         ]
+        if options.busy_host:
+            call_workers(sources, "start_python_loop")
+        cpu_seconds = sum(call_workers(pipes, "get_cpu_seconds"))
         seconds = max(call_workers(learners, "reach_target", commands))
         result = {
             "seconds": round(seconds, 3),
+            "cpu_seconds": round(sum(call_workers(pipes, "get_cpu_seconds")) - cpu_seconds, 2),
             "gigabytes_per_second": round(options.size_mib * MIB / seconds / 1e9, 3),
             "source_upload_ratio": round(
                 sum(call_workers(sources, "get_sent_bytes")) / (options.size_mib * MIB), 2
@@ -250,6 +265,7 @@ def main() -> None:
     parser.add_argument("--learners", type=int, default=31, help="for mass")
     parser.add_argument("--link-mbit", type=int, default=200, help="for mass")
     parser.add_argument("--tensors", type=int, default=16, help="for state")
+    parser.add_argument("--busy-host", action="store_true", help="the sources run Python code")
     parser.add_argument("--runs", type=int, default=3)
     options = parser.parse_args()
     hosts = ["127.0.0.1"] * (options.sources + 1)

@@ -44,7 +44,11 @@ def get_reports(cluster: Cluster) -> set[tuple[int, int]]:
 
 @pytest.mark.parametrize("topology", [Topology.DIRECT, Topology.STAR, Topology.RING])
 @pytest.mark.parametrize("directions", [["upstream"], ["downstream"], ["upstream", "downstream"]])
-def test_black_hole_is_reported(topology: Topology, directions: list[str]) -> None:
+@pytest.mark.parametrize("encryption", ["on", "off"])
+def test_black_hole_is_reported(
+    topology: Topology, directions: list[str], encryption: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("EPOCHFENCE_ENCRYPTION", encryption)
     with create_relayed_cluster(topology) as (cluster, relay):
         relay.filters.update(dict.fromkeys(directions, lambda _: b""))
         arrays = cluster.start_round(Round(range(3), (100,)), 1)
@@ -56,7 +60,10 @@ def test_black_hole_is_reported(topology: Topology, directions: list[str]) -> No
         relay.filters.update(dict.fromkeys(directions, bytes))
         done = wait(arrays.futures.values(), TIMEOUT_SECONDS, FIRST_EXCEPTION).done
         assert any(isinstance(future.exception(), CollectiveError) for future in done)
-        cluster.start_round(arrays, 1, attempt=1).check_results()
+        cluster.start_round(arrays, 1, attempt=1)
+        if encryption == "on":  # Lost frames close the connection, which one side may learn late.
+            run_until_success(cluster, arrays, 1, 1)
+        arrays.check_results()
 
 
 def test_silent_peer_is_reported_only_once_no_other_data_arrives() -> None:
