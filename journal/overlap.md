@@ -27,6 +27,6 @@ bfloat16, 1.57 became 1.044 in float32, where only the overlap applies, 2.21 bec
 host, and 1.62 became 1.135 at 5,000 Mbit/s; the earlier ratios are from another run. On loopback the peer
 workload's step went only from 264, 270 and 266 ms to 254, 258 and 257 ms, on another host of the same
 type (a later run took 265 ms), although its all-reduce takes 25 ms. The verification, the proof block, the update and the hash of
-the new weights still follow the backward pass in series; that remainder was not profiled. Three
+the new weights still follow the backward pass in series; serial-remainder.md covers that. Three
 alternating runs of the bare all-reduce, before and after: 1.40 and 1.67 ms at 1 KiB, 25.1 and 24.9 ms at
 16 MiB, 353 and 360 ms at 256 MiB.
