@@ -109,7 +109,7 @@ def run_worker(arguments):
     group = torch_jobs.prepare_worker(arguments.groups)
     os.environ.update(LOCAL_RANK="0", LOCAL_WORLD_SIZE="1", NODE_RANK=str(group))
     if arguments.worker == "epochfence":
-        os.environ.update(RANK="0", WORLD_SIZE="1", NODE_RANK="0")
+        os.environ.update(RANK="0", WORLD_SIZE="1", NODE_RANK="0", MASTER_ADDR="127.0.0.1")
     import torch
     from language_model import LanguageModel, load_datasets
 

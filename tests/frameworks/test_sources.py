@@ -1,8 +1,11 @@
 """The frameworks' kinds of training data, their TensorBoard loggers, and calls after training."""
 
+import socket
+
 import datasets
 import lightning
 import pytest
+import torch
 import transformers
 from frameworks import programs
 from frameworks.test_refusals import reset_accelerate  # noqa: F401
@@ -10,7 +13,7 @@ from tensorboard.backend.event_processing.event_accumulator import EventAccumula
 from torch.utils.data import DataLoader
 from torch_adapter.test_replica import cluster  # noqa: F401
 
-from epochfence import ConfigurationError
+from epochfence import ConfigurationError, Replica
 from epochfence.lightning import EpochfenceStrategy
 from epochfence.transformers import Trainer
 
@@ -71,3 +74,22 @@ def test_lightning_trains_on_a_stream_and_validates_its_best_checkpoint(tmp_path
         {"eval_loss": expected_loss}
     ]
     assert list_logged_steps(tmp_path / "lightning_logs" / "group_0", "loss_step") == [4, 9]
+
+
+@pytest.mark.parametrize("framework", programs.PROGRAMS)
+def test_all_reduce_overlaps_the_backward_pass_under_the_launcher(tmp_path, monkeypatch, framework):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        variables = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": listener.getsockname()[1]}
+    variables |= {"RANK": 0, "LOCAL_RANK": 0, "WORLD_SIZE": 1, "GLOO_SOCKET_IFNAME": "lo"}
+    for name, value in variables.items():
+        monkeypatch.setenv(name, str(value))
+    parts, submit_part = [], Replica.submit_partial_gradients
+    monkeypatch.setattr(
+        Replica, "submit_partial_gradients", lambda *values: parts.append(submit_part(*values))
+    )
+    try:
+        programs.PROGRAMS[framework](programs.Run(tmp_path, epoch_count=1))
+    finally:
+        if torch.distributed.is_initialized():
+            torch.distributed.destroy_process_group()
+    assert len(parts) == 15 * 3  # The steps, and the matrices of the MLP.

@@ -99,6 +99,10 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
             )
         return self._driver
 
+    def prepare_model(self, model: Any, device_placement: Any = None, *_: Any, **__: Any) -> Any:
+        """`evaluation_mode` only omits the DDP wrapper, which would delay the all-reduce."""
+        return super().prepare_model(model, device_placement, evaluation_mode=True)
+
     def prepare_data_loader(self, data_loader: Any, *_: Any, **__: Any) -> PreparedLoader:
         if isinstance(data_loader, PreparedLoader):
             return data_loader

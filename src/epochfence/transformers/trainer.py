@@ -52,6 +52,9 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         super().__init__(*arguments, **keywords)
         # The loader has a seed, and seeks in constant time only with torch's own RandomSampler.
         self.accelerator.dataloader_config.use_seedable_sampler = False
+        # This only omits the DDP wrapper of a single process, which would delay the all-reduce.
+        prepare_model = self.accelerator.prepare_model
+        self.accelerator.prepare_model = partial(prepare_model, evaluation_mode=True)
         for name, alternative in _ALTERNATIVES.items():
             if value := getattr(self.args, name, None):
                 raise ConfigurationError(f"{name}={value!r} is not supported; {alternative}")
