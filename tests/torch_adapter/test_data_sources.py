@@ -88,6 +88,33 @@ def test_each_pass_has_every_sample_once_and_a_batch_depends_on_its_index_alone(
     second.close()
 
 
+class WorkerSeededStream(data.IterableDataset):
+    def __iter__(self):
+        seed = getattr(data.get_worker_info(), "seed", 0)
+        return iter(random.Random(seed).sample(SAMPLES, len(SAMPLES)))
+
+
+@pytest.mark.parametrize("is_table", [False, True])
+def test_order_of_a_stream_does_not_depend_on_its_worker(is_table):
+    table = create_table().to_iterable_dataset(4).shuffle(seed=0, buffer_size=50)
+    stream, collate = (table, collate_ids) if is_table else (WorkerSeededStream(), None)
+    first, second = (create_loader(stream, 8, collate_fn=collate, num_workers=n) for n in (0, 1))
+    assert first.load_batch(100).equal(second.load_batch(100))
+    second.close()
+
+
+def negate_indexes(_):
+    data.get_worker_info().dataset.indices = [-1, -2]
+
+
+@pytest.mark.parametrize("context", ["fork", "spawn"])
+def test_worker_init_fn_gets_the_dataset_of_the_program(context):
+    options = {"worker_init_fn": negate_indexes, "multiprocessing_context": context}
+    loader = create_loader(data.Subset(SAMPLES, [1, 2]), 2, shuffle=False, num_workers=1, **options)
+    assert loader.load_batch(0).tolist() == [599, 598]
+    loader.close()
+
+
 def test_micro_batches_are_consecutive():
     loader = create_loader(data.DataLoader(SAMPLES, 2), micro_batch_count=3)
     assert [batch.tolist() for batch in loader.load_batch(1)] == [[6, 7], [8, 9], [10, 11]]

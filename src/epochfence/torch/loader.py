@@ -7,7 +7,7 @@ from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from typing import Any
 
-from torch.utils.data import DataLoader, Dataset, default_collate, default_convert
+from torch.utils.data import DataLoader, Dataset, default_collate, default_convert, get_worker_info
 
 from epochfence.errors import ConfigurationError
 from epochfence.protocol.steps import Step
@@ -34,6 +34,12 @@ class _BatchDataset(Dataset[Any]):
             self.source = SequentialSource(
                 source, order.seed, order.batch_size, order.data_parallel_size
             )
+
+    def initialize_worker(self, initialize: Callable[[int], None] | None, worker_id: int) -> None:
+        """Make the program's dataset that of `get_worker_info()`."""
+        object.__setattr__(get_worker_info(), "dataset", self._dataset)
+        if initialize:
+            initialize(worker_id)
 
     def read_part(self, part_index: int) -> list[Any]:
         """Return the samples of a stream, or else their indexes."""
@@ -112,7 +118,7 @@ class BatchLoader:
         )
         self._extend_deadline = extend_deadline
         self._last_batch_index: int | None = None
-        if is_stream(dataset):  # It may divide its samples among the workers.
+        if is_stream(dataset):  # Each worker would read all of it.
             options["num_workers"] = min(1, options.get("num_workers", 0))
         self.dataset, self.order = dataset, order
         self._on_load, self._sampler = on_load, _RequestSampler()
@@ -123,6 +129,9 @@ class BatchLoader:
             batch_size=None,
             sampler=self._sampler,
             collate_fn=_keep_batch,
+            worker_init_fn=partial(
+                self._batches.initialize_worker, options.pop("worker_init_fn", None)
+            ),
             **options,
         )
         self._iterator: Iterator[Any] | None = None

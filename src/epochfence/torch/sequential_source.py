@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from torch.utils.data._utils import worker
 
 from epochfence.errors import ConfigurationError
 from epochfence.torch.determinism import derive_seed, seed_generators
@@ -33,11 +34,14 @@ def _set_generator_states(states: _GeneratorStates) -> None:
 
 
 @contextmanager
-def _restore_generators() -> Iterator[None]:
+def _isolate_iteration() -> Iterator[None]:
+    """Restore the generators afterwards, and hide the worker, on which an order may depend."""
     states = _get_generator_states()
+    worker_info, worker._worker_info = worker._worker_info, None
     try:
         yield
     finally:
+        worker._worker_info = worker_info
         _set_generator_states(states)
 
 
@@ -55,7 +59,7 @@ def _start_pass(source: Iterable[Any], seed: int, pass_index: int) -> Iterator[A
 def compute_order_digest(source: Iterable[Any], seed: int) -> str:
     """Return a digest of the first items. Raises ConfigurationError unless they are repeatable."""
     name = f"the {type(source).__name__}"
-    with _restore_generators():
+    with _isolate_iteration():
         passes = (list(islice(_start_pass(source, seed, 0), DIGEST_ITEM_COUNT)) for _ in range(2))
         first, second = (compute_value_digest(f"an item of {name}", items) for items in passes)
     if first != second:
@@ -112,7 +116,7 @@ class SequentialSource:
         elif distance <= MAX_STEP_PARTS:
             self._window = max(MIN_WINDOW_PARTS, self._window - 1, WINDOW_STEPS * distance)
         iterator, self._iterator = self._iterator, None  # An exception ends a generator.
-        with _restore_generators():
+        with _isolate_iteration():
             if self._generator_states:
                 _set_generator_states(self._generator_states)
             for part_index in range(self._next_part, index + 1):
