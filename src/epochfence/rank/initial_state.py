@@ -6,9 +6,23 @@ If that happens to every group, no whole state would be left to become step 0.
 
 from collections.abc import Mapping
 
+import numpy as np
+
 from epochfence.errors import RefusedError
 from epochfence.state import Shard
-from epochfence.state.memory import Array
+from epochfence.state.memory import Array, allocate_buffer
+
+
+def _copy_to_mapping(state: Mapping[str, Array]) -> dict[str, Array]:
+    """Copies on the heap would stay resident after their release."""
+    buffer = allocate_buffer(sum(array.nbytes for array in state.values()))
+    copies: dict[str, Array] = {}
+    offset = 0
+    for name, array in state.items():
+        copies[name] = np.ndarray(array.shape, array.dtype, buffer, offset)
+        copies[name][...] = array
+        offset += array.nbytes
+    return copies
 
 
 class InitialState:
@@ -28,7 +42,7 @@ class InitialState:
     def create_copy(self, target_checksum: str) -> None:
         """Prepare for a heal to an unsaved step 0 with `target_checksum`."""
         if not (self._copies or self.is_replaced or target_checksum == self._checksum):
-            self._copies = {name: array.copy("K") for name, array in self._state.items()}
+            self._copies = _copy_to_mapping(self._state)
 
     def release_copy(self) -> None:
         self._copies = {}

@@ -12,6 +12,12 @@ MAX_HEAP_ALLOCATION_BYTES = 32 << 20
 """The limit of glibc's adaptive threshold, which any call of `mallopt` turns off."""
 
 
+def trim_heap() -> None:
+    """Return the heap's free pages to the kernel."""
+    if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        malloc_trim(0)
+
+
 @contextmanager
 def disable_heap_trimming() -> Iterator[None]:
     """Does nothing if the environment configures glibc's allocator.

@@ -17,6 +17,7 @@ from torch.optim import Optimizer
 
 from epochfence.errors import ConfigurationError
 from epochfence.state.memory import Array
+from epochfence.torch.heap import trim_heap
 from epochfence.torch.optimizer_probe import create_refusal, probe_state
 from epochfence.torch.tensors import (
     allocate_zeros,
@@ -28,6 +29,8 @@ from epochfence.torch.tensors import (
 
 _ABSENT, _TENSOR = 0, 1
 _SCALAR_KINDS: dict[type, int] = {bool: 2, int: 3, float: 4}
+TRIM_INTERVAL_BYTES = 16 << 20
+"""A first step allocates the state on the heap. Without trims, it would be resident twice."""
 _SCALAR_TYPES = {kind: scalar_type for scalar_type, kind in _SCALAR_KINDS.items()}
 
 
@@ -71,6 +74,7 @@ class OptimizerState:
     ) -> None:
         """The optimizer gets sparse gradients for the parameters `sparse_names`."""
         self._optimizer = optimizer
+        self._untrimmed_bytes = 0
         self._slots: list[tuple[str, Tensor, dict[str, _Slot]]] = []
         self.arrays: dict[str, Array] = {}
         self.row_array_names: dict[str, list[str]] = {name: [] for name in parameters}
@@ -130,6 +134,10 @@ class OptimizerState:
                 raise create_refusal(self._optimizer, reason)
             get_local_tensor(tensor).copy_(get_local_tensor(value).detach())
             state[key] = tensor
+            self._untrimmed_bytes += get_local_tensor(tensor).nbytes
+        if self._untrimmed_bytes >= TRIM_INTERVAL_BYTES:
+            self._untrimmed_bytes = 0
+            trim_heap()
 
     def store_state(self) -> None:
         """Record which entries exist, and move new tensors into their slots."""
