@@ -64,13 +64,10 @@ def get_ready_learners(state: JobState, group_count: int | None = None) -> list[
 
 
 def is_resize_ready(state: JobState) -> bool:
-    """An adopted step is saved first if possible, since groups that leave may hold its update."""
-    if state.requested_resize is None:
+    """An adopted step is saved first, since only groups that leave may hold its update."""
+    if state.requested_resize is None or state.adopted:
         return False
-    members = state.get_members()
-    if state.adopted and len(members + get_ready_learners(state)) >= state.settings.min_replicas:
-        return False
-    return can_resize(state, members + get_ready_learners(state, state.group_limit))
+    return can_resize(state, state.get_members() + get_ready_learners(state, state.group_limit))
 
 
 def get_required_holder_count(state: JobState, job: JobRecord | None = None) -> int:

@@ -130,6 +130,8 @@ class Election:
         state = self.create_state(self.log, now)
         if is_automatic and self.is_automatic:
             state.recovery.mark_automatic()
+        # A report of a growth must precede the empty groups that it adds.
+        votes = sorted(votes, key=lambda vote: (vote.hello.job_id is None, vote.hello.group))
         for connection, vote in enumerate(votes):
             if sessions.check_hello(state, vote.hello) is None:
                 state.add_groups(vote.hello.group + 1)

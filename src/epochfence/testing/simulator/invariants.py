@@ -140,6 +140,9 @@ class Invariants:
     def _abandon_steps(self, epoch: EpochRecord) -> None:
         """Continue from the history of `epoch`, the first one after a forced recovery."""
         self._is_forced = False
+        if epoch.job.fork_epoch == epoch.number:
+            self._forget_epochs(epoch)  # The rollback abandons the steps, not the recovery.
+            return
         self.branch = self._branches.get(epoch.job.fork, self.branch)
         kept_step = epoch.base_commit.value.step if epoch.base_commit else NO_STEP
         if epoch.adopted and (value := self.saved.get(kept_step + 1)):

@@ -61,9 +61,18 @@ def _execute_command(job: Job, groups: list[int], command: Resize | RollBackJob)
     client = job.operations.send_command(command, job.services.index(job.get_active_service()))
     for group in groups:
         job.operations.start_group(group)
+
+    def is_answered() -> bool:
+        if isinstance(command, Resize):
+            # A group that connects before the command arrives is released again.
+            for group in sorted(job.operations.released_groups.intersection(groups)):
+                if group < command.group_count:
+                    job.operations.start_group(group)
+        return client.result is not None
+
     # A group that the resize needs may still have a readmission backoff.
     timeout = CONVERGENCE_SECONDS if isinstance(command, Resize) else PROGRESS_SECONDS
-    supervise_until(job, groups, lambda: client.result is not None, timeout, str(command))
+    supervise_until(job, groups, is_answered, timeout, str(command))
     assert client.result is not None
     # A newer restore point may replace the chosen one before the command arrives.
     is_too_late = isinstance(command, RollBackJob) and client.result.text.startswith(
