@@ -118,6 +118,25 @@ def test_lowest_contributor_decides_the_schedule_and_a_replay_calls_none():
     assert overruled == [[], [1], []]
 
 
+@pytest.mark.filterwarnings("ignore:Detected call of")
+def test_scheduler_in_the_state_is_stepped_by_the_loop():
+    model = nn.Linear(2, 1)
+    optimizer = optim.SGD(model.parameters(), lr=1.0)
+    scheduler = schedulers.ExponentialLR(optimizer, 0.5)
+    member = LocalMember((model, optimizer, None), objects={"scheduler": scheduler})
+
+    def end_pass(model):
+        scheduler.step()
+        run_backward(model)
+
+    for run_body in (run_backward, end_pass, run_backward, end_pass):
+        member.run_step(end_pass)
+        member.roll_back()
+        member.run_step(run_body)
+        member.save_step()
+    assert (scheduler.last_epoch, optimizer.param_groups[0]["lr"]) == (2, 0.25)
+
+
 def test_overflow_of_one_contributor_skips_the_step_of_all():
     first, second = Program(), Program()
     members = [first.create_member(group=0), second.create_member(group=1)]
