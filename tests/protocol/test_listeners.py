@@ -11,7 +11,7 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 
 import pytest
 from jobs.support import TIMEOUT_SECONDS, iter_free_ports
-from monitoring.monitored_job import run_command, send_request, wait_until
+from monitoring.monitored_job import run_command, send_request
 
 from epochfence.errors import RefusedError
 from epochfence.launcher.rendezvous import LauncherState
@@ -150,7 +150,9 @@ def test_connection_that_stops_inside_a_frame_is_closed(short_timeout_job):
         for address, channel, message in cases:
             for frame_count in (1, 2):
                 connection = stack.enter_context(connect_blocking(address, channel, TOKEN, 20))
-                frames = map(connection.encryptor.encrypt_bytes, [encode_frame(message)] * frame_count)
+                frames = map(
+                    connection.encryptor.encrypt_bytes, [encode_frame(message)] * frame_count
+                )
                 connection.sendall(b"".join(frames)[:-1])
                 connections.append(connection)
         for connection in connections:

@@ -31,6 +31,7 @@ from epochfence.protocol.service_messages import (
     PackedProposal,
     Ping,
     ProcessExited,
+    RankRefused,
     Refusal,
     RequestVote,
     Vote,
@@ -186,6 +187,9 @@ class Leader:
     def _admit_rank(self, join: Join, connection: Connection[RankReply]) -> bool:
         if refusal := self._machine.handle_join(join, time.monotonic()):
             connection.send_message(refusal)
+            if (session := self._context.session) in self._sessions:
+                report = RankRefused(join.group, join.address.host, refusal.reason)
+                self._sessions[session][0].send_message(report)
             return False
         if replaced := self._ranks.get(join.rank):
             replaced.close()

@@ -135,6 +135,14 @@ class KeepAlive(Message, frozen=True):
     process_id: int
 
 
+class RankRefused(Message, frozen=True):
+    """From a leader, for the service's log and status only."""
+
+    group: int
+    host: str
+    reason: str
+
+
 class ProcessExited(Message, frozen=True):
     """From a member's watchdog process: the member has died, but its sockets may still be open."""
 
@@ -566,7 +574,7 @@ ToService = (
     | GradientRejected | StorageFailed | CheckpointWritten | TensorDigests | Position
     | GradientLayouts | TransferFailed | Leave | GroupBroken | Superseded | GetStatus
     | Subscribe | Drain
-    | ProcessExited | Recover | ClaimExports
+    | ProcessExited | RankRefused | Recover | ClaimExports
     | RequestSnapshot | UpdateAbsent | LinksProbed | Declaration
     | Resize | RollBackJob | StripeCopied | RequeueBatches | StateModified
     | GradientMismatch | ReportConfirmed

@@ -20,6 +20,7 @@ from epochfence.protocol.service_messages import (
     FromService,
     GetStatus,
     Propose,
+    RankRefused,
     Resize,
     RollBackJob,
     ToService,
@@ -193,6 +194,9 @@ class QuorumServer:
         def handle_message(message: ToService) -> None:
             if type(message) in _QUERY_TYPES:
                 connection.send_message(self._answer_query(connection_id, message))
+                return
+            if type(message) is RankRefused:
+                self.report_refusal(message.host, message.reason, message.group)
                 return
             if self._machine.state is None and self._relay.adopt_connection(connection, message):
                 return
