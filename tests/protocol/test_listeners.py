@@ -109,7 +109,7 @@ def test_burst_of_valid_clients_above_the_handshake_limit_is_admitted(create_job
     job = create_job(token=TOKEN)
     limit_open_files(job.services, 2400)
     job.start(*job.services)
-    job.require_status()
+    job.wait_for_log(job.services[0], "listening on")  # No host has proved the token yet.
 
     async def connect_client():
         for _ in range(10):
@@ -169,8 +169,7 @@ def test_slow_frame_idle_connection_and_paused_listener_cause_no_timeout(short_t
             stack.enter_context(connect_blocking(job.addresses[0], Channel.SERVICE, TOKEN))
             for _ in range(2)
         )
-        send_frame(idle, GetServiceInfo())
-        receive_frame(idle, ServiceInfo, 1 << 16)
+        send_frame(idle, KeepAlive(0, 0, 1))
         frame = slow.encryptor.encrypt_bytes(encode_frame(GetServiceInfo()))
         for byte in frame[:-1]:
             slow.sendall(bytes([byte]))

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from epochfence.errors import RefusedError
 from epochfence.transport.credentials import Token
 from epochfence.transport.encryption import SecureSocket
-from epochfence.transport.handshake import HANDSHAKE_TIMEOUT_SECONDS
+from epochfence.transport.handshake import HANDSHAKE_TIMEOUT_SECONDS, PREAMBLE, RESPONSE
 from epochfence.transport.peer_log import PeerLog
 from epochfence.transport.sockets import authenticate_client, register_socket
 from epochfence.transport.tcp_progress import read_tcp_progress
@@ -24,8 +24,10 @@ MAX_ACCEPT_BATCH = 256
 MAX_HANDSHAKE_COUNT = 8192
 HANDSHAKE_FILE_FRACTION = 1 / 4
 EVICTED_FRACTION = 1 / 2
-MIN_EVICTION_AGE_SECONDS = 0.1
-"""Plus two round trips, so that a burst of valid clients waits in the backlog instead."""
+GRACE_SECONDS = 0.1
+"""No connection is evicted before this time and two round trips have passed."""
+KNOWN_HOST_GRACE_SECONDS = 2.0
+"""For a started handshake from a host that has proved the token, and may be overloaded."""
 MAX_ROUND_TRIP_SECONDS = 0.5
 CAPACITY_POLL_SECONDS = 0.01
 _overload_log, _refusal_log = PeerLog(logger), PeerLog(logger)
@@ -36,13 +38,6 @@ class _Entry(NamedTuple):
     host: str
     started_at: float
 
-    def is_evictable(self, now: float) -> bool:
-        if (excess_seconds := now - self.started_at - MIN_EVICTION_AGE_SECONDS) < 0:
-            return False
-        progress = read_tcp_progress(self.client)
-        round_trip_seconds = progress.min_round_trip_us / 1e6 if progress else 0.0
-        return excess_seconds >= 2 * min(round_trip_seconds, MAX_ROUND_TRIP_SECONDS)
-
 
 class ConnectionLimiter:
     """Allows `max_count` connections, but at most `file_fraction` of the limit on open files.
@@ -50,7 +45,13 @@ class ConnectionLimiter:
     At the limit, it expires the timeouts of the oldest connections of the hosts that have the most.
     """
 
-    def __init__(self, max_count: int, file_fraction: float) -> None:
+    def __init__(
+        self,
+        max_count: int,
+        file_fraction: float,
+        get_grace_seconds: Callable[[str, int], float] = lambda host, received_bytes: GRACE_SECONDS,
+    ) -> None:
+        self._get_grace_seconds = get_grace_seconds
         file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         if file_limit != resource.RLIM_INFINITY:
             max_count = min(max_count, int(file_limit * file_fraction))
@@ -76,6 +77,15 @@ class ConnectionLimiter:
             )
             timeout.reschedule(asyncio.get_running_loop().time() + seconds)
 
+    def _is_evictable(self, entry: _Entry, now: float) -> bool:
+        if (age_seconds := now - entry.started_at) < GRACE_SECONDS:
+            return False
+        if (progress := read_tcp_progress(entry.client)) is None:
+            return True
+        round_trip_seconds = min(progress.min_round_trip_us / 1e6, MAX_ROUND_TRIP_SECONDS)
+        grace_seconds = self._get_grace_seconds(entry.host, progress.received_bytes)
+        return age_seconds >= grace_seconds + 2 * round_trip_seconds
+
     def _evict_connections(self) -> None:
         host_counts = Counter(entry.host for entry in self._entries.values())
         newer_counts = {}
@@ -85,7 +95,7 @@ class ConnectionLimiter:
         candidates = sorted(newer_counts, key=newer_counts.__getitem__, reverse=True)
         now = time.monotonic()
         for timeout in candidates[: int(self._max_count * EVICTED_FRACTION)]:
-            if (entry := self._entries[timeout]).is_evictable(now) and not timeout.expired():
+            if self._is_evictable(entry := self._entries[timeout], now) and not timeout.expired():
                 timeout.reschedule(0)
                 _overload_log.log_warning(
                     entry.host,
@@ -146,6 +156,7 @@ async def accept_clients(
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS) as timeout:
                 with limiter.track_connection(client, host, timeout):
                     channel = await authenticate_client(client, token)
+            known_hosts.add(host)
             await on_client(client, channel)
         except (OSError, RefusedError) as error:
             logger.debug("rejected a connection: %r", error)
@@ -155,6 +166,12 @@ async def accept_clients(
             client.close()
             raise
 
-    family = listener.family
-    limiter = ConnectionLimiter(MAX_HANDSHAKE_COUNT, HANDSHAKE_FILE_FRACTION)
+    def get_grace_seconds(host: str, received_bytes: int) -> float:
+        if received_bytes >= RESPONSE.size:  # The handshake waits only for this process.
+            return HANDSHAKE_TIMEOUT_SECONDS
+        is_expected = received_bytes >= PREAMBLE.size and host in known_hosts
+        return KNOWN_HOST_GRACE_SECONDS if is_expected else GRACE_SECONDS
+
+    family, known_hosts = listener.family, set[str]()
+    limiter = ConnectionLimiter(MAX_HANDSHAKE_COUNT, HANDSHAKE_FILE_FRACTION, get_grace_seconds)
     await limiter.accept_connections(listener, admit_client)

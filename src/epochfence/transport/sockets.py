@@ -177,10 +177,10 @@ async def _authenticate_server(
     channel: Channel,
     token: Token,
 ) -> None:
-    preamble = handshake.create_preamble()
-    challenge = await exchange_bytes(connection, preamble, handshake.CHALLENGE.size)
+    """The caller has sent the preamble."""
+    challenge = await exchange_bytes(connection, b"", handshake.CHALLENGE.size)
     client = handshake.ClientHandshake(token, challenge, channel)
-    remainder = client.response.removeprefix(preamble)
+    remainder = client.response[handshake.PREAMBLE.size :]
     verdict = await exchange_bytes(connection, remainder, handshake.VERDICT.size)
     connection.set_ciphers(client.check_verdict(verdict))
 
@@ -218,6 +218,7 @@ def connect_blocking(
         connection.settimeout(min(seconds, timeout, challenge_timeout))
         connection.connect((route.host, route.port))
         connection.settimeout(min(timeout, challenge_timeout))
+        connection.sendall(handshake.create_preamble())
         connection.recv(1, socket.MSG_PEEK)
         connection.settimeout(timeout)
         await _authenticate_server(_exchange_blocking, connection, channel, token)
@@ -238,6 +239,7 @@ async def connect_async(address: Address, channel: Channel, token: Token) -> soc
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
             async with asyncio.timeout(min(seconds, HANDSHAKE_TIMEOUT_SECONDS)):
                 await asyncio.get_running_loop().sock_connect(connection, (route.host, route.port))
+            await _exchange_async(connection, handshake.create_preamble(), 0)
             await _authenticate_server(_exchange_async, connection, channel, token)
 
     return await _connect_first_route(address, await find_routes_async(address), connect_route)
