@@ -11,7 +11,7 @@ from epochfence.errors import ProtocolError, RefusedError
 from epochfence.healing.messages import INTACT_TRAILER, OVERWRITTEN_TRAILER, Request, Response
 from epochfence.healing.receive_window import ReceiveWindow
 from epochfence.protocol.records import Address
-from epochfence.state.memory import allocate_buffer
+from epochfence.state.memory import allocate_buffer, shorten_switch_interval
 from epochfence.state.saved_copy import Staging
 from epochfence.storage.files import transfer_vector
 from epochfence.transport.blocking import receive_frame, send_frame, set_kernel_timeouts, shut_down
@@ -184,6 +184,7 @@ class Exchange:
             return byte_count
 
         with ExitStack() as stack:
+            stack.enter_context(shorten_switch_interval())  # Every encrypted frame needs the GIL.
             stack.enter_context(self._write_lock)
             stack.enter_context(staging.register_writer(self.cancel_request))
             if self.is_interrupted:

@@ -24,7 +24,7 @@ from epochfence.healing.uploads import UploadScheduler
 from epochfence.state import ChunkSet, Manifest, Pin, Shard, Update
 from epochfence.state.layout import copy_memory
 from epochfence.state.manifest import MAX_CHUNK_BYTES, group_ranges
-from epochfence.state.memory import allocate_buffer
+from epochfence.state.memory import allocate_buffer, shorten_switch_interval
 from epochfence.state.saved_copy import Staging
 from epochfence.storage import DiskStore, files
 from epochfence.storage.stripe_file import StripeFile
@@ -176,7 +176,8 @@ class ChunkServer:
             )
             send_frame(connection, response)
             if granted:
-                self._send_chunks(connection, manifest, copies, granted, request.copy_index)
+                with shorten_switch_interval():  # Every encrypted frame needs the GIL.
+                    self._send_chunks(connection, manifest, copies, granted, request.copy_index)
 
     def _send_chunks(
         self,
@@ -225,7 +226,9 @@ def _send_or_copy(connection: socket.socket, views: list[memoryview]) -> list[me
     sent_bytes = 0
     set_kernel_timeout(connection, socket.SO_SNDTIMEO, SHARED_SEND_SECONDS)
     with suppress(BlockingIOError):
-        sent_bytes = send_buffers(connection, views)
+        sent_bytes = send_buffers(
+            connection, views, deadline=time.monotonic() + SHARED_SEND_SECONDS
+        )
     set_kernel_timeout(connection, socket.SO_SNDTIMEO, SEND_TIMEOUT_SECONDS)
     copies = []
     for view in views:

@@ -4,8 +4,12 @@ The complement exposes a flipped length at once. The tag covers the length too, 
 the frame's index, so a frame that is changed, replayed or reordered ends the connection.
 """
 
+import math
+import mmap
 import socket
 import struct
+import time
+from collections import deque
 from collections.abc import Iterator, Sequence
 from typing import TYPE_CHECKING
 
@@ -21,12 +25,29 @@ REKEY_BYTES = 1 << 30
 """Far below the 2^36 bytes up to which AES-GCM keeps its security margin."""
 READ_AHEAD_BYTES = 256
 """Small frames then need no system call of their own."""
-MAX_BATCH_FRAMES = 64
 _HEADER_BYTES = FRAME_HEADER.size
 _OVERHEAD_BYTES = _HEADER_BYTES + TAG_BYTES
 _LENGTH_MASK = 0xFFFFFFFF
 _EMPTY = memoryview(b"")
 Bytes = bytes | memoryview
+MIN_POOLED_BYTES = 64 << 10
+POOLED_BYTES = MAX_PLAINTEXT_BYTES + MIN_POOLED_BYTES
+_free_buffers: deque[memoryview] = deque(maxlen=16)
+"""Connections share these, so that an idle one has no buffer and a busy one no page faults."""
+
+
+def acquire_buffer(min_bytes: int) -> memoryview:
+    if min_bytes < MIN_POOLED_BYTES:
+        return memoryview(bytearray(min_bytes))
+    try:
+        return _free_buffers.pop()
+    except IndexError:
+        return memoryview(mmap.mmap(-1, POOLED_BYTES, mmap.MAP_PRIVATE))
+
+
+def release_buffer(buffer: memoryview) -> None:
+    if len(buffer) == POOLED_BYTES:
+        _free_buffers.append(buffer)
 
 
 class _Direction:
@@ -47,31 +68,56 @@ def _iter_pieces(buffers: Sequence[Bytes], skipped_bytes: int) -> Iterator[memor
         skipped_bytes = max(0, skipped_bytes - len(buffer))
 
 
+def _iter_batches(pieces: Iterator[memoryview]) -> Iterator[tuple[list[memoryview], int]]:
+    """Yield the pieces that one system call sends, and the size of their frames."""
+    batch: list[memoryview] = []
+    batch_bytes = 0
+    for piece in pieces:
+        if batch_bytes + len(piece) + _OVERHEAD_BYTES > POOLED_BYTES:
+            yield batch, batch_bytes
+            batch, batch_bytes = [], 0
+        batch.append(piece)
+        batch_bytes += len(piece) + _OVERHEAD_BYTES
+    if batch:
+        yield batch, batch_bytes
+
+
 class FrameEncryptor(_Direction):
     def __init__(self, cipher: "CipherState") -> None:
         super().__init__(cipher)
-        self._unsent: list[Bytes] = []
+        self._buffer = self._unsent = _EMPTY
 
-    def _encrypt_frame(self, plaintext: Bytes) -> tuple[bytes, bytes]:
-        length, ciphertext = len(plaintext), self._cipher.encrypt_message(plaintext, None)
+    def encrypt_bytes(self, data: Bytes) -> bytes:
+        if not 0 < (length := len(data)) <= MAX_PLAINTEXT_BYTES:
+            return b"".join(map(self.encrypt_bytes, _iter_pieces([data], 0)))
+        ciphertext = self._cipher.encrypt_message(data, None)
         self._count_frame(length)
-        return FRAME_HEADER.pack(length, length ^ _LENGTH_MASK), ciphertext
+        return FRAME_HEADER.pack(length, length ^ _LENGTH_MASK) + ciphertext
 
-    def encrypt_bytes(self, data: bytes) -> bytes:
-        if len(data) <= MAX_PLAINTEXT_BYTES:
-            return b"".join(self._encrypt_frame(data)) if data else b""
-        return b"".join(part for p in _iter_pieces([data], 0) for part in self._encrypt_frame(p))
+    def _encrypt_batch(self, batch: list[memoryview], batch_bytes: int) -> None:
+        self._buffer = unfilled = acquire_buffer(batch_bytes)
+        for piece in batch:
+            length = len(piece)
+            FRAME_HEADER.pack_into(unfilled, 0, length, length ^ _LENGTH_MASK)
+            self._cipher.encrypt_into(piece, unfilled[_HEADER_BYTES : length + _OVERHEAD_BYTES])
+            self._count_frame(length)
+            unfilled = unfilled[length + _OVERHEAD_BYTES :]
+        self._unsent = self._buffer[:batch_bytes]
 
     def _flush_frames(self, connection: socket.socket, flags: int) -> bool:
-        unsent = self._unsent
-        byte_count = connection.sendmsg(unsent, (), flags)
-        while unsent and byte_count >= len(unsent[0]):
-            byte_count -= len(unsent.pop(0))
-        if unsent:
-            unsent[0] = memoryview(unsent[0])[byte_count:]
-        return not unsent
+        self._unsent = self._unsent[connection.sendmsg([self._unsent], (), flags) :]
+        if not self._unsent:
+            release_buffer(self._buffer)
+            self._buffer = self._unsent = _EMPTY
+        return not self._unsent
 
-    def send_buffers(self, connection: socket.socket, buffers: Sequence[Bytes], flags: int) -> int:
+    def send_buffers(
+        self,
+        connection: socket.socket,
+        buffers: Sequence[Bytes],
+        flags: int,
+        deadline: float = math.inf,
+    ) -> int:
         """Like `sendmsg`. The last byte of a frame counts as sent only once the whole frame is.
 
         The caller therefore calls again, with that byte first, as after any short write.
@@ -79,16 +125,9 @@ class FrameEncryptor(_Direction):
         sent_bytes = int(bool(self._unsent))
         while self._unsent:
             self._flush_frames(connection, flags)
-        pieces = _iter_pieces(buffers, sent_bytes)
-        while True:
-            batch_end = sent_bytes + MAX_PLAINTEXT_BYTES
-            for piece in pieces:
-                self._unsent += self._encrypt_frame(piece)
-                sent_bytes += len(piece)
-                if sent_bytes >= batch_end or len(self._unsent) >= 2 * MAX_BATCH_FRAMES:
-                    break
-            if not self._unsent:
-                return sent_bytes
+        for batch, batch_bytes in _iter_batches(_iter_pieces(buffers, sent_bytes)):
+            self._encrypt_batch(batch, batch_bytes)
+            sent_bytes += batch_bytes - len(batch) * _OVERHEAD_BYTES
             try:
                 while not self._flush_frames(connection, flags):
                     if sent_bytes > 1:
@@ -97,6 +136,9 @@ class FrameEncryptor(_Direction):
                 if sent_bytes == 1:
                     raise
                 return sent_bytes - 1
+            if time.monotonic() > deadline:
+                break
+        return sent_bytes
 
 
 def _parse_frame_bytes(data: Bytes, offset: int = 0) -> int:
@@ -139,16 +181,21 @@ class FrameDecryptor(_Direction):
         self._incomplete = data[start:]
         return b"".join(parts)
 
-    def _receive_frame_part(self, connection: socket.socket, frame_bytes: int, flags: int) -> None:
-        buffered = self._buffer[self._start : self._end]
-        if len(self._buffer) < self._start + frame_bytes + READ_AHEAD_BYTES:
-            if len(self._buffer) < frame_bytes + READ_AHEAD_BYTES:
-                self._buffer = memoryview(bytearray(frame_bytes + READ_AHEAD_BYTES))
-            self._buffer[: len(buffered)] = buffered
-            self._start, self._end = 0, len(buffered)
-        stop = self._start + frame_bytes + (0 if flags & socket.MSG_WAITALL else READ_AHEAD_BYTES)
-        byte_count = connection.recvmsg_into([self._buffer[self._end : stop]], 0, flags)[0]
-        if not byte_count:
+    def _move_buffered(self, buffer: memoryview) -> None:
+        """Make `buffer` the receive buffer, with the buffered bytes at its start."""
+        if buffered := self._buffer[self._start : self._end]:
+            buffer[: len(buffered)] = buffered
+        if buffer is not self._buffer:
+            release_buffer(self._buffer)
+        self._buffer, self._start, self._end = buffer, 0, len(buffered)
+
+    def _receive_part(self, connection: socket.socket, limit_bytes: int, flags: int) -> None:
+        """Read once, until at most `limit_bytes` are buffered."""
+        if len(self._buffer) < self._start + limit_bytes:
+            is_too_small = len(self._buffer) < limit_bytes
+            self._move_buffered(acquire_buffer(limit_bytes) if is_too_small else self._buffer)
+        unfilled = self._buffer[self._end : self._start + limit_bytes]
+        if not (byte_count := connection.recvmsg_into([unfilled], 0, flags)[0]):
             raise ConnectionResetError("the remote side closed the connection")
         self._end += byte_count
         self.received_bytes += byte_count
@@ -158,7 +205,7 @@ class FrameDecryptor(_Direction):
     ) -> int:
         """Like `recvmsg_into`, but it reads the socket only while it has nothing to return."""
         byte_count = 0
-        for target in buffers:
+        for index, target in enumerate(buffers):
             while target:
                 if self._plaintext:
                     length = min(len(target), len(self._plaintext))
@@ -166,21 +213,29 @@ class FrameDecryptor(_Direction):
                     self._plaintext = self._plaintext[length:] or _EMPTY
                 else:
                     buffered = self._buffer[self._start : self._end]
-                    if len(buffered) < (frame_bytes := _parse_frame_bytes(buffered)):
+                    length = (frame_bytes := _parse_frame_bytes(buffered)) - _OVERHEAD_BYTES
+                    if len(buffered) < frame_bytes:
                         self.has_unread_bytes = False
                         if byte_count:
-                            return byte_count
-                        self._receive_frame_part(connection, frame_bytes, flags)
+                            return self._end_receive(byte_count)
+                        if not flags & socket.MSG_WAITALL:
+                            frame_bytes += READ_AHEAD_BYTES
+                        elif 0 < length < len(target) + any(buffers[index + 1 : index + 2]):
+                            frame_bytes += _HEADER_BYTES  # The caller waits for another frame.
+                        self._receive_part(connection, frame_bytes, flags)
                         continue
-                    self._start, length = self._start + frame_bytes, frame_bytes - _OVERHEAD_BYTES
+                    self._start += frame_bytes
                     if length > len(target):
                         self._plaintext = memoryview(self._decrypt_frame(buffered[:frame_bytes]))
                         continue
                     self._decrypt_frame(buffered[:frame_bytes], target[:length])
                 target, byte_count = target[length:], byte_count + length
         self.has_unread_bytes = bool(self._plaintext) or self._start < self._end
-        if self._start == self._end:  # An idle connection keeps no buffer.
-            self._buffer, self._start, self._end = _EMPTY, 0, 0
+        return self._end_receive(byte_count)
+
+    def _end_receive(self, byte_count: int) -> int:
+        if self._start == self._end:
+            self._move_buffered(_EMPTY)
         return byte_count
 
 

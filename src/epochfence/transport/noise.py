@@ -31,6 +31,11 @@ class CipherState:
         self._counter += 1
         return self._aead.encrypt(nonce, plaintext, associated)
 
+    def encrypt_into(self, plaintext: memoryview, output: memoryview) -> None:
+        nonce = self._counter.to_bytes(_NONCE_BYTES)
+        self._counter += 1
+        self._aead.encrypt_into(nonce, plaintext, None, output)
+
     def decrypt_message(
         self,
         ciphertext: bytes | memoryview,

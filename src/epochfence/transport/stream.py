@@ -3,11 +3,18 @@
 No other package reads or writes a network socket, so only this and `Connection` encrypt.
 """
 
+import math
 import os
 import socket
 from collections.abc import Sequence
 
-from epochfence.transport.encryption import MAX_PLAINTEXT_BYTES, get_decryptor, get_encryptor
+from epochfence.transport.encryption import (
+    MAX_PLAINTEXT_BYTES,
+    acquire_buffer,
+    get_decryptor,
+    get_encryptor,
+    release_buffer,
+)
 
 
 def send_bytes(connection: socket.socket, data: bytes) -> None:
@@ -16,19 +23,30 @@ def send_bytes(connection: socket.socket, data: bytes) -> None:
 
 
 def send_buffers(
-    connection: socket.socket, buffers: Sequence[bytes | memoryview], flags: int = 0
+    connection: socket.socket,
+    buffers: Sequence[bytes | memoryview],
+    flags: int = 0,
+    deadline: float = math.inf,
 ) -> int:
-    """Return the number of bytes of `buffers` that one system call sent."""
+    """Return the number of bytes of `buffers` that one system call sent.
+
+    With encryption there is a call per frame, and none but the first starts after `deadline`.
+    """
     if encryptor := get_encryptor(connection):
-        return encryptor.send_buffers(connection, buffers, flags)
+        return encryptor.send_buffers(connection, buffers, flags, deadline)
     return connection.sendmsg(buffers, (), flags)
 
 
 def send_file_part(connection: socket.socket, descriptor: int, offset: int, byte_count: int) -> int:
     """Return the number of bytes that one system call sent, which is 0 at the end of the file."""
     if get_encryptor(connection):
-        data = os.pread(descriptor, min(byte_count, MAX_PLAINTEXT_BYTES), offset)
-        return send_buffers(connection, [data]) if data else 0
+        buffer = acquire_buffer(byte_count := min(byte_count, MAX_PLAINTEXT_BYTES))
+        byte_count = os.preadv(descriptor, [buffer[:byte_count]], offset)
+        unsent = buffer[:byte_count]
+        while unsent:
+            unsent = unsent[send_buffers(connection, [unsent]) :]
+        release_buffer(buffer)
+        return byte_count
     return os.sendfile(connection.fileno(), descriptor, offset, byte_count)
 
 
