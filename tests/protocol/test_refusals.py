@@ -174,11 +174,13 @@ def test_nonsensical_messages_in_a_session_change_nothing(job):
         send_messages(connect_authenticated(job, "service"), [hello, *sequence])
 
     send_examples()
-    status = job.require_status()
-    # A generated Report that does not fit the job is refused, and the status then says so.
-    is_refused = any(refusal.group == VACANT_GROUP for refusal in status.refusals)
-    assert status.group_details[VACANT_GROUP].state == ("refused" if is_refused else "absent")
-    assert status.groups == (0, 1)
+
+    def is_group_vacant(status):
+        # A generated Report that does not fit the job is refused, and the status then says so.
+        is_refused = any(refusal.group == VACANT_GROUP for refusal in status.refusals)
+        return status.group_details[VACANT_GROUP].state == ("refused" if is_refused else "absent")
+
+    assert job.wait_until(is_group_vacant, timeout=5).groups == (0, 1)
 
 
 @pytest.mark.parametrize(

@@ -23,11 +23,11 @@ ACCEPT_RETRY_SECONDS = 0.1
 MAX_ACCEPT_BATCH = 256
 MAX_HANDSHAKE_COUNT = 8192
 HANDSHAKE_FILE_FRACTION = 1 / 4
-EVICTED_FRACTION = 1 / 2
 GRACE_SECONDS = 0.1
 """No connection is evicted before this time and two round trips have passed."""
-KNOWN_HOST_GRACE_SECONDS = 2.0
-"""For a started handshake from a host that has proved the token, and may be overloaded."""
+STARTED_GRACE_SECONDS = 2.0
+"""After a preamble, unless the host has never proved the token and has exceeded this before."""
+MAX_STALLED_HOST_COUNT = 4096
 MAX_ROUND_TRIP_SECONDS = 0.5
 CAPACITY_POLL_SECONDS = 0.01
 _overload_log, _refusal_log = PeerLog(logger), PeerLog(logger)
@@ -42,7 +42,8 @@ class _Entry(NamedTuple):
 class ConnectionLimiter:
     """Allows `max_count` connections, but at most `file_fraction` of the limit on open files.
 
-    At the limit, it expires the timeouts of the oldest connections of the hosts that have the most.
+    At the limit, it expires the timeouts of the newest connections of the hosts that have the most.
+    The others keep their whole timeouts, so slow clients that retry cannot all evict each other.
     """
 
     def __init__(
@@ -70,11 +71,9 @@ class ConnectionLimiter:
             del self._entries[timeout]
 
     def renew_connection(self, timeout: asyncio.Timeout, seconds: float) -> None:
-        """Treat a tracked connection as the newest, and let it expire after `seconds`."""
+        """Restart the grace period of a tracked connection, and let it expire after `seconds`."""
         if not timeout.expired():
-            self._entries[timeout] = self._entries.pop(timeout)._replace(
-                started_at=time.monotonic()
-            )
+            self._entries[timeout] = self._entries[timeout]._replace(started_at=time.monotonic())
             timeout.reschedule(asyncio.get_running_loop().time() + seconds)
 
     def _is_evictable(self, entry: _Entry, now: float) -> bool:
@@ -87,14 +86,13 @@ class ConnectionLimiter:
         return age_seconds >= grace_seconds + 2 * round_trip_seconds
 
     def _evict_connections(self) -> None:
-        host_counts = Counter(entry.host for entry in self._entries.values())
-        newer_counts = {}
+        host_counts, positions = Counter[str](), dict[asyncio.Timeout, int]()
         for timeout, entry in self._entries.items():
-            host_counts[entry.host] -= 1
-            newer_counts[timeout] = host_counts[entry.host]
-        candidates = sorted(newer_counts, key=newer_counts.__getitem__, reverse=True)
+            host_counts[entry.host] += 1
+            positions[timeout] = host_counts[entry.host]
+        candidates = sorted(positions, key=positions.__getitem__)
         now = time.monotonic()
-        for timeout in candidates[: int(self._max_count * EVICTED_FRACTION)]:
+        for timeout in candidates[self._max_count // 2 :]:
             if self._is_evictable(entry := self._entries[timeout], now) and not timeout.expired():
                 timeout.reschedule(0)
                 _overload_log.log_warning(
@@ -150,6 +148,7 @@ async def accept_clients(
 
     async def admit_client(accepted: socket.socket, host: str) -> None:
         client = SecureSocket(family, socket.SOCK_STREAM, 0, accepted.detach())
+        stalled_at = time.monotonic() + STARTED_GRACE_SECONDS
         try:
             client.setblocking(False)
             register_socket(client)
@@ -161,6 +160,10 @@ async def accept_clients(
         except (OSError, RefusedError) as error:
             logger.debug("rejected a connection: %r", error)
             client.close()
+            if time.monotonic() >= stalled_at:
+                if len(stalled_hosts) >= MAX_STALLED_HOST_COUNT:
+                    stalled_hosts.pop()
+                stalled_hosts.add(host)
             on_rejection(host, error)
         except asyncio.CancelledError:
             client.close()
@@ -169,9 +172,10 @@ async def accept_clients(
     def get_grace_seconds(host: str, received_bytes: int) -> float:
         if received_bytes >= RESPONSE.size:  # The handshake waits only for this process.
             return HANDSHAKE_TIMEOUT_SECONDS
-        is_expected = received_bytes >= PREAMBLE.size and host in known_hosts
-        return KNOWN_HOST_GRACE_SECONDS if is_expected else GRACE_SECONDS
+        if received_bytes < PREAMBLE.size or (host in stalled_hosts and host not in known_hosts):
+            return GRACE_SECONDS
+        return STARTED_GRACE_SECONDS
 
-    family, known_hosts = listener.family, set[str]()
+    family, known_hosts, stalled_hosts = listener.family, set[str](), set[str]()
     limiter = ConnectionLimiter(MAX_HANDSHAKE_COUNT, HANDSHAKE_FILE_FRACTION, get_grace_seconds)
     await limiter.accept_connections(listener, admit_client)
