@@ -70,3 +70,18 @@ whose noise allows no conclusion. So the limit is 9/16, with which that job writ
 2.03 shards. Halving the recent updates to 1/16 shard then gave 1.99 and 2.02. With `--groups 4`, which does write
 ahead, 12 kills in three alternating runs stalled for 0.079 s in the median and 0.136 s at most, against
 0.074 and 0.121 s with the former reserve and no write-ahead. The machine was not idle.
+
+## A ported DDP script
+
+`examples/train_gpt.py` with 96 MiB of weights peaked at 1,454 to 1,755 MiB, and at 881 to 893 under DDP. The floor
+is 384 above DDP: a saved copy of three times the weights and two gradients, less DDP's buckets. `smaps` showed
+two freed allocations that stayed on the heap, which the adapter keeps from shrinking. Three runs each:
+
+| Cause | Change | Group 0, MiB | The other groups |
+|---|---|---|---|
+| | None | 1,454-1,457 | 1,736-1,755 |
+| The optimizer's first step allocates its moments, which then move into the state's arrays | `malloc_trim` after each 16 MiB that moves | 1,300-1,302 | |
+| The copy of a replaced initial state | One mapping holds it | Has no copy | 1,437-1,455 with both |
+
+So the first change saves 154 MiB, and the second about 145 of the peak. The copy still exists during the first
+computation; afterwards, all of its 288 MiB are free.

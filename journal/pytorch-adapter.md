@@ -100,7 +100,9 @@ the export equaled a plain loop bit for bit: float32, bf16, autocast, accumulati
 frozen layers, activation checkpointing and loader workers, and LoRA with `max_grad_norm=1`. So did
 t5-small in bf16 with two groups and a kill. With three groups, clipping, a kill, two full stops and
 a drain, the distance after 60 steps was 0.5% of the weights' movement for ResNet-50. For t5-small
-in bf16 it was 46%; that plain loop sums and clips in bf16, and no control was run.
+in bf16 it was 46%; that plain loop sums and clips in bf16. A control run with three groups, clipping
+and 30 steps without faults settled it: no weight differed from a loop that sums in float32 and takes the norm in
+float64, and the bf16 loop was 15.9% away from both.
 
 What the trials found:
 

@@ -18,6 +18,8 @@ unchanged. Three details were needed:
 - An index that is issued again lies behind the reader. A window of 16 steps, and at least 64 batches, avoids
   reading the pass again.
 - A stream may divide itself among `DataLoader` workers, which changes its order, so it gets at most one.
+  That was not enough. A shuffled `datasets` stream had another order in one worker than in none, and a stream
+  that reads the worker's seed had another in each process. The reader now hides `get_worker_info()`.
 
 Repeatability cannot be proven without reading the source twice. The loader compares the first 16 items of
 two iterations and declares their digest as an input, which catches an unseeded shuffle or a split by rank.
