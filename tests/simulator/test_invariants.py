@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 from scenarios.runner import ScenarioRunner
 
-from epochfence.protocol.records import Acknowledgement, Snapshot, Term, TransferRecord
-from epochfence.protocol.service_messages import Refusal
+from epochfence.protocol.records import Acknowledgement, Fork, Snapshot, Term, TransferRecord
+from epochfence.protocol.service_messages import Refusal, Resize, RollBackJob
 from epochfence.quorum.removal import require_epoch_change
 from epochfence.testing.simulator import data_model
 from epochfence.testing.simulator.invariants import InvariantError
@@ -71,13 +71,30 @@ def repeat_commit_without_acknowledgements(job):
     job.invariants.check_record(replace(job.disks[0][0].progress.commit, epoch=2), [])
 
 
-def start_epoch(job, log=(), **fields):
+def start_epoch(job, log=(), /, **fields):
     job.invariants.check_record(replace(job.invariants.last_epoch, **fields), list(log))
 
 
 def abandon_saved_steps(job):
     job.invariants.permit_forced_recovery()
     start_epoch(job, number=2, adopted=None)
+
+
+def change_job(job, **fields):
+    epoch = job.invariants.last_epoch
+    base_commit = job.disks[0][0].progress.commit
+    start_epoch(job, [epoch], number=2, job=replace(epoch.job, **fields), base_commit=base_commit)
+
+
+def start_fork(job, step, skipped_batches):
+    job_id = job.invariants.last_epoch.job.job_id
+    job.invariants.requested_commands.add(RollBackJob(job_id, step, skipped_batches))
+    change_job(job, fork=Fork(2, step, 0, 2, skipped_batches))
+
+
+def use_skipped_batch(job):
+    job.invariants.branch.skipped_batches.add(6)
+    commit_step(job)
 
 
 def send_unsynced_acknowledgement(job):
@@ -104,6 +121,12 @@ VIOLATIONS = {
     "P1: group 0 did not send": repeat_commit_without_acknowledgements,
     "P8: the pending batches are [], not [8]": finish_without_a_batch,
     "P8: the batches [8, 9,": skip_batches,
+    "P5: (0, 3) has a surplus group": lambda job: start_epoch(job, number=2, groups=(0, 3)),
+    "P6: nobody has requested": lambda job: change_job(job, min_replicas=1),
+    "P1: Fork(epoch=2, step=0": lambda job: start_fork(job, 0, (0, 0)),
+    "P8: Fork(epoch=2, step=1": lambda job: start_fork(job, 1, (4, 6)),
+    "P8: batch 6 is used, but a rollback skips it": use_skipped_batch,
+    "P7: Resize(group_count=4": lambda job: job.invariants.check_confirmation(Resize(4, 2)),
 }
 MEMBER_VIOLATIONS = {
     "P1: step 3 has contributors": lambda i: i.record_inputs(1, 3, BATCHES, [0, 1]),
@@ -157,6 +180,13 @@ def test_missing_progress_is_detected(script, expected_error):
     with pytest.raises(InvariantError, match=expected_error):
         check_liveness(job, GROUPS)
     assert job.operator.forced_recovery_count == 0
+
+
+def test_undone_resize_is_detected():
+    job = create_job("resize A 3 3\nwait-result 'is complete'")
+    first = job.invariants.epochs[1]
+    with pytest.raises(InvariantError, match="P7: epoch 3 undoes the epochs"):
+        job.invariants.check_record(replace(first, number=3), [first])
 
 
 def test_endless_epoch_changes_are_detected():

@@ -38,6 +38,12 @@ def can_save_value(adopted: AdoptedStep, value: StepValue, group_count: int) -> 
     )
 
 
+def _may_have_saved(epoch: EpochRecord, adopted: AdoptedStep, value: StepValue) -> bool:
+    """A later report may have refuted any claim, except that of the epoch's only group."""
+    binding = tuple(c for c in adopted.claims if c.groups == epoch.groups and len(c.groups) == 1)
+    return can_save_value(replace(adopted, claims=binding), value, len(epoch.groups))
+
+
 def find_adopted_step(
     epoch: EpochRecord,
     saved_step: int,
@@ -54,7 +60,7 @@ def find_adopted_step(
         and acknowledgement.order[:2] == (epoch.number, step)
         # A revision proves that no earlier attempt has saved this step.
         and acknowledgement.revision == (revision.attempt if revision else 0)
-        and (adopted is None or has_same_update(acknowledgement.value, adopted.value))
+        and (adopted is None or _may_have_saved(epoch, adopted, acknowledgement.value))
     ]
     if not acknowledgements:
         return adopted

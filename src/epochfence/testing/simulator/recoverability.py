@@ -37,8 +37,22 @@ def _list_recoverable_groups(
     return set(range(len(job.disks)))
 
 
+def _is_resize_destroyed(job: Job) -> bool:
+    """Return whether no record is left of the configuration that the remaining groups fit."""
+    epochs = [
+        record for log in job.service_disks for record in log if isinstance(record, EpochRecord)
+    ]
+    memberships = (disks[0].membership for disks in job.disks)
+    epochs += (each.epoch for each in memberships if each.epoch and each.has_participated)
+    size = max(epochs, key=lambda epoch: epoch.order).job if epochs else job.settings
+    remaining = set(range(size.group_count)) - job.operator.destroyed_groups
+    return len(remaining) < size.min_replicas and job.invariants.disk_losses.tolerated_count < 0
+
+
 def is_unrecoverable(job: Job) -> bool:
     """Return whether faults beyond the limits keep every group from the newest recorded step."""
+    if _is_resize_destroyed(job):
+        return True
     records = [record for log in job.service_disks for record in log]
     commits = [record for record in records if isinstance(record, CommitRecord)]
     commits += filter(None, (disks[0].progress.commit for disks in job.disks))
