@@ -65,7 +65,9 @@ class GradientStream:
         copies: dict[str, Future[None]] = {}
 
         def submit_bucket(bucket: Bucket, _: Tensor) -> None:
-            if bucket.key not in copies and (array := bucket.pack_if_local()) is not None:
+            if bucket.key in copies:
+                self._buckets.pop(bucket.key, None)
+            elif (array := bucket.pack_if_local()) is not None:
                 copies[bucket.key] = copier.submit(self._submit_array, bucket.key, array)
 
         with ThreadPoolExecutor(1, "epochfence-gradients") as copier, ExitStack() as hooks:
@@ -104,6 +106,6 @@ class GradientStream:
         if not changed:
             return {key: array for key, array in contribution.items() if key not in sent}
         for key in changed:
-            del self._buckets[key]
+            self._buckets.pop(key, None)
         self._core.withdraw_partial_gradients()
         return contribution
