@@ -11,7 +11,7 @@ from typing import NamedTuple
 from aiohttp import web
 from aiohttp.http_exceptions import HttpProcessingError
 
-from epochfence.transport.handshake import MAGIC
+from epochfence.transport.http_port import check_client_protocol
 from epochfence.transport.listener import ConnectionLimiter
 
 logger = logging.getLogger(__name__)
@@ -25,23 +25,11 @@ MAX_CONNECTION_COUNT = 1024
 FILE_FRACTION = 1 / 8
 FIRST_REQUEST_TIMEOUT_SECONDS = 10.0
 KEEPALIVE_TIMEOUT_SECONDS = 75.0
-MAX_DISCARDED_BYTES = 1 << 16
-_TLS_HANDSHAKE_RECORD = b"\x16"
 
 
 class _Connection(NamedTuple):
     timeout: asyncio.Timeout
     closed: asyncio.Event
-
-
-async def _peek_first_bytes(client: socket.socket) -> bytes:
-    loop, readable = asyncio.get_running_loop(), asyncio.Event()
-    loop.add_reader(client, readable.set)
-    try:
-        await readable.wait()
-    finally:
-        loop.remove_reader(client)
-    return client.recv(len(MAGIC), socket.MSG_PEEK)
 
 
 class HttpServer(web.Server):
@@ -83,19 +71,8 @@ class HttpServer(web.Server):
             client.setblocking(False)
             async with asyncio.timeout(FIRST_REQUEST_TIMEOUT_SECONDS) as timeout:
                 with self._limiter.track_connection(client, host, timeout):
-                    if self._is_expected_protocol(await _peek_first_bytes(client)):
-                        await self._serve_requests(client, timeout)
-                    else:
-                        self._reject_protocol(client)
-
-    def _is_expected_protocol(self, first_bytes: bytes) -> bool:
-        is_tls = first_bytes.startswith(_TLS_HANDSHAKE_RECORD)
-        return first_bytes not in (b"", MAGIC) and is_tls == (self._tls_context is not None)
-
-    def _reject_protocol(self, client: socket.socket) -> None:
-        client.recv(MAX_DISCARDED_BYTES)  # Closing with unread bytes would reset the connection.
-        protocol = b"HTTPS" if self._tls_context else b"HTTP"
-        client.send(b"HTTP/1.0 400 Bad Request\r\n\r\nthis port serves %s only\n" % protocol)
+                    await check_client_protocol(client, self._tls_context is not None)
+                    await self._serve_requests(client, timeout)
 
     async def _serve_requests(self, client: socket.socket, timeout: asyncio.Timeout) -> None:
         handler, transport = self(), None
