@@ -44,9 +44,11 @@ def apply_gradients(state, gradients, step_index) -> None:
 
 
 class Member:
-    def __init__(self, directory: Path, state, rate_limit=None, host="127.0.0.1") -> None:
+    def __init__(
+        self, directory: Path, state, rate_limit=None, host="127.0.0.1", saved_copy_path=None
+    ) -> None:
         self.state = state
-        self.shard = Shard(state)
+        self.shard = Shard(state, (), saved_copy_path)
         self.store = DiskStore(directory)
         self.store.bind_job(JOB_ID)
         self.server = ChunkServer(self.shard, self.store)

@@ -1,6 +1,7 @@
 import shutil
 import threading
 import time
+from contextlib import closing
 
 import numpy as np
 import pytest
@@ -8,6 +9,7 @@ from healing.healing_cluster import JOB_ID, apply_gradients, wait_until
 
 from epochfence.errors import ReplayMismatchError
 from epochfence.healing import session, spool
+from epochfence.launcher.saved_copies import SavedCopyFile
 from epochfence.protocol.rank_messages import RankPosition
 from epochfence.protocol.service_messages import TransferFailed
 
@@ -47,6 +49,22 @@ def test_recent_state_is_only_replayed(create_job, missed_count):
     start_heal(job, paused).wait_for_step(job.value)
     assert paused.healer.get_progress().received_bytes == 0
     assert len(paused.applied_steps) == missed_count
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_state_in_memory_is_replayed_when_the_head_has_a_checkpoint(create_job, is_restarted):
+    job = create_job(3)
+    with closing(SavedCopyFile()) as saved_copy:
+        learner = job.add_member(9, seed=0, saved_copy_path=saved_copy.path)
+        job.run_steps(2, others=(learner,))
+        if is_restarted:
+            learner.close()
+            learner.shard.close()
+            learner = job.add_member(9, saved_copy_path=saved_copy.path)
+        job.run_steps(1)
+        start_heal(job, learner, checkpoint=job.write_checkpoint()).wait_for_step(job.value)
+    assert learner.healer.get_progress().received_bytes == 0
+    assert learner.applied_steps == [3]
 
 
 @pytest.mark.parametrize("cause", ["foreign_state", "truncated_log"])

@@ -73,7 +73,9 @@ def choose_plan(
     older = {(f.step, f.checksum) for f in local_files if not f.is_update and f.step < snapshot[0]}
     plans += _find_checkpoint_plans(fetcher, older.difference(unusable), checkpoint)
     if snapshot == checkpoint == target[:2]:
-        plans = []  # A run ended here, and the next one may have other update code.
+        # A run may have ended here, and the next one may have other update code. Only a saved step
+        # in memory belongs to this run: an initial state or a checkpoint file may be older.
+        plans = [p for p in plans if p.base[0] > 0 and (p is inherited or p.manifest is None)]
 
     update_bytes = 0
     try:
