@@ -19,6 +19,8 @@ REVIEW_SECONDS = 0.5
 RETRY_SECONDS = 5.0
 ABSENCE_SECONDS = 60.0
 """A holder that returns sooner copies its own stripe. After that, all holders copy new ones."""
+HEALING_ABSENCE_SECONDS = 300.0
+"""The same for a holder that is healing. New stripes would slow both its heal and the steps."""
 
 
 def publish_points(state: JobState, points: Iterable[RestorePoint]) -> None:
@@ -79,11 +81,17 @@ def drop_points(state: JobState, reason: str) -> None:
         publish_points(state, ())
 
 
+def _is_absence_expired(state: JobState, group: int) -> bool:
+    if group >= state.settings.group_count:
+        return True
+    timeout = HEALING_ABSENCE_SECONDS if state.groups[group].heal.snapshot else ABSENCE_SECONDS
+    return state.now - state.restore_points.absent_since[group] > timeout
+
+
 def _needs_other_holders(state: JobState, point: RestorePoint, holders: tuple[int, ...]) -> bool:
     absent_since = state.restore_points.absent_since
     return len(point.holders) < min(STRIPE_COPY_COUNT, len(holders)) or any(
-        group >= state.settings.group_count or state.now - absent_since[group] > ABSENCE_SECONDS
-        for group in absent_since.keys() & point.holders
+        _is_absence_expired(state, group) for group in absent_since.keys() & point.holders
     )
 
 
