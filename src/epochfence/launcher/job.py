@@ -170,7 +170,8 @@ class Launcher:
                 f"--group-size={settings.group_size}, but job {status.job_id} has "
                 f"--group-size={status.group_size}"
             )
-        assignments = self._selection.select_initial_groups(status)
+        while (assignments := self._selection.select_initial_groups(self._get_status())) is None:
+            await self._wait_until(self._start_task(asyncio.sleep(CHECK_SECONDS)).done)
         watcher.watch_groups(assignment.group for assignment in assignments)
         await self._wait_until(self._start_task(watcher.refresh_status()).done)
         exporter = None

@@ -1,6 +1,7 @@
 """Decides which groups a launcher starts, given the job's recorded configuration."""
 
 import logging
+import time
 from collections.abc import Collection
 from contextlib import suppress
 from os.path import exists
@@ -15,6 +16,14 @@ from epochfence.protocol.records import MAX_GROUP_COUNT
 from epochfence.protocol.status import LauncherStatus
 
 logger = logging.getLogger(__name__)
+GROWTH_WAIT_SECONDS = 4.0
+"""A new term learns of a growth within this time, from the reports or the repeated command."""
+MAX_RECOVERY_WAIT_SECONDS = 30.0
+"""The wait is bounded, since the recovery may need another group of this launcher."""
+
+
+class _UnknownGroupError(ConfigurationError):
+    pass
 
 
 def assign_ranks(settings: LauncherSettings, group_count: int) -> list[Assignment]:
@@ -32,6 +41,8 @@ class GroupSelection:
         self.is_whole_job = False
         self.selected: set[int] = set()
         self._leaving: set[int] = set()
+        self._wait_started_at: float | None = None
+        self._wait_seconds = GROWTH_WAIT_SECONDS
 
     def _get_marker_path(self, group: int) -> Path:
         return self._directory / f"group-{group}" / "released"
@@ -54,10 +65,25 @@ class GroupSelection:
         size = self._settings.group_size
         return self._select_groups([Assignment(g, range(size), g * size) for g in sorted(groups)])
 
-    def select_initial_groups(self, status: LauncherStatus) -> list[Assignment]:
+    def select_initial_groups(self, status: LauncherStatus) -> list[Assignment] | None:
+        """Return None while a later `status` may still have a growth that adds the groups."""
+        try:
+            return self._assign_initial_groups(status)
+        except _UnknownGroupError as error:
+            if self._wait_started_at is None:
+                self._wait_started_at = time.monotonic()
+                logger.warning("waiting briefly for the service to learn of a resize: %s", error)
+            elapsed_seconds = time.monotonic() - self._wait_started_at
+            if status.has_epoch and status.stall_kind in ("recovering", "standby"):
+                self._wait_seconds = elapsed_seconds + GROWTH_WAIT_SECONDS
+            if elapsed_seconds > min(self._wait_seconds, MAX_RECOVERY_WAIT_SECONDS):
+                raise
+            return None
+
+    def _assign_initial_groups(self, status: LauncherStatus) -> list[Assignment]:
         settings, count = self._settings, self._settings.group_count
         if count and count > status.waiting_group_limit and not status.has_epoch:
-            raise ConfigurationError(
+            raise _UnknownGroupError(
                 f"--groups={count}, but the quorum service has {status.group_count} groups"
             )
         if count not in (None, status.group_limit) and status.has_epoch and not settings.service:
@@ -91,7 +117,7 @@ class GroupSelection:
                     f"--group={group}" if settings.groups else f"this launcher's group {group}"
                 )
                 advice = "; to add groups, run `epochfence resize` first" * status.has_epoch
-                raise ConfigurationError(
+                raise _UnknownGroupError(
                     f"{subject} is outside 0..{status.group_limit - 1}{advice}"
                 )
         return assignments
