@@ -381,7 +381,10 @@ class StepDriver:
         acknowledgement = Acknowledgement(
             value, self.epoch.number, self.attempt, batch_index, revision.attempt if revision else 0
         )
-        self._context.persist_record(ProgressRecord(self.commit, acknowledgement))
+        first_seconds = max(
+            self._context.progress.first_compute_seconds, self._context.compute_times.first_seconds
+        )
+        self._context.persist_record(ProgressRecord(self.commit, acknowledgement, first_seconds))
         self._report_outcome(
             Acknowledge(
                 acknowledgement,

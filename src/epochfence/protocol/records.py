@@ -278,8 +278,6 @@ class EpochRecord(Message, frozen=True):
     """Step 0, a step that an earlier term may have saved, or an update that a survivor holds."""
     restore_points: tuple[RestorePoint, ...] = ()
     """Those that the first epoch with a new `history_key` inherits."""
-    first_computation_seconds: float = 0.0
-    """The longest so far. It bounds a hang when the service and all members have restarted."""
 
     @property
     def order(self) -> tuple[int, Term, int]:
@@ -379,6 +377,8 @@ class ProgressRecord(Message, frozen=True, tag="ProgressMemory"):
 
     commit: CommitRecord | None = None
     acknowledgement: Acknowledgement | None = None
+    first_compute_seconds: float = 0.0
+    """The longest so far. It bounds a hang when the service and all members have restarted."""
 
 
 class HealProgress(Record, frozen=True):

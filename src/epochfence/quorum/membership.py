@@ -178,7 +178,6 @@ def _create_record(state: JobState, groups: list[Group], resize: Resize | None) 
         state.commit,
         state.adopted,
         tuple(point for point in points if point.step <= state.saved_step),
-        state.suspicion.first_computation_seconds,
     )
 
 

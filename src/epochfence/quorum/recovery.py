@@ -204,7 +204,6 @@ def _adopt_history(state: JobState, epoch: EpochRecord, newer: list[EpochRecord]
     state.checkpoints.record_holders(epoch.holders)
     restore_points.recover_points(state, epoch, _get_all_reports(state))
     _adopt_size(state, epoch.job)
-    state.suspicion.record_first_computation(epoch.first_computation_seconds)
     records = (
         report.progress
         for report in _get_all_reports(state)

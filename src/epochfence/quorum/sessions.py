@@ -225,6 +225,7 @@ def synchronize_group(state: JobState, group: Group) -> None:
     state.history.reserve_epoch_numbers(report.membership.proposals, report.rank_epoch_number)
     recovery.apply_evidence(state, group.id, report)
     recovery.review_initial_state(state)
+    state.suspicion.record_first_computation(report.progress.first_compute_seconds)
     state.checkpoints.record_sizes(shard_bytes=report.shard_bytes)
     if report.membership.restore_points != state.restore_points.record:
         state.send_message([group], state.restore_points.record)
