@@ -136,7 +136,7 @@ class StepDriver:
             return
         self.commit = commit
         # The next acknowledgement syncs it. Until then the last one stands for this step.
-        self._context.progress = ProgressRecord(commit, self._context.progress.acknowledgement)
+        self._context.progress = replace(self._context.progress, commit=commit)
         self._context.broadcast_command(ranks.CommitStep(commit.value, commit.epoch))
         self._gradient, self._next_gradient = self._next_gradient, None
         self._is_applied, self._value, self._applied = False, None, None
