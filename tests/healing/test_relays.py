@@ -28,6 +28,27 @@ def test_first_request_for_a_snapshot_has_one_chunk(create_job):
     assert next(filter(None, chunk_counts)) == 1
 
 
+def test_seed_is_asked_for_unrelayed_chunks_while_a_relay_has_others(create_job):
+    job = create_job(1)
+    job.write_checkpoint()
+    relay, learner = (job.add_member(group, rate_limit=2e6) for group in (8, 9))
+    relay.healer.start_heal(job.create_command())
+    wait_until(lambda: relay.healer.get_progress().verified_bytes > relay.shard.byte_count / 2)
+    relay.healer.abort_transfers(["t1"])
+    relay_bytes_at_seed_requests = []
+    serve_request = job.holders[0].server._serve_request
+
+    def record_request(connection, request):
+        if request.chunks:
+            relay_bytes_at_seed_requests.append(relay.server.sent_bytes)
+        serve_request(connection, request)
+
+    job.holders[0].server._serve_request = record_request
+    learner.healer.start_heal(job.create_command("t2", sources=[*job.holders, relay]))
+    learner.wait_for_step(job.value)
+    assert np.median(relay_bytes_at_seed_requests) < relay.server.sent_bytes / 2
+
+
 def test_transfer_survives_a_connection_reset_by_the_only_holder(create_job, monkeypatch):
     # As among hundreds of sources, the next probe is later than the timeout for missing data.
     monkeypatch.setattr(session, "MISSING_TIMEOUT_SECONDS", 0.1)

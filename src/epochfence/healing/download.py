@@ -64,6 +64,14 @@ class _Source:
         self.request_time = self.probe_time = now + self.backoff_seconds * random.uniform(0.5, 1.5)
         self.backoff_seconds = min(MAX_BACKOFF_SECONDS, 2 * self.backoff_seconds)
 
+    def draw_cost(self, unrelayed: set[int]) -> float:
+        """Return a random sort key. Learners are preferred, which spares the members' links.
+
+        But a seed is first for `unrelayed` chunks: each second that it idles delays all learners.
+        """
+        tier = 1 if self.is_learner else 2 if unrelayed.isdisjoint(self.least_served) else 0
+        return tier + random.random()
+
 
 class Download:
     """`report_missing` gets the chunks that no source offers, or None for the manifest."""
@@ -277,9 +285,8 @@ class Download:
                 pool = claimable
                 if not (candidates := [source for source in usable if source.available & pool]):
                     return True
-            source = min(
-                candidates, key=lambda s: (loads[s.address], not s.is_learner, random.random())
-            )
+            unrelayed = pool.difference(*(s.available for s in offering if s.is_learner))
+            source = min(candidates, key=lambda s: (loads[s.address], s.draw_cost(unrelayed)))
             self._request_batch(source, pool, count, offering, is_duplicate=pool is claimable)
         return False
 
