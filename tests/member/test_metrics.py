@@ -1,13 +1,15 @@
 """Metrics and gradient weights in a job."""
 
 import math
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from jobs.trainer import Trainer
 
 from epochfence import ConfigurationError
-from epochfence.member.metrics import StepMetrics, pack_metrics, validate_weight
+from epochfence.healing.export import export_from_disks
+from epochfence.state.metrics import StepMetrics, pack_metrics, validate_weight
 
 TOKEN_COUNTS, LOSSES = (1, 9, 90), (-1.0, -0.5, -0.1)
 DTYPES = ("float16", "bfloat16", "float32", "float64")
@@ -53,6 +55,39 @@ def test_saved_steps_have_the_token_mean_of_their_contributors(start_job):
         assert event.metrics["loss"] == pytest.approx(expected_loss, rel=1e-12)
         assert event.metric_sums["tokens"] == expected_count
         assert event.metrics.get("rare") == (math.inf if is_complete else None)
+
+
+class WeightedSumTrainer(Trainer):
+    weighted = None
+
+    def create_state(self):
+        return super().create_state() | {"first": np.zeros(3), "second": np.zeros(3)}
+
+    def create_replica(self):
+        return super().create_replica(weighted=self.weighted, on_saved=None)
+
+    @staticmethod
+    def apply_update(state, gradients, step_index):
+        for name, gradient in gradients.items():
+            state[name] += gradient
+
+    def train(self):
+        for step in self.replica.iter_steps(self.final_step):
+            gradients = dict.fromkeys(("first", "second"), np.full(3, 1 + step.batch_index % 2))
+            self.replica.submit_gradients(gradients, metrics={"loss": 1}, weight=3 + self.group)
+
+
+@pytest.mark.parametrize("weighted", [None, ["first"]])
+def test_offline_export_replays_weighted_updates_with_metrics(start_job, tmp_path, weighted):
+    options = {"checkpoint_interval": 100_000}
+    job = start_job(
+        WeightedSumTrainer, weighted=weighted, padding_bytes=1 << 20, service_options=options
+    )
+    saved_step = job.wait_for_more_steps(3).saved_step
+    job.kill(*job.nodes)
+    replay = Mock(wraps=WeightedSumTrainer.apply_update)
+    info = export_from_disks([job.directory / "data"], tmp_path / "export", replay)
+    assert info.step >= saved_step and replay.call_count >= 3
 
 
 def test_nan_metric_travels_as_finite_values():

@@ -20,9 +20,9 @@ from torch.utils.data import DataLoader
 
 from epochfence.errors import ConfigurationError
 from epochfence.frameworks.output import OutputWriter
-from epochfence.member.metrics import Metrics
 from epochfence.member.settings import SettingKeywords, load_settings
 from epochfence.protocol.steps import SavedStep, Step
+from epochfence.state.metrics import Metrics
 from epochfence.torch import Replica
 from epochfence.torch.determinism import derive_seed, seed_generators
 from epochfence.transport.client import fetch_status

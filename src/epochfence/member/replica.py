@@ -14,13 +14,6 @@ from typing import Any, Self, SupportsFloat, Unpack
 from epochfence.errors import ConfigurationError, MemberReleased, StepRefusedError
 from epochfence.healing import describe_environment
 from epochfence.member.inputs import InputValue, MemberInputs
-from epochfence.member.metrics import (
-    Metrics,
-    StepMetrics,
-    pack_metrics,
-    scale_gradients,
-    validate_weight,
-)
 from epochfence.member.runtime import MemberRuntime
 from epochfence.member.settings import SettingKeywords, load_settings
 from epochfence.member.signals import handle_sigterm
@@ -34,6 +27,15 @@ from epochfence.rank.executor import RankExecutor
 from epochfence.rank.job_identity import JobIdentity
 from epochfence.rank.state_worker import Callbacks, State
 from epochfence.state.gradients import Gradients, describe_gradients
+from epochfence.state.metrics import (
+    Metrics,
+    StepMetrics,
+    pack_metrics,
+    pack_weighted_names,
+    scale_gradients,
+    separate_metrics,
+    validate_weight,
+)
 from epochfence.state.sparse import SparseGradient, copy_gradient
 from epochfence.state.update import GROUP_SUM_KEY
 
@@ -107,6 +109,7 @@ class Replica:
         self._inputs = MemberInputs(self.settings, state.values())
         self._apply_update, self._compute_summand = apply_update, compute_summand
         self._weighted = None if weighted is None else frozenset(weighted)
+        self._weighted_marker = pack_weighted_names(self._weighted)
         self._weight: float | None = None
         self._metric_names: dict[str, None] | None = None
         """None until this process submits a metric or a weight."""
@@ -200,21 +203,15 @@ class Replica:
         """The id of the job whose steps this member sees, or None before it has joined one."""
         return self._identity.full_id if self._identity else None
 
-    def _separate_metrics(self, gradients: dict[str, Any]) -> tuple[dict[str, Any], StepMetrics]:
-        metrics = StepMetrics(gradients)
-        if metrics.mean_weight not in (0, 1):
-            gradients = scale_gradients(gradients, 1 / metrics.mean_weight, self._weighted)
-        return gradients, metrics
-
     def _call_apply_update(
         self, state: State, gradients: dict[str, Any], step_index: int
     ) -> object:
-        gradients, self._applied_metrics = self._separate_metrics(gradients)
+        gradients, self._applied_metrics = separate_metrics(gradients)
         return self._apply_update(state, gradients, step_index)
 
     def _call_compute_summand(self, gradients: Gradients) -> float:
         assert self._compute_summand is not None
-        return self._compute_summand(self._separate_metrics(dict(gradients))[0])
+        return self._compute_summand(separate_metrics(dict(gradients))[0])
 
     @property
     def update_metrics(self) -> dict[str, float]:
@@ -369,7 +366,7 @@ class Replica:
         arrays = pack_metrics(self._metric_names or {}, weight) | pack_metrics(metrics, weight)
         if self._metric_names is None:
             self._metric_names = dict.fromkeys(metrics)
-        return {**gradients, **arrays}
+        return {**gradients, **arrays, **self._weighted_marker}
 
     def _finish_submission(self, command: Compute, gradients: Gradients) -> None:
         executor = self._executor

@@ -15,11 +15,11 @@ from torch.utils.data import DataLoader
 
 from epochfence.errors import ConfigurationError
 from epochfence.healing.export.loaded import add_destinations
-from epochfence.member.metrics import Metrics
 from epochfence.member.replica import Replica as CoreReplica
 from epochfence.member.settings import SettingKeywords, load_settings
 from epochfence.protocol.steps import JobRollback, SavedStep, Step
 from epochfence.state.memory import Array
+from epochfence.state.metrics import Metrics
 from epochfence.torch.assignments import ConstructorValues
 from epochfence.torch.data_parallel import find_data_partition
 from epochfence.torch.determinism import derive_seed, describe_torch_environment, seed_generators

@@ -40,6 +40,7 @@ from epochfence.protocol.service_messages import CommandResult, RequestSnapshot,
 from epochfence.state import Manifest, Shard
 from epochfence.state.manifest import split_chunks
 from epochfence.state.memory import Array, allocate_buffer
+from epochfence.state.metrics import separate_metrics
 from epochfence.state.saved_copy import Staging
 from epochfence.storage import files
 from epochfence.system.directory_lock import LOCK_FILE_NAME, DirectoryLock, DirectoryLockedError
@@ -364,7 +365,8 @@ def _replay_rank(
         for step in range(job.checkpoint.step + 1, job.value.step + 1):
             checksum = history.resolve_step(step, scope).update_checksum
             update, _ = fetcher.fetch_update(checksum, step, scope)
-            apply_update(state, update.create_apply_argument(update.link), step)
+            gradients, _ = separate_metrics(update.create_apply_argument(update.link))
+            apply_update(state, gradients, step)
             shard.check_bindings()
         manifest = shard.compute_manifest()
     if manifest.checksum != job.value.checksums[rank]:

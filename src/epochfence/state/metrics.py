@@ -1,5 +1,6 @@
 """Metrics and gradient weights, which travel as reserved tensors of the update."""
 
+import json
 import math
 from collections.abc import Collection, Mapping
 from typing import Any, SupportsFloat
@@ -15,6 +16,7 @@ from epochfence.state.sparse import SparseGradient
 RESERVED_PREFIX = "epochfence."
 WEIGHT_KEY = f"{RESERVED_PREFIX}weight"
 METRIC_PREFIX = f"{RESERVED_PREFIX}metric."
+WEIGHTED_NAMES_PREFIX = f"{RESERVED_PREFIX}weighted."
 MAX_WEIGHT = 1e12
 _UNIT = 2.0**-600
 """An exact factor, which keeps a metric from counting as the largest value of its gradient."""
@@ -55,6 +57,13 @@ def pack_metrics(metrics: Metrics, weight: float) -> dict[str, Array]:
     return arrays
 
 
+def pack_weighted_names(names: Collection[str] | None) -> dict[str, Array]:
+    """An offline export has no Replica, so the update names the gradients that have a weight."""
+    if names is None:
+        return {}
+    return {WEIGHTED_NAMES_PREFIX + json.dumps(sorted(map(str, names))): np.zeros(1)}
+
+
 class StepMetrics:
     """Those of one update."""
 
@@ -63,7 +72,8 @@ class StepMetrics:
         self.mean_weight = 1.0
         self.means: dict[str, float] = {}
         self._totals: dict[str, tuple[float, bool]] = {}
-        if WEIGHT_KEY not in gradients:
+        self.is_present = WEIGHT_KEY in gradients
+        if not self.is_present:
             return
         self.mean_weight = float(gradients.pop(WEIGHT_KEY)[0]) / _UNIT
         for key in [key for key in gradients if key.startswith(METRIC_PREFIX)]:
@@ -81,6 +91,18 @@ class StepMetrics:
             name: float(round(mean * contributor_count) if is_integer else mean * contributor_count)
             for name, (mean, is_integer) in self._totals.items()
         }
+
+
+def separate_metrics(gradients: dict[str, Any]) -> tuple[dict[str, Any], StepMetrics]:
+    """Return the means that the program's callbacks get. Modifies `gradients`."""
+    metrics, names = StepMetrics(gradients), None
+    if metrics.is_present:
+        for key in [key for key in gradients if key.startswith(WEIGHTED_NAMES_PREFIX)]:
+            del gradients[key]
+            names = frozenset(json.loads(key.removeprefix(WEIGHTED_NAMES_PREFIX)))
+    if metrics.mean_weight not in (0, 1):
+        gradients = scale_gradients(gradients, 1 / metrics.mean_weight, names)
+    return gradients, metrics
 
 
 def scale_gradients(
