@@ -41,3 +41,10 @@ The weights agreed to 3e-7 in each of these cases, so comparing weights alone wo
 - The group that wrote a checkpoint recorded the temporary directory as the best one.
 - After a rollback, Lightning took the parent job's `last.ckpt` for a stranger's and wrote `last-v1.ckpt`.
 - Lightning logs a step's last micro-batch, not the mean of them: 3.1734 against our 3.1759.
+
+## Step time
+
+The `Trainer` first took 1.09 times DDP's step (2 groups, 200 Mbit/s, load average 50 on 32 cores). I suspected its fused AdamW,
+but a profile gave the update 14 ms of 520, and showed `DistributedDataParallel.forward`. Accelerate wraps even one process
+once `LOCAL_RANK` is set, and the adapter cannot stream such a model's gradients. Without the wrapper the ratio is 0.92, with
+4 groups on an idle machine; the change was not timed alone. A test now counts the streamed gradients.
