@@ -203,6 +203,8 @@ def _propose_epoch(state: JobState) -> None:
     ):
         return
     record = _create_record(state, groups, resize)
+    if resize:
+        state.history.record_resize_proposal(record)
     state.change.propose_epoch(record, state.now)
 
 

@@ -43,8 +43,11 @@ def is_surplus_needed(state: JobState) -> bool:
     """Return whether a recovery or a rollback may need the groups beyond the group count."""
     assert state.job is not None
     group_count, commit = state.job.group_count, state.commit
+    proposal = state.history.last_resize_proposal
+    head = (proposal.adopted or proposal.base_commit) if proposal else None
     return (
         bool(state.history.unresolved_proposals)
+        or (head is not None and state.saved_step <= head.value.step)
         or commit is None
         or commit.epoch < state.job.resize_epoch
         or state.checkpoints.synced_holder_limit > group_count

@@ -44,6 +44,8 @@ class JobHistory:
         """Until the fork's epoch starts. `commit` is then that of the restore point."""
         self.unresolved_proposals: list[EpochRecord] = []
         """Proposals of earlier terms that may have become epochs."""
+        self.last_resize_proposal: EpochRecord | None = None
+        """Since the epoch started. Even a dropped one needs a proof until a later step."""
         self.epoch_started_at = -math.inf
         self.commit_times: deque[float] = deque(maxlen=HISTORY_LENGTH)
         self.recent_epochs: deque[tuple[EpochRecord, float]] = deque(maxlen=HISTORY_LENGTH)
@@ -84,6 +86,9 @@ class JobHistory:
         numbers = [record.number for record in records if record]
         self._highest_epoch_number = max([self._highest_epoch_number, minimum, *numbers])
 
+    def record_resize_proposal(self, proposal: EpochRecord) -> None:
+        self.last_resize_proposal = proposal
+
     def allocate_epoch_number(self) -> int:
         self._highest_epoch_number += 1
         return self._highest_epoch_number
@@ -91,6 +96,7 @@ class JobHistory:
     def start_epoch(self, epoch: EpochRecord, now: float) -> None:
         self.epoch, self.epoch_started_at, self.unresolved_proposals = epoch, now, []
         self.job, self.revision, self.rollback = epoch.job, None, None
+        self.last_resize_proposal = None
         self.recent_epochs.append((epoch, now))
 
     def recover_epoch(

@@ -48,7 +48,7 @@ def wait_for_release(job: Job, groups: list[int]) -> list[int]:
 
     def is_released() -> bool:
         is_any_absent = not set(groups).issuperset(range(job.size.group_count))
-        if is_any_absent and 0 in _list_copy_counts(job, groups):
+        if (is_any_absent or job.operator.destroyed_groups) and 0 in _list_copy_counts(job, groups):
             return True  # Its repair needs the surplus groups together with an absent one.
         surplus = (g for g in groups if g >= job.size.group_count and not may_wait(g))
         return not any(job.disks[group][0].membership.has_participated for group in surplus)
