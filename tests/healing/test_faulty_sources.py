@@ -138,8 +138,9 @@ def test_seed_sends_each_chunk_once_and_to_few_clients_at_a_time():
 
         assert request_chunks(0, [0, 1]) == [0, 1]
         assert request_chunks(1, [1, 2]) == [2]
-        assert request_chunks(2, [3]) == [3]
-        assert request_chunks(MAX_CLIENT_COUNT, [4]) == []
+        for client_id in range(2, MAX_CLIENT_COUNT):
+            assert request_chunks(client_id, [client_id + 1]) == [client_id + 1]
+        assert request_chunks(MAX_CLIENT_COUNT, [9]) == []
 
 
 def test_source_that_times_out_is_awaited_before_its_data_counts_as_missing(

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING
 
 from epochfence.healing.exchange import Exchange
 from epochfence.healing.messages import MAX_REQUEST_CHUNK_COUNT, Request, expand_ranges
-from epochfence.healing.pacing import SHARED_STREAM_COUNT, LinkEstimate, RateLimiter
+from epochfence.healing.pacing import LinkEstimate, RateLimiter
 from epochfence.protocol.records import Address
 from epochfence.state.layout import copy_memory
 from epochfence.state.manifest import Manifest, decode_manifest
@@ -25,6 +25,7 @@ if TYPE_CHECKING:
 LOCAL_RETRY_SECONDS = 1.0
 TICK_SECONDS = 0.005
 MAX_EXCHANGE_COUNT = 32
+FULL_WINDOW_STREAM_COUNT = 3
 FIRST_PROBE_COUNT, PROBE_CONCURRENCY = 2, 6
 MIN_BACKOFF_SECONDS, MAX_BACKOFF_SECONDS = 0.01, 0.25
 REFRESH_SECONDS = 0.1
@@ -64,13 +65,15 @@ class _Source:
         self.request_time = self.probe_time = now + self.backoff_seconds * random.uniform(0.5, 1.5)
         self.backoff_seconds = min(MAX_BACKOFF_SECONDS, 2 * self.backoff_seconds)
 
-    def draw_cost(self, unrelayed: set[int]) -> float:
-        """Return a random sort key. Learners are preferred, which spares the members' links.
+    def draw_cost(self, unrelayed: set[int]) -> tuple[int, float]:
+        """Return a sort key. Learners are preferred, which spares the members' links.
 
         But a seed is first for `unrelayed` chunks: each second that it idles delays all learners.
         """
-        tier = 1 if self.is_learner else 2 if unrelayed.isdisjoint(self.least_served) else 0
-        return tier + random.random()
+        if self.is_learner:
+            # One that has just sent a chunk has a free upload slot and an open congestion window.
+            return 1 if self.backoff_seconds == MIN_BACKOFF_SECONDS else 2, -self.probe_time
+        return 3 if unrelayed.isdisjoint(self.least_served) else 0, random.random()
 
 
 class Download:
@@ -276,7 +279,7 @@ class Download:
             if len(timely) >= self._link.stream_count or count <= 0 or not claimable:
                 return False
             # Requests for small updates can fill the window's streams but not the link.
-            if len(timely) >= SHARED_STREAM_COUNT and self._fetcher.window.is_full:
+            if len(timely) >= FULL_WINDOW_STREAM_COUNT and self._fetcher.window.is_full:
                 return False
             loads = Counter(each.address for each in streams)
             usable = [s for s in ready if loads[s.address] < (1 if s.is_contended else load_limit)]

@@ -5,7 +5,8 @@ import statistics
 import time
 from collections import deque
 
-MIN_STREAM_COUNT, SHARED_STREAM_COUNT, MAX_STREAM_COUNT = 2, 3, 12
+MIN_STREAM_COUNT, SHARED_STREAM_COUNT, MAX_STREAM_COUNT = 2, 5, 12
+"""SHARED_STREAM_COUNT exceeds a source's upload slots by one, since some requests are refused."""
 MAX_REDUCE_STREAM_COUNT, REDUCE_STREAMS_PER_SOURCE = 24, 3
 """In the queues of an all-reduce, each TCP flow gets an equal share. A learner needs about two
 flows per source to fill its link; many more would only slow the all-reduce."""

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 from epochfence.transport.tcp_progress import read_tcp_progress
 
-MAX_CLIENT_COUNT = 3
+MAX_CLIENT_COUNT = 4
 """Few uploads at full speed spread a rare chunk sooner than many slow ones."""
 SLOT_TIMEOUT_SECONDS = 1.0
 """An upload without progress no longer counts, so a frozen learner blocks no other."""
