@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from epochfence.protocol.records import STRIPE_COPY_COUNT
 from epochfence.protocol.service_messages import (
     CommandResult,
     Drain,
@@ -92,16 +93,33 @@ def store_head(state: JobState) -> bool:
         return True
     head = state.commit.value.snapshot
     if state.checkpoints.write is None and state.checkpoints.complete != head:
-        holders = checkpoints.list_possible_writers(state)
-        writer_count = sum(state.now >= group.disk.retry_at for group in holders)
         # No epoch may follow, so the holders of the smallest possible one are enough.
-        has_enough_writers = writer_count >= get_required_holder_count(state)
+        has_enough_writers = _count_writers(state) >= get_required_holder_count(state)
         if has_enough_writers or state.checkpoints.newest != head:
             _start_last_checkpoint(state, is_intact=has_enough_writers)
     if state.checkpoints.complete == head != state.commit.checkpoint:
         state.history.amend_commit(replace(state.commit, checkpoint=head))
         state.append_record(state.commit)
     return state.checkpoints.write is None
+
+
+def back_up_head(state: JobState) -> bool:
+    """Like `store_head`, for a run that continues, whose commits must keep their copy count.
+
+    No commit names a checkpoint of fewer writers. A heal tries it if the named one fails.
+    """
+    assert state.commit is not None and state.epoch is not None
+    writer_count, table = _count_writers(state), state.checkpoints
+    copy_count = min(STRIPE_COPY_COUNT, len(state.epoch.holders))
+    if not get_required_holder_count(state) <= writer_count < copy_count:
+        return store_head(state)
+    if table.write is None and table.last_written != state.commit.value.snapshot:
+        checkpoints.start_checkpoint(state)
+    return table.write is None
+
+
+def _count_writers(state: JobState) -> int:
+    return sum(state.now >= g.disk.retry_at for g in checkpoints.list_possible_writers(state))
 
 
 def _start_last_checkpoint(state: JobState, *, is_intact: bool) -> None:

@@ -106,8 +106,10 @@ def fail_operation(state: JobState, reason: str) -> None:
     assert state.operation is not None
     if (proposal := state.change.proposal) and proposal.record.job != state.job:
         state.change.drop_proposal()
-    text = f"the {state.operation.command} was dropped: {reason}"
-    _end_operation(state, CommandResult(False, text))
+    text = f"the {state.operation.command} was dropped"
+    if str(state.operation.command) in state.change.causes:
+        state.change.add_cause(text)
+    _end_operation(state, CommandResult(False, f"{text}: {reason}"))
 
 
 def _advance_resize(state: JobState, operation: JobOperation, command: Resize) -> None:
@@ -134,7 +136,7 @@ def _start_rollback(state: JobState, operation: JobOperation, command: RollBackJ
     state.change.drop_proposal()
     # If the checkpoint cannot be loaded, the job returns to the head from the disks alone.
     is_at_risk = state.checkpoints.needs_repair or state.checkpoints.write
-    if is_at_risk and not departures.store_head(state):
+    if is_at_risk and not departures.back_up_head(state):
         state.change.delay_until(state.now + 1)
         return
     point = _find_point(state, command.step)

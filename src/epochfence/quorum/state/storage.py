@@ -16,10 +16,12 @@ class CheckpointWrite:
     started_at: float
     is_intact: bool
     majority_seconds: float | None = None
+    written_count: int = 0
 
     def end_part(self, group: int, now: float, *, is_written: bool) -> None:
         self.pending.remove(group)
         self.is_intact &= is_written
+        self.written_count += is_written
         if self.majority_seconds is None and 2 * len(self.pending) <= len(self.holders):
             self.majority_seconds = now - self.started_at
 
@@ -35,6 +37,8 @@ class Checkpoints:
         self.writers: tuple[int, ...] = ()
         """The holders of `complete`, if they have written it since it was adopted."""
         self.newest: Snapshot | None = None
+        self.last_written: Snapshot | None = None
+        """The newest checkpoint that all its writers have stored, however few they were."""
         self.write: CheckpointWrite | None = None
         self.needs_repair = False
         self.retention = Retain((), NO_STEP)
@@ -79,6 +83,8 @@ class Checkpoints:
         return self._write_count
 
     def finish_write(self) -> None:
+        if self.write and self.write.written_count == len(self.write.holders):
+            self.last_written = self.write.snapshot
         if self.write and self.write.is_intact:
             self.complete, self.writers = self.write.snapshot, self.write.holders
             if not self.needs_repair and self._epoch_holder_limit < self._complete_holder_limit:
