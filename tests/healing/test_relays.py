@@ -104,3 +104,14 @@ def test_gradient_layout_is_fetched_during_the_heal_and_relayed(create_job):
     cancelled = threading.Event()
     cancelled.set()
     assert learner.healer.fetch_manifest(checksum, JOB_ID, 2, {}, cancelled) == layout.manifest
+
+
+def test_member_on_the_same_machine_is_the_preferred_source(create_job):
+    job = create_job(1)
+    remote = [job.add_member(group, seed=0, host="127.0.0.2") for group in range(1, 8)]
+    job.run_steps(1, others=remote)
+    job.write_checkpoint()
+    learner = job.add_member(9, rate_limit=2e6)
+    learner.healer.start_heal(job.create_command(sources=[*remote, *job.holders]))
+    learner.wait_for_step(job.value)
+    assert job.holders[0].server.sent_bytes > learner.shard.byte_count / 2

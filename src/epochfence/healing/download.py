@@ -188,6 +188,7 @@ class Download:
         addresses = list(transfer.addresses) if transfer else []
         random.shuffle(addresses)
         addresses.sort(key=lambda address: address not in self._fetcher.useful_addresses)
+        addresses.sort(key=self._fetcher.is_remote)
         self._sources = {address: kept.get(address) or _Source(address) for address in addresses}
         for exchange in self._exchanges:
             if not is_same or exchange.address not in self._sources:
@@ -258,7 +259,7 @@ class Download:
     def _request_chunks(self, now: float, offering: list[_Source], overdue: list[Exchange]) -> bool:
         """Fill the free streams. Returns True if one stays free for lack of a source."""
         assert self._staging is not None
-        manifest = self._staging.manifest
+        manifest, is_remote = self._staging.manifest, self._fetcher.is_remote
         stalled = {exchange.address for exchange in overdue}
         ready = [s for s in offering if s.request_time <= now and s.address not in stalled]
         # The first source to answer does not get all the work while others are yet to be asked.
@@ -288,6 +289,9 @@ class Download:
                 pool = claimable
                 if not (candidates := [source for source in usable if source.available & pool]):
                     return True
+            if not all(s.is_learner or is_remote(s.address) for s in candidates):
+                # Remote chunks would delay the all-reduce of the members on this machine.
+                candidates = [s for s in candidates if not is_remote(s.address)]
             unrelayed = pool.difference(*(s.available for s in offering if s.is_learner))
             source = min(candidates, key=lambda s: (loads[s.address], s.draw_cost(unrelayed)))
             self._request_batch(source, pool, count, offering, is_duplicate=pool is claimable)

@@ -32,6 +32,8 @@ RECEIVING_TIMEOUT_MS = 300
 class ConnectionPool:
     def __init__(self, token: Token) -> None:
         self.window = ReceiveWindow()
+        self.local_host = ""
+        """This machine's address in the latest connection."""
         self._token = token
         self._lock = threading.Lock()
         self._idle: dict[socket.socket, Address] = {}
@@ -48,6 +50,7 @@ class ConnectionPool:
     def open_connection(self, address: Address) -> socket.socket:
         connection = connect_blocking(address, Channel.CHUNKS, self._token, SILENCE_TIMEOUT_SECONDS)
         set_kernel_timeouts(connection, SILENCE_TIMEOUT_SECONDS, SILENCE_TIMEOUT_SECONDS)
+        self.local_host = connection.getsockname()[0]
         self.window.add_connection(connection)
         return connection
 

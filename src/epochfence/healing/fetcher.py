@@ -126,6 +126,10 @@ class Fetcher:
         self._state_link, self._update_link = LinkEstimate(MIN_BATCH_BYTES), LinkEstimate()
         self.buffers = BufferPool(max_free_count=2)
 
+    def is_remote(self, address: Address) -> bool:
+        """Return whether bytes from `address` use the link that this machine's members share."""
+        return address.host != self._connections.local_host
+
     def start_exchange(self, exchange: Exchange, on_done: Callable[[Exchange], None]) -> None:
         stream_count = int(bool(exchange.request.chunks))
 
