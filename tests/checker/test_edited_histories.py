@@ -378,6 +378,15 @@ def remove_group_without_fault(history):
             event["time"] = fault_events[-1]["time"] + 10
 
 
+@breaks_promise("P6", "removed group 2 without a recorded fault")
+def remove_one_group_after_refused_rollbacks(history):
+    remove_group_without_fault(history)
+    events = history.get_events(SERVICE)
+    command = {"type": "RollBackJob", "job_id": "other", "step": 0}
+    for event in select_events(events, "log", "EpochRecord"):
+        events.insert(events.index(event), event | {"kind": "received", "body": command})
+
+
 @breaks_promise("P7", "not every holder finished writing rank 1")
 def name_unfinished_checkpoint(history):
     events = history.get_events(FOLLOWER)

@@ -19,18 +19,17 @@ def list_stripe_sizes(node: Node, kind: str) -> list[int]:
     return [size for size in sizes if size]
 
 
-def test_disk_use_is_bounded(start_job):
-    job = start_job(
-        padding_bytes=PADDING_BYTES, service_options={"checkpoint_interval": CHECKPOINT_INTERVAL}
-    )
+@pytest.mark.parametrize("retained_count", [1, QuorumSettings.retained_checkpoints])
+def test_disk_use_is_bounded(start_job, retained_count):
+    options = {"checkpoint_interval": CHECKPOINT_INTERVAL, "retained_checkpoints": retained_count}
+    job = start_job(padding_bytes=PADDING_BYTES, service_options=options)
     # A new term deletes nothing at first, and unused slots outlive one more truncation.
     job.wait_until(lambda status: status.uptime_seconds > 6)
     job.wait_for_more_steps(8 * CHECKPOINT_INTERVAL)
     for _ in range(10):
         status = job.wait_for_more_steps(3 * CHECKPOINT_INTERVAL)
         for node in job.get_all_members():
-            limit = 4 + QuorumSettings.retained_checkpoints
-            assert len(list_stripe_sizes(node, "checkpoints")) <= limit
+            assert len(list_stripe_sizes(node, "checkpoints")) <= 3 + retained_count
             assert len(list_stripe_sizes(node, "updates")) <= 16 * CHECKPOINT_INTERVAL
     assert status.saved_step > 32 * CHECKPOINT_INTERVAL
 

@@ -26,6 +26,17 @@ def _has_diverged(evidence: Evidence, group: int, epoch: Epoch) -> bool:
     )
 
 
+def _follows_failed_rollback(evidence: Evidence, previous: Epoch, epoch: Epoch) -> bool:
+    """A rollback that fails has removed all groups. One that is refused removes none."""
+    continuing = set(epoch.groups) - evidence.admitting_epochs.get(epoch.number, set())
+    if any(evidence.find_participants(epoch, group, 0) for group in continuing):
+        return False
+    return any(
+        isinstance(command, RollBackJob) and previous.time - REACTION_SECONDS <= time <= epoch.time
+        for time, command in evidence.operations
+    )
+
+
 def _is_removal_explained(
     evidence: Evidence, group: int, admitted_at: float, previous: Epoch, epoch: Epoch
 ) -> bool:
@@ -48,12 +59,7 @@ def _is_removal_explained(
             return True
     return (
         not all(ranks)
-        # A rollback that fails has removed all groups too.
-        or any(
-            isinstance(command, RollBackJob)
-            and previous.time - REACTION_SECONDS <= time <= epoch.time
-            for time, command in evidence.operations
-        )
+        or _follows_failed_rollback(evidence, previous, epoch)
         or any(max(f.ended_at, f.exited_at - REACTION_SECONDS) <= epoch.time for f in files)
         or any(since <= time <= epoch.time for time in evidence.reported_fault_times[group])
         or _has_diverged(evidence, group, previous)

@@ -1,5 +1,6 @@
 """The simulated operator, who restarts processes, drains groups and forces recoveries."""
 
+import re
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
@@ -16,7 +17,7 @@ if TYPE_CHECKING:
 
 IRREPRODUCIBLE_REASON = "no group reproduces its checksum"
 FOREIGN_DATA_REASON = "belongs to job"
-OUTSIDE_REASON = "is outside 0.."
+OUTSIDE_REASON = re.compile(r"group=(\d+) is outside 0\.\.")
 
 
 class Operator(Process):
@@ -84,11 +85,18 @@ class Operator(Process):
         if is_job_lost and FOREIGN_DATA_REASON in refusal.reason:
             job.power_off_group(group)
             job.disks[group][:] = [Disk() for _ in range(job.group_size)]
-        elif not (OUTSIDE_REASON in refusal.reason and self._is_ever_surplus(group)):
+        elif not OUTSIDE_REASON.match(refusal.reason):  # `check_sent_refusal` has accepted it.
             job.invariants.check_refusal(f"group {group}", refusal)
 
-    def _is_ever_surplus(self, group: int) -> bool:
-        return any(group >= epoch.job.group_count for epoch in self._job.invariants.epochs.values())
+    def check_sent_refusal(self, service: ServiceProcess, refusal: Refusal) -> None:
+        """A resize may add the group before `refusal` arrives, so its index is checked now."""
+        state, epoch = service.machine.state, self._job.invariants.last_epoch
+        if state and epoch and state.term < epoch.term and state.is_recovered:
+            return  # A superseded service cannot know of a later growth.
+        if match := OUTSIDE_REASON.match(refusal.reason):
+            group, records = int(match[1]), self._job.list_open_configurations()
+            if all(group < record.group_count for record in records):
+                self._job.invariants.check_refusal(f"group {group}", refusal)
 
     def _is_proof_destroyed(self) -> bool:
         """Return whether the remaining disks may lack a saved step or a started epoch."""

@@ -11,6 +11,7 @@ from epochfence.protocol.service_messages import (
     AbortTransfers,
     Heartbeat,
     Ping,
+    Refusal,
     Report,
     ToService,
     TransferFailed,
@@ -116,6 +117,8 @@ class ServiceProcess(Process):
                 case Send():
                     if isinstance(effect.message, AbortTransfers):
                         self._job.invariants.check_abort(effect.message.transfer_ids)
+                    elif isinstance(effect.message, Refusal):
+                        self._job.operator.check_sent_refusal(self, effect.message)
                     elif isinstance(effect.message, WriteCheckpoint):
                         self._job.invariants.disk_losses.record_checkpoint_start(
                             effect.message.snapshot, len(effect.message.holders)
