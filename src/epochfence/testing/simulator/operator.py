@@ -4,7 +4,7 @@ import re
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
-from epochfence.protocol.records import JobRecord
+from epochfence.protocol.records import STRIPE_COPY_COUNT, JobRecord
 from epochfence.protocol.service_messages import CommandResult, Drain, Recover, Refusal
 from epochfence.quorum.standby import MANUAL_COMMAND
 from epochfence.quorum.state.group import Role
@@ -113,6 +113,12 @@ class Operator(Process):
         # A proposal of a smaller job may have no more groups than the current one can lose.
         if any(r.resize_epoch and count_empty_disks(r) == r.group_count for r in records):
             return True
+        counts = [record.group_count for record in records]
+        if len({record.resize_epoch for record in records}) > 1 and any(
+            len(set(range(count)) - self.destroyed_groups) < min(STRIPE_COPY_COUNT, count)
+            for count in counts
+        ):
+            return True  # An open resize needs that many groups of each configuration.
         return bool(self.destroyed_groups) and (
             any(count_empty_disks(r) >= r.min_replicas for r in records or [initial])
             or job.invariants.disk_losses.tolerated_count < 0
