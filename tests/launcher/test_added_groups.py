@@ -14,7 +14,9 @@ def test_launcher_waits_for_the_repeated_resize_command(workspace):
     run = ("run", f"--quorum={quorum}", "--data-dir=data", "--standbys=0")
     workspace.start_command(*run, "--group=0", *create_program_command())
     wait_for_steps(quorum, 0)
-    resize = workspace.start_command("resize", f"--quorum={quorum}", "--groups=2")
+    # With this minimum, the request cannot be recorded before the added group has healed.
+    options = (f"--quorum={quorum}", "--groups=2", "--min-replicas=2")
+    resize = workspace.start_command("resize", *options)
     wait_for_result(lambda: fetch_status(parse_addresses(quorum)).operation, "the request")
     resize.process.send_signal(signal.SIGSTOP)
     service.process.kill()

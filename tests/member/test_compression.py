@@ -67,7 +67,7 @@ def test_log_of_a_killed_run_replays_under_another_setting(start_job, first, sec
     assert limit / 3 * bool(second) <= job.get_events("mean")[-1].error < limit
 
 
-def test_member_with_another_setting_is_refused_with_both_values(start_job):
+def test_other_gradient_compression_is_refused_with_both_values(start_job):
     job = start_job(LargeGradientTrainer, environment={VARIABLE: "int4"})
     epoch = job.remove_group(2).epoch
     (node,) = job.get_members(2)

@@ -166,10 +166,13 @@ def test_ranks_move_together_through_aborts_and_warmups(start_job, slow_rank):
         job.clear_flag(location, nodes[1])
         job.start_slow_heal(failed_group, 0.5)
         job.wait_for_groups(job.all_groups)
-    for flag in ("flip_bit_once", "non_finite_once"):
-        epoch = job.require_status().epoch
+    for flag, name in {
+        "flip_bit_once": "removals",
+        "non_finite_once": "rejected_gradients",
+    }.items():
+        count = job.require_status().counters[name]
         job.set_flag(flag, job.get_members(2)[1])
-        job.wait_until(lambda status, epoch=epoch: status.epoch > epoch)
+        job.wait_until(lambda status, name=name, count=count: status.counters[name] > count)
         job.wait_for_groups(job.all_groups)
     job.wait_for_more_steps()
     assert job.get_events("compute", is_warmup=True)

@@ -23,6 +23,7 @@ from epochfence.transport.client import fetch_status
 PADDING_BYTES = 8 << 20
 SETTING_TEST_FILES = (
     __file__,
+    "member/test_compression.py",
     "member/test_inputs.py",
     "member/test_initial_state.py",
     "launcher/test_other_jobs.py",
@@ -45,6 +46,15 @@ def test_every_setting_is_in_the_name_of_a_test_and_member_settings_are_document
 
 
 # The service. A lower bound on a duration holds on a machine of any speed.
+
+
+def test_retained_checkpoints_and_retention_interval(start_job):
+    options = {"checkpoint_interval": 4, "retained_checkpoints": 2, "retention_interval": 0.01}
+    job = start_job(service_options=options)
+    job.wait_for_step(100)
+    # The default interval would spread them over the job's age.
+    status = job.wait_until(lambda s: s.retained_checkpoints[0].step > s.saved_step - 16)
+    assert len(status.retained_checkpoints) == 2
 
 
 def test_group_count_and_min_replicas(start_job):
