@@ -67,6 +67,17 @@ def test_errors_of_one_gradient_cancel_over_the_steps(compression):
     assert compute_error(np.mean(steps, 0), values) < MAX_ERRORS[compression] / 12
 
 
+@pytest.mark.parametrize("ratio", [2, 4, 8, 20])
+@pytest.mark.parametrize(
+    ("compression", "tolerance"), [("int8", 0.01), ("int4", 0.05), ("int2", 0.33)]
+)
+def test_sum_keeps_a_contribution_beside_a_larger_one(compression, tolerance, ratio):
+    rows = create_values((2, 1 << 19)) * np.float32([[ratio], [1]])
+    units = sum_units(compression, [encode_values(compression, row) for row in rows])
+    coefficients = np.linalg.lstsq(rows.T, decode_values(compression, units, rows[0]))[0]
+    assert coefficients == pytest.approx([1, 1], abs=tolerance)
+
+
 @each_compression
 def test_units_of_zeros_stay_zero(compression):
     values = create_values(3 * UNIT_LENGTH)
@@ -131,11 +142,12 @@ def test_copy_of_an_update_decodes_to_the_same_values(compression):
     assert (means["rounded"].dtype, means["widened"].dtype) == ("bfloat16", "float32")
 
 
-def compute_codec_digest():
+def compute_codec_digest(first_row_factor=1):
     parts = []
     for compression in QUANTIZED_ENCODINGS:
         for dtype in quantization.COMPRESSIBLE_DTYPES:
             rows = (np.arange(30_003) ** 3 % 1009 / 512 - 1).astype(dtype).reshape(3, -1)
+            rows[0] *= first_row_factor
             units = sum_units(compression, [encode_values(compression, row) for row in rows], 3)
             parts += [units.tobytes(), decode_values(compression, units, rows[0]).tobytes()]
     return xxh3_64_hexdigest(b"".join(parts))
@@ -155,6 +167,6 @@ def test_bytes_are_independent_of_the_instruction_set(options, tmp_path, monkeyp
     include = sysconfig.get_path("include")
     subprocess.run(["cc", *flags, "-I", include, source, "-o", library, "-lm"], check=True)
     spec = importlib.util.spec_from_file_location("_quantization", library)
-    expected = compute_codec_digest()
+    expected = compute_codec_digest(), compute_codec_digest(16)
     monkeypatch.setattr(quantization, "_quantization", importlib.util.module_from_spec(spec))
-    assert compute_codec_digest() == expected
+    assert (compute_codec_digest(), compute_codec_digest(16)) == expected

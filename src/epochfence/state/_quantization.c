@@ -17,6 +17,13 @@
 
 INLINE Py_ssize_t get_unit_bytes(int bits) { return 2 + UNIT_LENGTH * bits / 8; }
 
+INLINE float get_scale(const uint8_t *unit) {
+    return widen_bfloat16((uint16_t)(unit[0] | unit[1] << 8));
+}
+
+/* The best distance between levels for a normal distribution, in standard deviations. */
+INLINE float get_spacing(int bits) { return bits == 4 ? 0.335f : 0.996f; }
+
 INLINE uint32_t mix_bits(uint32_t bits) {
     bits = (bits ^ bits >> 16) * 0x9e3779b1u;
     bits = (bits ^ bits >> 15) * 0x9e3779b1u;
@@ -60,8 +67,14 @@ INLINE float compute_dot_product(const float *left, const float *right) {
     return ((sums[0] + sums[4]) + (sums[1] + sums[5])) + ((sums[2] + sums[6]) + (sums[3] + sums[7]));
 }
 
-/* Overwrites the finite `values`. */
-INLINE void encode_unit(float *restrict values, uint8_t *restrict unit, int bits, uint32_t seed) {
+/* Returns noise in [0, 1) for stochastic rounding, which the bits of `value` seed. */
+INLINE float create_noise(float value, uint32_t seed) {
+    return (float)(int32_t)(mix_bits(get_bits(value) + seed) >> 18) * 0x1p-14f;
+}
+
+/* Overwrites the finite `values`. With 8 bits, the rounding is always stochastic. */
+INLINE void encode_unit(float *restrict values, uint8_t *restrict unit, int bits, uint32_t seed,
+                        bool is_stochastic) {
     const int level_bytes = UNIT_LENGTH * bits / 8;
     float magnitude = get_float((uint32_t)find_magnitude_bits(values));
     if (!(magnitude >= MIN_MAGNITUDE && magnitude < INFINITY)) {
@@ -71,22 +84,23 @@ INLINE void encode_unit(float *restrict values, uint8_t *restrict unit, int bits
     int32_t levels[UNIT_LENGTH];
     uint16_t scale;
     if (bits == 8) {
-        /* Stochastic rounding, with noise that a value's own bits seed. */
         scale = (uint16_t)((get_bits(magnitude / 127.0f) >> 16) + 1);
         float factor = 1.0f / widen_bfloat16(scale);
         FOR_EACH_VALUE {
-            int32_t noise = (int32_t)(mix_bits(get_bits(values[i]) + seed + (uint32_t)i) >> 18);
-            levels[i] = (int32_t)(values[i] * factor + (127.0f + (float)noise * 0x1p-14f));
+            float noise = create_noise(values[i], seed + (uint32_t)i);
+            levels[i] = (int32_t)(values[i] * factor + (127.0f + noise));
         }
     } else {
-        /* The spacing is the best for a normal distribution, in standard deviations. */
-        const float center = (float)(1 << (bits - 1)), spacing = bits == 4 ? 0.335f : 0.996f;
+        const float center = (float)(1 << (bits - 1)), spacing = get_spacing(bits);
         float rounded[UNIT_LENGTH], reciprocal = 1.0f / magnitude;
         FOR_EACH_VALUE values[i] *= reciprocal;
         float squared_norm = compute_dot_product(values, values);
         float factor = 8.0f / spacing / sqrtf(squared_norm);
+        float offsets[UNIT_LENGTH];
+        FOR_EACH_VALUE offsets[i] = center;
+        if (is_stochastic) FOR_EACH_VALUE offsets[i] += create_noise(values[i], (uint32_t)i) - 0.5f;
         FOR_EACH_VALUE {
-            int32_t level = (int32_t)(values[i] * factor + center);
+            int32_t level = (int32_t)(values[i] * factor + offsets[i]);
             levels[i] = Py_MIN(Py_MAX(level, 0), (1 << bits) - 1);
             rounded[i] = (float)levels[i] + (0.5f - center);
         }
@@ -105,7 +119,7 @@ INLINE void encode_unit(float *restrict values, uint8_t *restrict unit, int bits
 INLINE void add_unit(const uint8_t *restrict unit, float *restrict total, int bits, bool is_first) {
     const int level_bytes = UNIT_LENGTH * bits / 8;
     const float offset = bits == 8 ? -127.0f : 0.5f - (float)(1 << (bits - 1));
-    float scale = widen_bfloat16((uint16_t)(unit[0] | unit[1] << 8));
+    float scale = get_scale(unit);
 #pragma GCC unroll 4
     for (int k = 0; k < 8 / bits; k++, total += level_bytes) {
 #pragma GCC unroll 1
@@ -143,7 +157,7 @@ VECTORIZED static float encode_array(const char *source, int format, Py_ssize_t 
             FOR_EACH_VALUE values[i] *= signs[i] / UNIT_LENGTH;
             transform_unit(values);
         }
-        SPECIALIZE(encode_unit(values, units, BITS, mix_bits(seed) + (uint32_t)start));
+        SPECIALIZE(encode_unit(values, units, BITS, mix_bits(seed) + (uint32_t)start, false));
     }
     return get_float((uint32_t)largest);
 }
@@ -172,6 +186,19 @@ VECTORIZED static void decode_array(char *destination, int format, Py_ssize_t le
     }
 }
 
+/* Returns whether the other operands add less than half a level to the one with the largest scale.
+ * Rounding the sum to the nearest level would then restore that operand, and discard them. */
+INLINE bool has_dominant_operand(const Operands *operands, Py_ssize_t offset, int bits) {
+    double total = 0.0, largest = 0.0;
+    for (Py_ssize_t k = 0; k < operands->count; k++) {
+        double scale = get_scale((uint8_t *)operands->views[k].buf + offset);
+        total += scale * scale;
+        largest = Py_MAX(largest, scale * scale);
+    }
+    double limit = 0.25 * get_spacing(bits) * get_spacing(bits) * largest;
+    return total > largest && total - largest < limit;
+}
+
 /* The rotation is linear and equal for all operands, so the sum needs none. */
 VECTORIZED static void sum_arrays(const Operands *operands, uint8_t *output, Py_ssize_t byte_count,
                                   int bits, int divisor) {
@@ -182,7 +209,8 @@ VECTORIZED static void sum_arrays(const Operands *operands, uint8_t *output, Py_
         for (Py_ssize_t k = 1; k < operands->count; k++)
             SPECIALIZE(add_unit((uint8_t *)operands->views[k].buf + offset, total, BITS, false));
         FOR_EACH_VALUE total[i] *= factor;
-        SPECIALIZE(encode_unit(total, output + offset, BITS, 0));
+        bool is_stochastic = bits < 8 && has_dominant_operand(operands, offset, bits);
+        SPECIALIZE(encode_unit(total, output + offset, BITS, 0, is_stochastic));
     }
 }
 
