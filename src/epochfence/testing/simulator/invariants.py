@@ -147,7 +147,9 @@ class Invariants:
         kept_step = epoch.base_commit.value.step if epoch.base_commit else NO_STEP
         if epoch.adopted and (value := self.saved.get(kept_step + 1)):
             # An adopted step without claims may still be dropped, which P7 must permit.
-            is_binding = bool(epoch.adopted.claims) or not self._is_unprotected(value.step)
+            # So must the loss of another result of its update, which a flipped bit causes.
+            is_claimed = bool(epoch.adopted.claims) and epoch.adopted.value == value
+            is_binding = is_claimed or not self._is_unprotected(value.step)
             kept_step += is_binding and has_same_update(value, epoch.adopted.value)
         commits = filter(None, (disks[0].progress.commit for disks in self._disks))
         steps = (c.value.step for c in commits if self.get_branch(c.epoch) is self.branch)
@@ -347,11 +349,19 @@ class Invariants:
             branch.saved_batches[step] = batches
             self._check_value(branch, value, batches, is_compared=len(epoch.groups) > 1)
         branch.saved[step] = value
+        if self._is_rolled_back(step, epoch):
+            return  # An old term has received the last acknowledgement late.
         self.commit_count += 1
         self._commit_epoch = commit.epoch
         self._saved_commands |= _list_commands(epoch.job)
         self.disk_losses.record_commit(value, epoch, branch)
         self._check_durability(commit, epoch)
+
+    def _is_rolled_back(self, step: int, epoch: EpochRecord) -> bool:
+        """Return whether a fork with a saved step records that it abandons `step` of `epoch`."""
+        numbers = self._operations.get(self._commit_epoch, set())
+        forks = (fork for fork in self._branches if fork and fork.epoch in numbers)
+        return any(f.parent_epoch == epoch.job.fork_epoch and step <= f.parent_step for f in forks)
 
     def _check_repeated_commit(
         self, commit: CommitRecord, epoch: EpochRecord, batches: dict[int, int]
