@@ -1,6 +1,6 @@
 """Liveness checks of resizes, rollbacks and restore points."""
 
-from epochfence.protocol.records import STRIPE_COPY_COUNT
+from epochfence.protocol.records import STRIPE_COPY_COUNT, RestorePoint
 from epochfence.protocol.service_messages import Resize, RollBackJob
 from epochfence.quorum.restore_points import ABSENCE_SECONDS
 from epochfence.testing.simulator.data_model import count_copies
@@ -26,15 +26,18 @@ def wait_for_operations(job: Job, groups: list[int]) -> None:
     supervise_until(job, groups, is_idle, PROGRESS_SECONDS, "end of the operation")
 
 
-def _list_copy_counts(job: Job, groups: list[int]) -> set[int]:
-    """Return, for each restore point, the fewest copies that `groups` have of any chunk."""
-    return {
-        min(
-            count_copies((job.disks[group][rank] for group in groups), checksum)
-            for rank, checksum in enumerate(point.commit.value.checksums)
-        )
-        for point in job.disks[groups[0]][0].membership.restore_points.points
-    }
+def _count_point_copies(job: Job, groups: list[int], point: RestorePoint) -> int:
+    """Return the fewest copies that `groups` have of any chunk of `point`."""
+    return min(
+        count_copies((job.disks[group][rank] for group in groups), checksum)
+        for rank, checksum in enumerate(point.commit.value.checksums)
+    )
+
+
+def _list_copy_counts(job: Job, groups: list[int], min_holder: int = 0) -> set[int]:
+    """Return those of the restore points that have a holder from `min_holder` on."""
+    points = job.disks[groups[0]][0].membership.restore_points.points
+    return {_count_point_copies(job, groups, p) for p in points if max(p.holders) >= min_holder}
 
 
 def wait_for_release(job: Job, groups: list[int]) -> list[int]:
@@ -46,14 +49,19 @@ def wait_for_release(job: Job, groups: list[int]) -> list[int]:
         is_new = leader is None or leader.epoch is None
         return is_new and any(state and group < state.options.group_count for state in states)
 
+    def has_incomplete_point() -> bool:
+        return 0 in _list_copy_counts(job, groups, job.size.group_count)
+
     def is_released() -> bool:
         is_any_absent = not set(groups).issuperset(range(job.size.group_count))
-        if (is_any_absent or job.operator.destroyed_groups) and 0 in _list_copy_counts(job, groups):
+        if is_any_absent and has_incomplete_point():
             return True  # Its repair needs the surplus groups together with an absent one.
         surplus = (g for g in groups if g >= job.size.group_count and not may_wait(g))
         return not any(job.disks[group][0].membership.has_participated for group in surplus)
 
-    supervise_until(job, groups, is_released, PROGRESS_SECONDS, "release of the surplus groups")
+    # The service waits for a removed holder that is absent, and then deletes the point.
+    timeout = PROGRESS_SECONDS + ABSENCE_SECONDS * has_incomplete_point()
+    supervise_until(job, groups, is_released, timeout, "release of the surplus groups")
     return [group for group in groups if group < job.size.group_count]
 
 
