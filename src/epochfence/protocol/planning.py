@@ -117,6 +117,8 @@ def _assign_suspects(
     is_first_row_fixed: bool,
     is_first_row_open: bool,
 ) -> None:
+    # A second hang in one step would take twice as long to detect, so that step retries nothing.
+    has_hung = any(s.step == first_step and s.fault == "hung" for s in suspects.values())
     for index in sorted(assignment.unassigned.intersection(suspects)):
         suspect = suspects[index]
         # Beside a tiny gradient, every replacement for this batch would be an outlier too.
@@ -125,7 +127,8 @@ def _assign_suspects(
             assignment.assign_to_first_row(index, suspect.groups[-1] if is_outlier else None)
             continue
         # Row 0 may be a process's first computation, in which a hang looks like a compilation.
-        is_immediate = is_first_row_open and suspect.step < first_step and suspect.fault != "hung"
+        may_hang = has_hung or suspect.fault == "hung"
+        is_immediate = is_first_row_open and suspect.step < first_step and not may_hang
         assignment.assign_suspect(suspect, 0 if is_immediate else DEFERRED_ROW_INDEX, suspects)
 
 
