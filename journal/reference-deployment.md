@@ -221,7 +221,7 @@ ran at 256 x 8 only together, once, and on other machines than 0.3.0:
 In four traced steps the all-reduce ended 0.25 to 0.4 s after the computation, against 0.2 s. Every stage waits
 for the slowest of 64 machines, and one of them lost 16% of its CPU time to its host. Two of 7 process crashes
 copied the snapshot. Both came 0.8 s after a commit, near the end of a computation, which suggests a saved copy
-that was being written.
+that was being written. That guess was wrong: see mass-heals.md.
 
 **With a gradient of 1/7** (all-reduce-pacing.md), a crash at 30 x 1 now costs 1.3 to 2.8 s more than the time
 already spent; it was 2 to 7 s. The repetition shares the links with the crashed group's heal, which also lengthens
