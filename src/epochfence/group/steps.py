@@ -78,7 +78,7 @@ class StepDriver:
         self._value: StepValue | None = None
         """The result of the applied step, once every rank has its checksum."""
         self._outcome: ToService | None = None
-        self._enter_epoch(epoch, directory, directive.gradient_layouts)
+        self._enter_epoch(epoch, directory, directive)
 
     @property
     def step(self) -> int:
@@ -110,9 +110,8 @@ class StepDriver:
     def _get_batch_index(self, step: int) -> int | None:
         return get_batch_index(self._schedule, step, self._context.group)
 
-    def _enter_epoch(
-        self, epoch: EpochRecord, additions: Directory, layouts: tuple[str, ...]
-    ) -> None:
+    def _enter_epoch(self, epoch: EpochRecord, additions: Directory, directive: Directive) -> None:
+        layouts = directive.gradient_layouts
         self.epoch, self._is_layout_served = epoch, bool(layouts)
         self._schedule = epoch.schedule
         known = self._directory | additions
@@ -126,6 +125,8 @@ class StepDriver:
                 epoch.job.job_id, epoch.number, peers, epoch.schedule, head, layout, epoch.job.fork
             )
             self._context.send_command(rank, command)
+        if directive.revision:  # The group has missed the epoch's first directive.
+            self._revise_schedule(directive.revision)
 
     def commit_step(self, commit: CommitRecord | None) -> None:
         """Adopt `commit` if it saves the step that this group has acknowledged."""
@@ -164,7 +165,7 @@ class StepDriver:
         if self._is_applied and (self.attempt or not is_adopted):
             self._start_rollback()
         if epoch.number != self.epoch.number:
-            self._enter_epoch(epoch, directive.addresses or {}, directive.gradient_layouts)
+            self._enter_epoch(epoch, directive.addresses or {}, directive)
         elif directive.revision and directive.revision.attempt > previous_attempt:
             self._revise_schedule(directive.revision)
 
