@@ -30,6 +30,17 @@ AES-GCM runs at 7 to 8 GB/s on one core, and `cryptography` releases the GIL fro
 On an idle machine, a heal has 1.5 instead of 3.4 GB/s, far below the cipher's rate. A source cannot use `sendfile`,
 and each frame takes the GIL five times. Steps on links of up to 5 Gbit/s are at most 3% longer.
 
+All those figures have frames of 512 KiB. Later alternating heals, at a load average of 20 to 30:
+
+| Version | Runs | CPU seconds | GB/s |
+|---|---|---|---|
+| 512 KiB, a pool of 16 buffers | 6 | 1.33-1.84 | 0.64-1.07 |
+| A pool of 96 | 3 | 1.58-1.77 | 0.81-1.03 |
+| 2 MiB, a pool of 16 (chosen) | 6 | 0.99-1.31 | 1.11-1.52 |
+
+An all-reduce of 4 groups took 29-34 ms before and 33 ms after for 16 MiB, and 263-332 and 242-284 ms for 128 MiB.
+The pool can now keep 33 instead of 9 MiB. The figures below also have 512 KiB.
+
 `heal_time.py single` on 50 Mbit/s links, at a load average of 90 to 160, took 21.3 to 23.6 s with encryption
 (1.06, 1.16 and 1.28 times the ideal) and 19.6 to 22.3 s without (0.97, 1.09, 1.12).
 

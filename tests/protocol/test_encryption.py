@@ -44,13 +44,13 @@ def create_pair():
 def test_stream_survives_short_reads_short_writes_and_rekeying(seed, monkeypatch):
     monkeypatch.setattr(encryption, "REKEY_BYTES", 100_000)
     generator, (encryptor, decryptor) = random.Random(seed), create_pair()
-    expected = generator.randbytes(3 << 20)
+    expected = generator.randbytes(12 << 20)
     received = bytearray(len(expected))
     unsent, unfilled = memoryview(expected), memoryview(received)
     queued = []
 
     def split_view(view):
-        first, second = (generator.choice((1, 2, 90, 5000, 700_000)) for _ in range(2))
+        first, second = (generator.choice((1, 2, 90, 5000, 700_000, 3_000_000)) for _ in range(2))
         return [part for part in (view[:first], view[first:][:second]) if part]
 
     sender, receiver = socket.socketpair()

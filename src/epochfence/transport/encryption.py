@@ -20,7 +20,8 @@ if TYPE_CHECKING:
 
 FRAME_HEADER = struct.Struct("<II")
 TAG_BYTES = 16
-MAX_PLAINTEXT_BYTES = 512 << 10
+MAX_PLAINTEXT_BYTES = 2 << 20
+"""Each frame takes the GIL several times. See journal/encryption.md."""
 REKEY_BYTES = 1 << 30
 """Far below the 2^36 bytes up to which AES-GCM keeps its security margin."""
 READ_AHEAD_BYTES = 256
