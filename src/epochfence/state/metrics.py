@@ -46,13 +46,13 @@ def pack_metrics(metrics: Metrics, weight: float) -> dict[str, Array]:
         raise ConfigurationError(f"metrics={metrics!r} is not a mapping from names to numbers")
     arrays = {WEIGHT_KEY: np.array([weight * _UNIT])}
     for name, metric in metrics.items():
-        row = arrays[METRIC_PREFIX + name] = np.zeros(7)
+        row = arrays[METRIC_PREFIX + name] = np.zeros(9)
         if metric is not None:
             value = _convert_number(f"metrics[{name!r}]", metric)
             signs = (not value < _MAX_FINITE_METRIC, not value > -_MAX_FINITE_METRIC)
             value = 0.0 if any(signs) else value
             counts = [sign and weight > 0 for sign in signs]
-            row[:] = 1, value, weight, weight * value, not value.is_integer(), *counts
+            row[:] = 1, value, weight, weight * value, not value.is_integer(), *signs, *counts
             row *= _UNIT
     return arrays
 
@@ -62,6 +62,10 @@ def pack_weighted_names(names: Collection[str] | None) -> dict[str, Array]:
     if names is None:
         return {}
     return {WEIGHTED_NAMES_PREFIX + json.dumps(sorted(map(str, names))): np.zeros(1)}
+
+
+def _sum_infinities(positive_count: float, negative_count: float) -> float:
+    return (math.inf if positive_count else 0.0) - (math.inf if negative_count else 0.0)
 
 
 class StepMetrics:
@@ -78,11 +82,13 @@ class StepMetrics:
         self.mean_weight = float(gradients.pop(WEIGHT_KEY)[0]) / _UNIT
         for key in [key for key in gradients if key.startswith(METRIC_PREFIX)]:
             row = (gradients.pop(key) / _UNIT).tolist()
-            count, total, weight, weighted_total, is_fraction, is_high, is_low = row
+            count, total, weight, weighted_total, is_fraction, *signs = row
             if count:
-                excess = (math.inf if is_high else 0.0) - (math.inf if is_low else 0.0)
+                excess, weighted_excess = _sum_infinities(*signs[:2]), _sum_infinities(*signs[2:])
                 name = key.removeprefix(METRIC_PREFIX)
-                self.means[name] = (weighted_total / weight if weight else total / count) + excess
+                self.means[name] = (
+                    weighted_total / weight + weighted_excess if weight else total / count + excess
+                )
                 self._totals[name] = (total + excess, not (is_fraction or excess))
 
     def compute_sums(self, contributor_count: int) -> dict[str, float]:

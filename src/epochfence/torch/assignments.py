@@ -19,6 +19,7 @@ from epochfence.torch.scheduler_arguments import (
 
 logger = logging.getLogger(__name__)
 ASSIGNMENTS_KEY = "assignments"
+_DIFFERENCE = "%s is %r in the saved state and %r in this program; %s"
 _TYPES = (bool, int, float)
 _ENCODING = struct.Struct("<Bd")
 _MAX_ROUNDING_VARIANCE = 1e-7
@@ -113,6 +114,8 @@ class ConstructorValues:
             )
         self._first_step_index: int | None = None
         self._has_reported = False
+        self._replaced: dict[ScalarPath, tuple[object, float, float]] = {}
+        """The option's object, its saved value and the constructor's, until they are reported."""
 
     def _find_differences(self) -> dict[ScalarPath, float]:
         """A scheduler changes `lr`, so the constructor's value is then that of `initial_lr`."""
@@ -133,26 +136,38 @@ class ConstructorValues:
         return bool(keys & self._override_keys)
 
     def report_differences(self) -> None:
-        """Log, once, the saved values that differ from the constructor's."""
+        """Log, once, the differences from the saved values, or defer them to the step's end."""
         if self._has_reported:
             return
         self._has_reported, saved = True, read_scalars(self._optimizer, self._scheduler)
-        message = "%s is %r in the saved state and %r in this program; %s"
         for path, value in self._find_differences().items():
-            outcome = (
-                "override_hyperparameters selects this program's value"
-                if self._is_overridden(path)
-                else "the saved value is used. To replace it, pass "
-                f"override_hyperparameters=[{path.key!r}] to Replica"
-            )
-            logger.warning(message, path, saved[path], value, outcome)
+            if self._is_overridden(path):
+                outcome = "override_hyperparameters selects this program's value"
+                logger.warning(_DIFFERENCE, path, saved[path], value, outcome)
+            else:
+                self._replaced[path] = (self._get_option(path), saved[path], value)
         for name, argument in read_fixed_arguments(self._scheduler).items():
             if argument != self._fixed_arguments.get(name, argument):
                 outcome = (
                     "the saved value is used. To replace it, start a new job from an export, and "
                     "create the scheduler with last_epoch= after load_export"
                 )
-                logger.warning(message, name, argument, self._fixed_arguments[name], outcome)
+                logger.warning(_DIFFERENCE, name, argument, self._fixed_arguments[name], outcome)
+
+    def _get_option(self, path: ScalarPath) -> object:
+        return path.get_options(self._optimizer, self._scheduler).get(path.key)
+
+    def report_unassigned_differences(self) -> None:
+        """Call at a step's end. A saved value that the loop has overwritten is not used."""
+        replaced, self._replaced = self._replaced, {}
+        current = read_scalars(self._optimizer, self._scheduler) if replaced else {}
+        for path, (option, saved, value) in replaced.items():
+            if self._get_option(path) is option and current.get(path) == saved:
+                outcome = (
+                    "the saved value is used. To replace it, pass "
+                    f"override_hyperparameters=[{path.key!r}] to Replica"
+                )
+                logger.warning(_DIFFERENCE, path, saved, value, outcome)
 
     def repeat_overrides(self) -> None:
         """A rollback may have restored the values that were overridden."""

@@ -93,6 +93,7 @@ def load_export(
         buffers.load_buffers()
     else:
         training.load_objects()
+        _check_state_names(path, state, training.hyperparameters.list_saved_names())
         if layout.parameter_groups_name not in info.inputs:
             _check_group_order(path, constructed, _describe_options(optimizer))
     record_loaded_export(info, model.modules())
@@ -104,6 +105,21 @@ def _check_layout(path: Path | str, inputs: dict[str, str], info: ExportInfo) ->
         raise ConfigurationError(
             describe_conflicts(names, "this program", inputs, f"export {path}", info.inputs)
             + "; use the job's parameter groups in its order, and with rank= its sharding"
+        )
+
+
+def _check_state_names(
+    path: Path | str, state: Mapping[str, object] | None, saved_names: list[str]
+) -> None:
+    if state is None and saved_names:
+        raise ConfigurationError(
+            f"export {path} has the objects {saved_names}; pass them in state=, or state={{}} to "
+            "discard them"
+        )
+    if absent_names := set(state or ()).difference(saved_names):
+        raise ConfigurationError(
+            f"state[{min(absent_names)!r}] is absent in export {path}, which has {saved_names}; "
+            "pass a new object to the Replica only"
         )
 
 

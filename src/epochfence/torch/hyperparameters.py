@@ -53,18 +53,30 @@ def _check_type(name: str, previous: object, value: object) -> None:
         raise ConfigurationError(f"{name}={value!r} replaces a float; assign only numbers to it")
 
 
-def _get_object_state(value: Any) -> Any:
-    return value if isinstance(value, dict) else value.state_dict()
+def _format_object(value: Any) -> str:
+    state = value if isinstance(value, dict) else value.state_dict()
+    return format_json(encode_value(state, keeps_structure=True))
+
+
+def _refuse_callables(path: str, value: object) -> None:
+    """The encoding omits them, so loading would delete them from a dict."""
+    if callable(value):
+        raise ConfigurationError(
+            f"{path} is a {type(value).__name__}, which a dict cannot save; keep functions outside "
+            "state=, and give an object with a state_dict its own entry"
+        )
+    if isinstance(value, dict | list | tuple):
+        for key, item in value.items() if isinstance(value, dict) else enumerate(value):
+            _refuse_callables(f"{path}[{key!r}]", item)
 
 
 def _validate_objects(objects: Mapping[str, Any]) -> None:
     if not isinstance(objects, Mapping) or not all(isinstance(name, str) for name in objects):
         raise ConfigurationError(f"state={objects!r} is not a mapping from names to objects")
     for name, value in objects.items():
-        if not (
-            isinstance(value, dict)
-            or (hasattr(value, "state_dict") and hasattr(value, "load_state_dict"))
-        ):
+        if isinstance(value, dict):
+            _refuse_callables(f"state[{name!r}]", value)
+        elif not (hasattr(value, "state_dict") and hasattr(value, "load_state_dict")):
             raise ConfigurationError(
                 f"state[{name!r}] is a {type(value).__name__}, expected a dict or an object with "
                 "state_dict and load_state_dict"
@@ -93,7 +105,11 @@ class Hyperparameters:
         self.store_state()
 
     def format_objects(self) -> dict[str, str]:
-        return {name: format_value(_get_object_state(o)) for name, o in self._objects.items()}
+        return {name: _format_object(value) for name, value in self._objects.items()}
+
+    def list_saved_names(self) -> list[str]:
+        """Return the keys of `state=` in the loaded state, which another program may have saved."""
+        return sorted(self._saved_objects)
 
     def format_schedule(self) -> str:
         return format_value(self.schedulers.get_state())
@@ -210,7 +226,7 @@ class Hyperparameters:
         self._load_objects()
 
     def store_object(self, name: str, state: object) -> None:
-        self._saved_objects[name] = format_value(state)
+        self._saved_objects[name] = _format_object(state)
 
     def finish_update(self, update: Mapping[str, Any]) -> None:
         """Make the schedulers' changes, and keep those that step hooks have made to objects."""

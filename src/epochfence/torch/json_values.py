@@ -2,6 +2,7 @@
 
 import json
 from collections import Counter
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -12,21 +13,31 @@ from epochfence.errors import ConfigurationError
 _SEQUENCE_TYPES: dict[str, Any] = {"list": list, "tuple": tuple}
 
 
-def encode_value(value: Any) -> Any:
-    """Return a JSON scalar, or a list that starts with the name of the value's type."""
+def encode_value(value: Any, *, keeps_structure: bool = False) -> Any:
+    """Return a JSON scalar, or a list that starts with the name of the value's type.
+
+    `keeps_structure` keeps the order of keys and the shape of an empty tensor. The stored
+    checksums of `param_groups` and schedulers cover an encoding without either.
+    """
     if isinstance(value, np.generic):
         return ["numpy", value.dtype.name, value.item()]
     if value is None or isinstance(value, bool | int | float | str):
         return value
+    encode = partial(encode_value, keeps_structure=True) if keeps_structure else encode_value
     if isinstance(value, list | tuple):
-        return ["list" if isinstance(value, list) else "tuple", *map(encode_value, value)]
+        return ["list" if isinstance(value, list) else "tuple", *map(encode, value)]
     if isinstance(value, dict):
         # Functions are code, not state. Loading leaves them in place.
-        keys = sorted((key for key in value if not callable(value[key])), key=repr)
-        items = ([encode_value(key), encode_value(value[key])] for key in keys)
+        keys = [key for key in value if not callable(value[key])]
+        if not keeps_structure:
+            keys.sort(key=repr)
+        items = ([encode(key), encode(value[key])] for key in keys)
         return ["counter" if isinstance(value, Counter) else "dict", *items]
     if isinstance(value, torch.Tensor):
-        return ["tensor", str(value.dtype).removeprefix("torch."), value.tolist()]
+        dtype = str(value.dtype).removeprefix("torch.")
+        if keeps_structure and not value.numel():
+            return ["empty", dtype, list(value.shape)]
+        return ["tensor", dtype, value.tolist()]
     if isinstance(value, torch.dtype):
         return ["dtype", str(value).removeprefix("torch.")]
     raise ConfigurationError(
@@ -41,6 +52,8 @@ def decode_value(value: Any) -> Any:
             return np.dtype(dtype).type(item)
         case ["tensor", dtype, items]:
             return torch.tensor(items, dtype=getattr(torch, dtype))
+        case ["empty", dtype, shape]:
+            return torch.empty(shape, dtype=getattr(torch, dtype))
         case ["dtype", dtype]:
             return getattr(torch, dtype)
         case ["dict" | "counter" as kind, *items]:

@@ -8,6 +8,8 @@ import xxhash
 from torch import nn
 
 from epochfence.errors import ConfigurationError
+from epochfence.torch.assignments import read_scalars
+from epochfence.torch.optimizers import Optimizers
 from epochfence.torch.tensors import is_distributed, view_as_array
 
 if TYPE_CHECKING:
@@ -20,6 +22,15 @@ def _list_process_groups(model: nn.Module) -> list["torch.distributed.ProcessGro
     """Return one group per dimension of the model's largest mesh."""
     meshes = [p.device_mesh for p in model.parameters() if is_distributed(p)]
     return max(meshes, key=lambda mesh: mesh.size()).get_all_groups() if meshes else []
+
+
+def _list_wrappers(model: nn.Module) -> list[nn.parallel.DistributedDataParallel]:
+    return [m for m in model.modules() if isinstance(m, nn.parallel.DistributedDataParallel)]
+
+
+def _list_rank_counts(model: nn.Module) -> list[int]:
+    rank_counts = [p.device_mesh.size() for p in model.parameters() if is_distributed(p)]
+    return rank_counts + [wrapper.process_group.size() for wrapper in _list_wrappers(model)]
 
 
 def _find_unequal_parameters(model: nn.Module) -> set[str]:
@@ -75,6 +86,51 @@ class UnshardedReplicas:
                 )
 
 
+class RankAgreement:
+    """Each rank applies its own update, so the ranks of a group must agree on what scales it."""
+
+    def __init__(self, group_size: int, model: nn.Module, optimizers: Optimizers) -> None:
+        self._optimizers = optimizers
+        self._has_one_model = max(_list_rank_counts(model), default=1) == group_size
+        """Otherwise the ranks may be stages with different optimizers."""
+        self._is_first_step = True
+        self._is_enabled = (
+            group_size > 1
+            and torch.distributed.is_initialized()
+            and torch.distributed.get_world_size() == group_size
+        )
+
+    def check_step(self, weight: float | None, *, has_metrics: bool, is_warmup: bool) -> None:
+        """Raise on every rank if two that are not in a warm-up differ.
+
+        A loop whose first step has neither a weight nor metrics runs the collective only once.
+        """
+        if not self._is_enabled:
+            return
+        scalars = read_scalars(self._optimizers, None) if self._has_one_model else {}
+        # A set, since the number of parameter groups may depend on the rank's experts.
+        options = sorted({(path.key, repr(float(value))) for path, value in scalars.items()})
+        digest = xxhash.xxh32_intdigest(repr(options).encode())
+        is_needed, weight = has_metrics or weight is not None, 1.0 if weight is None else weight
+        values = [-math.inf] * 4 if is_warmup else [weight, -weight, digest, -digest]
+        bounds = torch.tensor([*values, is_needed], dtype=torch.float64, device="cpu")
+        torch.distributed.all_reduce(bounds, torch.distributed.ReduceOp.MAX)
+        max_weight, negated_min_weight, max_digest, negated_min_digest, _ = bounds.tolist()
+        if self._is_first_step:
+            self._is_first_step, self._is_enabled = False, bool(bounds[-1])
+        if max_weight > -negated_min_weight:
+            raise ConfigurationError(
+                f"weight ranges from {-negated_min_weight} to {max_weight} on the group's ranks, "
+                "which submit one gradient; pass the group's total on every rank, and multiply a "
+                "data-parallel rank's mean loss by its share of that total and by the rank count"
+            )
+        if max_digest > -negated_min_digest:
+            raise ConfigurationError(
+                f"param_groups differ between the group's ranks, and have {options} on this one; "
+                "all-reduce a metric within the group before a schedule reads it"
+            )
+
+
 def count_stage_ranks(group_size: int, pipeline_mesh: "DeviceMesh | None") -> int:
     stage_count = 1 if pipeline_mesh is None else pipeline_mesh.size()
     if group_size % stage_count:
@@ -86,9 +142,7 @@ def count_stage_ranks(group_size: int, pipeline_mesh: "DeviceMesh | None") -> in
 
 def validate_parallelism(model: nn.Module, group_size: int, max_grad_norm: float | None) -> None:
     """`group_size` counts the ranks of one pipeline stage, if the program has declared stages."""
-    wrappers = [m for m in model.modules() if isinstance(m, nn.parallel.DistributedDataParallel)]
-    rank_counts = [p.device_mesh.size() for p in model.parameters() if is_distributed(p)]
-    rank_counts += [wrapper.process_group.size() for wrapper in wrappers]
+    wrappers, rank_counts = _list_wrappers(model), _list_rank_counts(model)
     if group_size > 1 and not rank_counts:
         raise ConfigurationError(
             f"group_size={group_size}, but the model has no sharded parameter and is not a "

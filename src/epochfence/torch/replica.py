@@ -19,7 +19,7 @@ from epochfence.member.replica import Replica as CoreReplica
 from epochfence.member.settings import SettingKeywords, load_settings
 from epochfence.protocol.steps import JobRollback, SavedStep, Step
 from epochfence.state.memory import Array
-from epochfence.state.metrics import Metrics
+from epochfence.state.metrics import Metrics, validate_weight
 from epochfence.torch.assignments import ConstructorValues
 from epochfence.torch.data_parallel import find_data_partition
 from epochfence.torch.determinism import derive_seed, describe_torch_environment, seed_generators
@@ -30,7 +30,12 @@ from epochfence.torch.loader_inputs import LoaderInputs
 from epochfence.torch.loader_options import find_sequential_source, is_stream, read_data_loader
 from epochfence.torch.loss_scaling import OVERFLOW_KEY
 from epochfence.torch.optimizers import OptimizerArgument
-from epochfence.torch.parallelism import UnshardedReplicas, count_stage_ranks, validate_parallelism
+from epochfence.torch.parallelism import (
+    RankAgreement,
+    UnshardedReplicas,
+    count_stage_ranks,
+    validate_parallelism,
+)
 from epochfence.torch.sampling import SampleOrder
 from epochfence.torch.sequential_source import compute_order_digest
 from epochfence.torch.streaming import GradientStream
@@ -126,6 +131,8 @@ class Replica:
         self._loaders = LoaderInputs(self.declare_inputs, exports)
         partition = self._partition = find_data_partition(model, group_size, data_mesh)
         self._unsharded = UnshardedReplicas(model, is_data_parallel=partition.count > 1)
+        self._agreement = RankAgreement(group_size, model, training.optimizers)
+        self._weight: float | None = None
         # Tensor-parallel ranks need equal dropout masks, and pipeline stages independent ones.
         is_batch_shared = partition.count < group_size
         self._seed_key = f"{partition.index}{layout.digest if is_batch_shared else ''}"
@@ -240,7 +247,7 @@ class Replica:
                 )
 
     def _begin_step(self, steps: Iterator[Step]) -> Step | None:
-        self._contribution = None
+        self._contribution = self._weight = None
         self._stream.begin_step()
         self._check_expected_values()
         self._optimizer_guard.check_hooks()
@@ -362,6 +369,7 @@ class Replica:
         """Run the step's last backward pass, and all-reduce each gradient once it is finished."""
         if weight is not None:
             self._core.set_gradient_weight(weight)
+            self._weight = validate_weight(weight)
         self._stream.run_backward(loss)
 
     def submit_gradients(
@@ -376,6 +384,12 @@ class Replica:
         if self._contribution is None:
             self._stream.check_unmodified()
             self._unsharded.check_gradients()
+            self._agreement.check_step(
+                self._weight if weight is None else validate_weight(weight),
+                has_metrics=metrics is not None,
+                is_warmup=self._step_index == 0,
+            )
+            self._constructor_values.report_unassigned_differences()
             contribution = self._state.collect_contribution()
             if contribution.get(OVERFLOW_KEY):
                 self._stream.withdraw_parts()

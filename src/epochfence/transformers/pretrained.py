@@ -16,7 +16,7 @@ from epochfence.torch.layout_inputs import ModelLayout, strip_wrappers
 def _create_model(config_source: str, class_name: str | None) -> Any:
     try:
         config = transformers.AutoConfig.from_pretrained(config_source, trust_remote_code=False)
-    except (OSError, ValueError) as error:
+    except Exception as error:  # The validation of a field raises a direct subclass.
         raise ConfigurationError(f"cannot read --config={config_source}: {error}") from error
     if not (class_name := class_name or next(iter(config.architectures or ()), None)):
         raise ConfigurationError(
@@ -26,8 +26,17 @@ def _create_model(config_source: str, class_name: str | None) -> Any:
     if not (
         isinstance(model_class, type) and issubclass(model_class, transformers.PreTrainedModel)
     ):
-        raise ConfigurationError(f"transformers has no model class {class_name!r}")
-    return model_class(config)
+        raise ConfigurationError(
+            f"transformers has no model class {class_name!r}; name one architecture, such as "
+            "GPT2LMHeadModel"
+        )
+    try:
+        return model_class(config)
+    except Exception as error:
+        raise ConfigurationError(
+            f"cannot create a {class_name} from the {type(config).__name__} of "
+            f"--config={config_source}: {error}"
+        ) from error
 
 
 def convert_export(

@@ -2,6 +2,7 @@
 
 import copy
 import logging
+import math
 import os
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
@@ -231,8 +232,10 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         loop.submit_step({"loss": loss}, weight, **counts)
 
     def _run_epilogue(self, loop: FrameworkLoop, model: Any) -> None:
-        state = self.state
-        self._tr_loss += loop.replica.metrics["loss"]
+        state, loss = self.state, loop.replica.metrics["loss"]
+        if self.args.logging_nan_inf_filter and not math.isfinite(loss):
+            loss = self._tr_loss.item() / (state.global_step - self._globalstep_last_logged)
+        self._tr_loss += loss
         state.num_input_tokens_seen += round(loop.compute_sum("tokens"))
         state.total_flos += round(loop.compute_sum("flos"))
         self._call_callbacks("on_optimizer_step")
