@@ -369,7 +369,7 @@ class ScenarioRunner:
 
     def _run_abandon_history(self):
         """End the invariants, which assume one history, where a scenario loses steps on purpose."""
-        self.job.invariants = MagicMock()
+        self.job.invariants = MagicMock(last_epoch=None)
         self.job.reductions.clear()
 
     def _run_allow_refusal(self, groups):
