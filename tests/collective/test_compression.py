@@ -47,7 +47,7 @@ def test_third_level_would_exceed_the_error_bound():
 
 
 def test_tensor_is_reduced_before_the_next_is_ready():
-    unit_count, groups, futures = (1 << 18) // UNIT_LENGTH, frozenset(range(8)), []
+    unit_count, groups, futures = (1 << 17) // UNIT_LENGTH, frozenset(range(8)), []
     inputs, outputs = np.zeros((2, len(groups), 2 * unit_count), ENCODING.output_dtype)
     with closing(Cluster(groups)) as cluster:
         cluster.set_epoch(1)

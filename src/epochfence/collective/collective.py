@@ -29,6 +29,9 @@ from epochfence.transport.credentials import Token
 
 MIN_BLOCK_FRACTION = 1 / 8
 """Of the largest block. Small blocks cost more per byte, but are ready sooner."""
+MIN_COMPRESSED_BLOCK_FRACTION = 1 / 16
+"""Counted in decoded bytes. Compression implies a slow link, which is idle until the first block is
+ready and sends the last one after the backward pass (journal/gradient-compression.md)."""
 TARGET_BLOCK_COUNT = 64
 RECEIVING_SECONDS = 0.6
 
@@ -235,12 +238,13 @@ class Collective:
     ) -> list[Block]:
         blocks = []
         byte_count = sum(segment.output.nbytes for segment in segments)
-        max_bytes = self._tuning.get_block_bytes(topology, self._groups)
-        min_bytes = int(MIN_BLOCK_FRACTION * max_bytes)
-        max_bytes = min(max_bytes, -(-byte_count // lane_count))
+        block_bytes = self._tuning.get_block_bytes(topology, self._groups)
+        max_bytes = min(block_bytes, -(-byte_count // lane_count))
         for index, (encoding, source, output, tensor_ends) in enumerate(segments):
             target_length = byte_count // TARGET_BLOCK_COUNT // output.itemsize
-            # Compression must not make a block wait for more of the backward pass.
+            is_compressed = encoding.decoded_item_bytes > output.itemsize
+            fraction = MIN_COMPRESSED_BLOCK_FRACTION if is_compressed else MIN_BLOCK_FRACTION
+            min_bytes = int(fraction * block_bytes)
             min_length = max(1, target_length, min_bytes // encoding.decoded_item_bytes)
             lengths = min_length, max(1, max_bytes // output.itemsize)
             for span in _iter_block_ranges(len(output), tensor_ends, *lengths):
