@@ -1,6 +1,7 @@
 """Weights, metrics and small state together with several ranks, restarts and exports."""
 
 import math
+import sys
 
 import pytest
 import torch
@@ -10,6 +11,7 @@ from torch_adapter.test_resharding import run_command
 
 from epochfence import ConfigurationError
 from epochfence.healing.export import export_from_service
+from epochfence.testing.cluster import Cluster
 from epochfence.torch import Replica, load_export
 
 in_a_job = pytest.mark.usefixtures("cluster")
@@ -28,6 +30,20 @@ with Replica(model, optimizer) as replica:
         replica.backward(model(torch.randn(3)).sum(), weight=values["weight"])
         replica.submit_gradients()
 """
+SCALER_SCRIPT = """
+import math, torch
+from epochfence.torch import Replica
+model, scaler, counts = torch.nn.Linear(3, 1), torch.amp.GradScaler("cpu", 2.0**24), []
+optimizer = torch.optim.SGD(model.parameters(), 0.1)
+def record_step(saved):
+    counts.append(len(saved.batch_indexes))
+with Replica(model, optimizer, state={"scaler": scaler}, on_saved=record_step) as replica:
+    for step in replica.iter_steps(3):
+        weight, factor = {0: (0, 1), 2: (1e8, math.inf), 4: (1, 1)}.get(step.batch_index, (1e8, 1))
+        replica.backward(scaler.scale(model(torch.ones(3)).sum() * factor), weight=weight)
+        replica.submit_gradients()
+assert counts[-3:] == [2, 2, 2], counts
+"""
 
 
 def create_objects():
@@ -42,6 +58,13 @@ def create_objects():
 def test_ranks_that_would_diverge_are_refused(tmp_path, key, message):
     with pytest.raises(AssertionError, match=message):
         run_command(tmp_path, 2, "-c", DDP_SCRIPT, key, tmp_path / "store")
+
+
+def test_weights_and_overflows_make_no_outlier_of_another_gradient(tmp_path):
+    with Cluster(tmp_path, group_count=2, command=[sys.executable, "-c", SCALER_SCRIPT]) as job:
+        job.start_all()
+        members = [*job.get_members(0), *job.get_members(1)]
+        assert set(job.wait_for_exit(*members, timeout=180)) == {0}, members[0].read_log()
 
 
 @in_a_job

@@ -338,17 +338,21 @@ class Replica:
         *,
         metrics: Metrics | None = None,
         weight: SupportsFloat | None = None,
+        is_empty: bool = False,
     ) -> None:
         """Hand over the remaining tensors, and return once the next step can be computed.
 
         The arrays may be reused at once. After a StepRefusedError, call this again or go on
-        iterating.
+        iterating. With `is_empty`, the tensors hold no gradient, and are no reference for outliers.
         """
         if self._unsubmitted is not None:
             if self._refused_gradients is None:
                 if weight is not None:
                     self.set_gradient_weight(weight)
                 gradients = self._add_metrics(self._apply_weight(gradients), metrics)
+                # Unweighted tensors must not grow, so a weight below 1 stays in the magnitude.
+                factor = 0.0 if is_empty or self._weight == 0 else 1 / max(1, self._weight or 1)
+                self._executor.set_magnitude_factor(self._unsubmitted, factor)
             self._finish_submission(self._unsubmitted, self._refused_gradients or gradients)
         elif not self._is_wait_refused:
             raise RuntimeError("submit_gradients needs a step from iter_steps, and only one call")

@@ -285,6 +285,9 @@ class RankExecutor:
             self.released.wait(REFUSAL_TIMEOUT_SECONDS)  # An exit could overtake the message.
             raise ProgramRefusedError(reason) from None
 
+    def set_magnitude_factor(self, command: ranks.Compute, factor: float) -> None:
+        self._updates.set_magnitude_factor(command, factor)
+
     def withdraw_gradients(self, command: ranks.Compute) -> None:
         self._updates.withdraw_gradients(command)
 

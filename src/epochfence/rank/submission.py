@@ -21,10 +21,13 @@ class GradientProgress(InputProgress):
     sparse: dict[str, SparseGradient] = field(default_factory=dict)
     """The input of the second all-reduce."""
     magnitude: float = 0.0
+    magnitude_factor: float = 1.0
+    """Removes the weight. It is 0 if the magnitude is only that of flags and buffers."""
     may_be_outlier: bool = False
 
     def update_moments(self) -> None:
-        self.moments[:] = compute_moments(self.magnitude, self.may_be_outlier)
+        magnitude = self.magnitude * self.magnitude_factor
+        self.moments[:] = compute_moments(magnitude, self.may_be_outlier)
 
 
 class Submission:

@@ -93,6 +93,9 @@ class UpdateWorker:
             self._submission = (command.request_id, Submission())
         return self._submission[1]
 
+    def set_magnitude_factor(self, command: Compute, factor: float) -> None:
+        self._get_submission(command).progress.magnitude_factor = factor
+
     def withdraw_gradients(self, command: Compute) -> None:
         """An all-reduce of the earlier parts never gets its last block, and so never ends."""
         self._submission = (command.request_id, Submission())

@@ -23,6 +23,7 @@ from epochfence.state.metrics import Metrics, validate_weight
 from epochfence.torch.assignments import ConstructorValues
 from epochfence.torch.data_parallel import find_data_partition
 from epochfence.torch.determinism import derive_seed, describe_torch_environment, seed_generators
+from epochfence.torch.gradients import PRESENCE_KEY
 from epochfence.torch.heap import disable_heap_trimming
 from epochfence.torch.layout_inputs import ModelLayout
 from epochfence.torch.loader import BatchLoader
@@ -395,7 +396,10 @@ class Replica:
                 self._stream.withdraw_parts()
             self._contribution = self._stream.select_remainder(contribution)
             self._submitted_index = self._step_index
-        self._core.submit_gradients(self._contribution, metrics=metrics, weight=weight)
+        is_empty = not self._contribution[PRESENCE_KEY].any()
+        self._core.submit_gradients(
+            self._contribution, metrics=metrics, weight=weight, is_empty=is_empty
+        )
         self._contribution = None
         self._state.load_objects()
         self._expected_values = self._state.describe_assignable(includes_flags=True)
