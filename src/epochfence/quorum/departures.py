@@ -147,6 +147,14 @@ def _is_blocked_by_silence(state: JobState) -> bool:
     return heard_count < state.settings.min_replicas and not state.change.causes
 
 
+def has_readers(state: JobState) -> bool:
+    """Return whether an export or a learner still needs chunks."""
+    return bool(state.readers.leases) or any(
+        g.is_learner and state.is_responsive(g) and not (g.is_hung or state.is_at_head(g))
+        for g in state.configured_groups
+    )
+
+
 def advance_departures(state: JobState) -> None:
     is_stalled = is_boundary_unreachable(state)
     draining = [group for group in state.groups if group.departure.is_drain]
@@ -163,13 +171,7 @@ def advance_departures(state: JobState) -> None:
     if can_continue and state.change.causes:
         return  # The next epoch is about to start.
     is_stored = can_continue or not any(map(state.is_at_head, leaving)) or store_head(state)
-    is_serving = not can_continue and (
-        bool(state.readers.leases)
-        or any(
-            g.is_learner and state.is_responsive(g) and not (g.is_hung or state.is_at_head(g))
-            for g in state.configured_groups
-        )
-    )
+    is_serving = not can_continue and has_readers(state)
     for group in leaving:
         is_needed = state.is_at_head(group) and (
             not is_stored or (is_serving and not group.departure.is_drain)

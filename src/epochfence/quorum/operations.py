@@ -181,6 +181,8 @@ def _release_surplus_groups(state: JobState) -> None:
         return
     has_ended = _is_run_ending(state) and not state.get_members()
     is_needed = is_surplus_needed(state)
+    if is_needed and departures.has_readers(state):
+        return
     for group in surplus:
         # A service with a larger --groups keeps the groups that wait for a resize.
         is_removed = (
