@@ -354,6 +354,10 @@ def find_newer_history(state: JobState, report: Report) -> str | None:
     if known and is_newer(known):
         return f"epoch {known.number}"
     if epoch is None:
+        # A job that has no epoch yet yields to a stored one, once for each job id.
+        known_ids = {None, job.job_id, *(each.job_id for each in _get_all_reports(state))}
+        if report.job_id not in known_ids and not state.recovery.allows_new_job:
+            return f"job {report.job_id}"
         return "no job and has another layout" if is_vote_contested(state, report) else None
     if (
         commit
