@@ -40,7 +40,7 @@ class RecoveryEvidence:
         self.epochs: dict[tuple[int, Term, int], EpochRecord] = {}
         """One copy of each record in the reports, since each is as large as the job."""
         self.late_reports: list[Report] = []
-        """Reports that ended an earlier term of this process. They add history, but no proof."""
+        """Reports that ended a term, or that preceded an old disk's. They add no proof."""
         self.ended_transfer_ids: set[str] = set()
         """Transfers of earlier terms whose end is in this log."""
         self._rounds: dict[int, range] = {}

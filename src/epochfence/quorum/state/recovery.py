@@ -4,7 +4,7 @@ from enum import Enum, auto
 
 from msgspec.structs import replace
 
-from epochfence.protocol.records import EpochRecord
+from epochfence.protocol.records import NO_STEP, EpochRecord
 from epochfence.protocol.service_messages import Report
 from epochfence.quorum.state.evidence import RecoveryEvidence
 
@@ -28,6 +28,11 @@ _COMPLETE_TRANSITIONS = {
 }
 
 
+def _get_history_position(report: Report) -> tuple[int, int]:
+    records = (report.progress.commit, report.progress.acknowledgement)
+    return report.epoch_number, max((each.value.step for each in records if each), default=NO_STEP)
+
+
 class Recovery:
     def __init__(self, now: float) -> None:
         self.phase = RecoveryPhase.COLLECTING
@@ -35,6 +40,8 @@ class Recovery:
         self.reason = "no group has reported"
         """Why the recovery is not complete."""
         self.reports: dict[int, Report] = {}
+        self._inherited_reports: dict[int, Report] = {}
+        """Those of this process's earlier terms."""
         self.evidence = RecoveryEvidence()
         self.allows_new_job = False
         """The operator lets a new job start without the absent groups."""
@@ -58,10 +65,16 @@ class Recovery:
 
     def inherit_from(self, previous: "Recovery") -> None:
         self.evidence.inherit_from(previous.evidence)
+        self._inherited_reports = previous._inherited_reports | previous.reports
         self.allows_new_job = previous.allows_new_job
         self.is_automatic = previous.is_automatic and not previous.is_complete
 
     def add_report(self, group: int, report: Report) -> None:
+        inherited = self._inherited_reports.pop(group, report)
+        previous = self.reports.get(group, inherited)
+        is_older = _get_history_position(report) < _get_history_position(previous)
+        if is_older and report.job_id == previous.job_id and not self.is_complete:
+            self.evidence.add_late_report(previous)  # The group has returned with an old disk.
         self.reports[group] = report
         self.evidence.add_report(group)
 
