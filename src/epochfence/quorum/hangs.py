@@ -166,6 +166,8 @@ def remove_hung_groups(state: JobState, members: list[Group], waiting: set[int])
             state.suspicion.confirm_hang(group.id)
         elif group.role is Role.OUTSIDE and _is_hung_outside_epoch(state, group):
             group.mark_hung()
+            if state.commit and state.change.causes and not state.history.rollback:
+                state.change.record_hang(group.id)
     for group in map(state.groups.__getitem__, state.suspicion.suspects):
         if state.get_silence(group) > state.settings.heartbeat_timeout:
             group.reset_blocking_timer()  # The duration of a partition is no evidence of a hang.

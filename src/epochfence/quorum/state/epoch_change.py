@@ -81,6 +81,10 @@ class EpochChange:
     def record_batch_fault(self, group: int, fault: BatchFault) -> None:
         self.batch_faults.setdefault(group, fault)
 
+    def record_hang(self, group: int) -> None:
+        """Replace any other fault, since the process still computes its batch."""
+        self.batch_faults[group] = "hung"
+
     def clear_batch_faults(self) -> None:
         self.batch_faults = {}
 
