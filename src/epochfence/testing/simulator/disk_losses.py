@@ -39,6 +39,8 @@ class DiskLosses:
         self._writer_counts: dict[Snapshot, int] = {}
         self._epoch_offsets: dict[int, RepairOffsets] = {}
         self._checkpoint_offsets: dict[Snapshot, RepairOffsets] = {}
+        self._checkpoint_heads: dict[Snapshot, int] = {}
+        """The saved step at the last write, which is a later one if a rollback wrote it."""
         self._commit_offsets: dict[Snapshot, RepairOffsets] = {}
         self._repaired = RepairOffsets()
 
@@ -87,8 +89,11 @@ class DiskLosses:
         self._epoch_offsets[epoch.number] = self._get_offsets()
         self._holder_counts.append(len(epoch.holders))
 
-    def record_checkpoint_start(self, snapshot: Snapshot, holder_count: int) -> None:
+    def record_checkpoint_start(
+        self, snapshot: Snapshot, holder_count: int, saved_step: int
+    ) -> None:
         if holder_count >= self._min_copy_count:
+            self._checkpoint_heads[snapshot] = saved_step
             self._checkpoint_offsets[snapshot] = self._get_offsets()
             self._writer_counts[snapshot] = holder_count
 
@@ -119,9 +124,16 @@ class DiskLosses:
         # A loss after the checkpoint's step may affect an earlier write of it, or the next update.
         if offsets and successor and offsets > self._repaired:
             expected_count = min(STRIPE_COPY_COUNT, *self._holder_counts[offsets.holder_counts :])
+            # A rollback that is undone has not repaired the updates after its restore point.
+            steps = range(
+                successor.step, max(successor.step, self._checkpoint_heads[checkpoint]) + 1
+            )
+            updates = [
+                branch.saved[step].update_checksums for step in steps if step in branch.saved
+            ]
             if all(
                 count_copies((disks[rank] for disks in self._disks), checksum) >= expected_count
-                for checksums in (checkpoint.checksums, successor.update_checksums)
+                for checksums in (checkpoint.checksums, *updates)
                 for rank, checksum in enumerate(checksums)
             ):
                 return offsets

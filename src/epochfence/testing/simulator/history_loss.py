@@ -65,6 +65,11 @@ class ServiceHistory:
         version = get_disk_version(report.membership, report.progress)
         self._version = self._version.merge_version(version)
 
+    def has_only_empty_disks(self, group_count: int) -> bool:
+        """Return whether all of `group_count` groups have reported, and no record has an epoch."""
+        has_all_reports = self._reporting_groups.issuperset(range(group_count))
+        return has_all_reports and self._version.epoch == NO_EPOCH
+
     def lacks_lost_history(
         self, lost_versions: dict[int, HistoryVersion], epoch: EpochRecord | None, saved_step: int
     ) -> bool:

@@ -91,10 +91,13 @@ class Operator(Process):
     def check_sent_refusal(self, service: ServiceProcess, refusal: Refusal) -> None:
         """A resize may add the group before `refusal` arrives, so its index is checked now."""
         state, epoch = service.machine.state, self._job.invariants.last_epoch
-        if state and epoch and state.term < epoch.term and state.is_recovered:
-            return  # A superseded service cannot know of a later growth.
+        if state and epoch and state.is_recovered:
+            has_missed_growth = state.epoch_number < epoch.job.resize_epoch
+            if state.term < epoch.term or (state.term != epoch.term and has_missed_growth):
+                return  # This service cannot know of another one's later growth.
         if match := OUTSIDE_REASON.match(refusal.reason):
             group, records = int(match[1]), self._job.list_open_configurations()
+            records += [epoch.job] if epoch else []  # A forced recovery may precede the last step.
             if all(group < record.group_count for record in records):
                 self._job.invariants.check_refusal(f"group {group}", refusal)
 

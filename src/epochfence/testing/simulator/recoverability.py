@@ -1,6 +1,7 @@
 """Decides from the simulated disks and memories, not the service's status, if a step is lost."""
 
 from epochfence.protocol.records import CommitRecord, EpochRecord, Snapshot
+from epochfence.protocol.service_messages import Resize
 from epochfence.testing.simulator.branches import Branch
 from epochfence.testing.simulator.data_model import count_copies
 from epochfence.testing.simulator.job import Job
@@ -19,7 +20,10 @@ def _is_destroyed(job: Job, branch: Branch, rank: int, checksum: str, step: int)
 
 
 def _list_groups_with_state(job: Job, rank: int, states: set[str]) -> set[int]:
-    return {m.group for m in job.iter_members() if m.rank == rank and m.saved_state in states}
+    """The service refuses a group with an empty disk beyond the recorded configuration."""
+    group_count = _get_recorded_size(job).group_count
+    members = (m for m in job.iter_members() if m.group < group_count or m.disk.job_id)
+    return {m.group for m in members if m.rank == rank and m.saved_state in states}
 
 
 def _list_recoverable_groups(
@@ -37,14 +41,19 @@ def _list_recoverable_groups(
     return set(range(len(job.disks)))
 
 
-def _is_resize_destroyed(job: Job) -> bool:
-    """Return whether no record is left of the configuration that the remaining groups fit."""
+def _get_recorded_size(job: Job) -> Resize:
     epochs = [
         record for log in job.service_disks for record in log if isinstance(record, EpochRecord)
     ]
     memberships = (disks[0].membership for disks in job.disks)
     epochs += (each.epoch for each in memberships if each.epoch and each.has_participated)
     size = max(epochs, key=lambda epoch: epoch.order).job if epochs else job.settings
+    return Resize(size.group_count, size.min_replicas)
+
+
+def _is_resize_destroyed(job: Job) -> bool:
+    """Return whether no record is left of the configuration that the remaining groups fit."""
+    size = _get_recorded_size(job)
     remaining = set(range(size.group_count)) - job.operator.destroyed_groups
     return len(remaining) < size.min_replicas and job.invariants.disk_losses.tolerated_count < 0
 

@@ -140,6 +140,12 @@ def _check_drain(job: Job, groups: list[int]) -> None:
         has_exited = all(member and member.has_exited_cleanly for member in job.members[drained])
         return has_exited and any(result.is_successful for result in results)
 
+    def is_connected() -> bool:
+        """A service that a fault has restarted may just have taken over."""
+        state = job.get_active_service().machine.state
+        return state is not None and state.get_responsive_ids().issuperset(groups)
+
+    supervise_until(job, groups, is_connected, PROGRESS_SECONDS, "session of every group")
     services = list(job.iter_services())
     aborted_count = count_aborted_attempts(services)
     results.clear()

@@ -91,6 +91,11 @@ class ServiceProcess(Process):
         job.has_resumed_old_history |= self._history.lacks_lost_history(
             job.lost_versions, job.invariants.last_epoch, saved_step
         )
+        # All original groups have empty disks, and no added group has reported.
+        is_original_size = record.job.group_count < job.size.group_count
+        job.has_resumed_old_history |= is_original_size and self._history.has_only_empty_disks(
+            record.job.group_count
+        )
         # An old disk lacks the acknowledgement of a saved step whose data is out of reach.
         base = record.base_commit
         is_dropped = INCOMPLETE_CAUSE in record.cause if base else self._has_failed_fetch
@@ -121,7 +126,9 @@ class ServiceProcess(Process):
                         self._job.operator.check_sent_refusal(self, effect.message)
                     elif isinstance(effect.message, WriteCheckpoint):
                         self._job.invariants.disk_losses.record_checkpoint_start(
-                            effect.message.snapshot, len(effect.message.holders)
+                            effect.message.snapshot,
+                            len(effect.message.holders),
+                            self._job.invariants.saved_step,
                         )
                     for connection in effect.connections:
                         if self._job.crash_in_broadcast(self, effect.message):
