@@ -251,6 +251,10 @@ class ScenarioRunner:
         for node in nodes.split(","):
             self._replace_disk(node, [Disk() for _ in self._get_disk(node) if node.isdecimal()])
 
+    def _run_lose_rank_disk(self, group, rank):
+        """The group must not be running."""
+        self.job.replace_disk(int(group), int(rank), Disk())
+
     def _run_fail_sync(self, group):
         """The leader's disk is full until a sync of its memory has failed."""
         member = self._get_processes(group)[0]

@@ -208,6 +208,7 @@ class ServiceSession:
             stored_group=self._identity.stored_group,
             knows_saved_step=context.knows_saved_step,
             rank_epoch_number=max(join.description.epoch_number for join in joins),
+            has_empty_rank=any(join.description.job_id is None for join in joins),
             learner_checksums=(
                 role.get_checksums() if isinstance(role, HealDriver) and not is_broken else ()
             ),

@@ -90,6 +90,8 @@ class Report(Message, frozen=True):
     """On an empty disk, the highest group with a job in the same data directory."""
     last_commit_age: tuple[int, float] | None = None
     """The last step whose commit this process received, and the seconds since then."""
+    has_empty_rank: bool = False
+    """A rank knew no job when it joined this leader."""
 
 
 class Vote(Message, frozen=True):

@@ -374,6 +374,7 @@ class QuorumMachine:
         self, state: JobState, group: Group, message: messages.TransferFailed
     ) -> None:
         transfers.handle_failure(state, group, message)
+        recovery.review_initial_state(state)
         if (
             state.history.rollback
             and group.heal.failed_snapshot

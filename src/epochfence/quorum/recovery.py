@@ -251,7 +251,18 @@ def is_step_zero_refuted(state: JobState, claim: Claim) -> bool:
     }
     assert state.epoch is not None
     holders = state.epoch.holders if claim.epoch == state.epoch.number else claim.groups
-    return len(lacking) >= STRIPE_COPY_COUNT or lacking.issuperset(holders)
+    damaged = _find_damaged_groups(state, holders) if claim.epoch == state.epoch.number else ()
+    return len(lacking.union(damaged)) >= STRIPE_COPY_COUNT or lacking.issuperset(holders)
+
+
+def _find_damaged_groups(state: JobState, holders: tuple[int, ...]) -> list[int]:
+    """Return the `holders` that have lost one rank's disk, once a copy of step 0 has failed."""
+    snapshot = state.adopted.value.snapshot if state.adopted else None
+    if snapshot is None or all(group.heal.failed_snapshot != snapshot for group in state.groups):
+        return []
+    # The ranks of a leader that was a member may have joined it before the first epoch.
+    reports = state.recovery.reports.items()
+    return [g for g, r in reports if g in holders and r.has_empty_rank and not r.was_member]
 
 
 def review_initial_state(state: JobState) -> None:
