@@ -23,5 +23,6 @@ The sum now rounds stochastically in those units where the other operands add le
 Other units keep their bytes, and decoding is unchanged. In three alternating runs on a loaded machine, the
 check added 1 to 30% to a sum of 8 operands, while the unchanged `int8` sum varied by as much.
 
-`int2` keeps a bias, since half of its levels are outermost ones, which cannot round outwards. A second
+`int2` keeps a bias, since half of its levels are outermost ones, which cannot round outwards. Two
+operands with a ratio of 1.3 still round to the nearest level, and count 1.05 and 0.91. A second
 rotation for the mean should remove it, but would add a transform to every decoding. It was not tried.
