@@ -63,6 +63,7 @@ class EmbeddingTrainer(Trainer):
 
     def train(self):
         for step in self.replica.iter_steps(self.final_step):
+            self.record_event("compute", index=step.index, batch_index=step.batch_index)
             self.replica.backward(compute_loss(self.model, step.batch_index))
             time.sleep(self.compute_seconds)
             self.replica.submit_gradients()
@@ -92,6 +93,10 @@ def test_job_survives_a_kill_an_empty_disk_and_a_power_loss(start_job, optimizer
     applied = job.get_commands(job.get_members(1)[0], "Applied")
     assert 0 < max(reply.get("update_bytes", 0) for reply in applied) < ROW_COUNT * WIDTH / 25
     batches = {event.index: event.batches for event in job.get_events("batches")}
+    for step in set(range(saved_step, max(batches))) - batches.keys():
+        # The power loss came between this step's last acknowledgement and its first callback.
+        computations = (job.get_events("compute", index=step, group=g) for g in job.all_groups)
+        batches[step] = [events[0].batch_index for events in computations]
     model, optimizer = create_objects(optimizer_name, sparse=optimizer_name != "AdamW")
     for step in range(1, max(batches) + 1):
         (sum(compute_loss(model, index) for index in batches[step]) / len(batches[step])).backward()
