@@ -24,6 +24,7 @@ from real_jobs import MIB, SERVICE_WITHOUT_BACKOFF, parse_process_fields, read_p
 from epochfence.testing.checker import check_history
 from epochfence.testing.cluster import Cluster, Node
 from epochfence.testing.workload import WorkloadSettings
+from epochfence.transport.handshake import load_token
 
 SAMPLE_SECONDS = 1.0
 HEAL_TIMEOUT_SECONDS = 180.0
@@ -135,6 +136,7 @@ def run_churn(arguments: argparse.Namespace, directory: Path) -> dict[str, objec
             min_replicas=arguments.groups // 2,
             workload=workload,
             service_command=SERVICE_WITHOUT_BACKOFF,
+            token=load_token(),
             environment={"EPOCHFENCE_HEAL_RATE_LIMIT": str(int(arguments.heal_mib_s * MIB))},
         ) as cluster,
     ):
