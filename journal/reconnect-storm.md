@@ -45,5 +45,9 @@ accepts into one iteration of any new listener, so the batch stays.
 - Fewer heartbeats during a recovery would change the failure detector's evidence.
 - A launcher connects twice, for a status and then for its subscription. Most launchers arrive after the
   first commit.
-- One overloaded run removed 273 healthy groups. Its log was not kept. The likely cause is that the grace period
-  of 2 s ended while they were in the backlog; it could last while groups keep arriving.
+
+## Removals
+
+One overloaded run removed 273 healthy groups. Its log was not kept. The likely cause is that the grace period
+of 2 s ended while they were in the backlog, which a scenario reproduces. The period now restarts with each
+group's first report, for at most 20 s. The overloaded run was not repeated.

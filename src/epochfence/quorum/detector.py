@@ -12,6 +12,7 @@ from epochfence.quorum.state import Group, JobState, format_groups
 GRACE_SECONDS = 2.0
 TAKEOVER_GRACE_SECONDS = 0.25
 """Groups that vote are already dialing the standby."""
+MAX_GRACE_SECONDS = 20.0
 SETTLE_LIMIT_TIMEOUTS = 3
 LINK_RETRY_SECONDS = 5.0
 LINK_PROBE_SECONDS = 2.0
@@ -51,7 +52,18 @@ def _is_reduce_advancing(state: JobState, members: list[Group]) -> bool:
     )
 
 
+def _extend_grace_period(state: JobState, members: list[Group]) -> None:
+    """While groups arrive after a recovery, the others may be in the listener's backlog."""
+    recovery = state.recovery
+    if 0 < recovery.last_arrival_at - recovery.completed_at < MAX_GRACE_SECONDS:
+        grace_seconds = TAKEOVER_GRACE_SECONDS if recovery.is_automatic else GRACE_SECONDS
+        for group in members:
+            if group.id not in recovery.arrived_groups:
+                group.session.record_liveness(recovery.last_arrival_at + grace_seconds)
+
+
 def _remove_silent_groups(state: JobState, members: list[Group], is_any_waiting: bool) -> None:
+    _extend_grace_period(state, members)
     timeout = state.settings.heartbeat_timeout * state.suspicion.timeout_factor
     suspects = [group for group in members if state.get_silence(group) > timeout / 2]
     if not suspects:  # The tick of a large job would delay the first suspicion.

@@ -191,6 +191,7 @@ def handle_report(state: JobState, group: Group, report: Report) -> None:
             state.add_groups(record.job.group_count)
     group.record_report(report, state.now)
     state.recovery.add_report(group.id, report)
+    state.recovery.record_arrival(group.id, state.now)
     state.readers.record_new_source()
     state.request_advance()
     if state.is_recovered:

@@ -36,7 +36,9 @@ def _get_history_position(report: Report) -> tuple[int, int]:
 class Recovery:
     def __init__(self, now: float) -> None:
         self.phase = RecoveryPhase.COLLECTING
-        self.completed_at = now
+        self.completed_at = self.last_arrival_at = now
+        self.arrived_groups: set[int] = set()
+        """Those that have reported in this term, at `last_arrival_at` or earlier."""
         self.reason = "no group has reported"
         """Why the recovery is not complete."""
         self.reports: dict[int, Report] = {}
@@ -47,6 +49,11 @@ class Recovery:
         """The operator lets a new job start without the absent groups."""
         self.is_automatic = False
         """A standby took this term without an operator, so the proofs are stricter."""
+
+    def record_arrival(self, group: int, now: float) -> None:
+        if group not in self.arrived_groups:
+            self.arrived_groups.add(group)
+            self.last_arrival_at = now
 
     @property
     def is_complete(self) -> bool:
