@@ -27,7 +27,7 @@ overlapped. With the minimum counted in decoded bytes, that gap fell to 0.05 s a
 
 ## The time to an equal loss misses its target
 
-The target was 2 times sooner than DDP at r = 4, and `int4` gave 1.49 to 1.67. Tokens are not the cause,
+The target was 2 times sooner than DDP at r = 4, and with one core per group `int4` gave 1.49 to 1.67. Tokens are not the cause,
 and kills add 3 to 5% to the step count. The step takes 0.51 to 0.53 s, with a backward pass of 0.16 to
 0.18 s. With sleeping layers the step is 2.6 times shorter than DDP's.
 
@@ -37,6 +37,43 @@ and kills add 3 to 5% to the step count. The step takes 0.51 to 0.53 s, with a b
   The link is sized by the median, but a compressed step waits for the slowest.
 - Not separated: the cost of each removal and heal, and the remaining wait for the link. `int2` has
   steps of 0.41 to 0.49 s, so bytes still matter.
+
+## The tail of a step
+
+The *tail* is the time from the slowest group's backward pass to the next step. With 4 cores per group
+at 72 Mbit/s it was 70 ms of 410. We suspected the codec, the norm and per-tensor Python work. A trace
+gave 2 ms for decoding, 1 for the norm, 13 for the update, about 8 for packing and checksums, and the
+rest for the link. The compressed all-reduce is as long as the backward pass, so it ends as late as it
+starts, and the first of six blocks was ready after 50 to 60 ms.
+
+Medians of 19 fault-free steps per run, at load averages of 35 to 50:
+
+| Smallest block, decoded | Blocks in progress | Cores per group | Tail, ms | Library threads' CPU, ms | Step, ms |
+|---|---|---|---|---|---|
+| 1 MiB | 4 | 4 | 70, 72, 71, 74 | 81, 79, 70, 63 | 444, 401, 463, 428 |
+| 512 KiB (chosen) | 4 | 4 | 45, 44, 54, 45 | 96, 89, 88, 91 | 398, 385, 617, 587 |
+| 1 MiB | 16 | 4 | 70 | 75 | 464 |
+| 512 KiB | 16 | 4 | 48 | 94 | 492 |
+| 1 MiB | 4 | 1 | 48, 46, 47 | 87, 91, 82 | 599, 588, 506 |
+| 512 KiB | 4 | 1 | 43, 45, 47 | 86, 84, 83 | 486, 504, 533 |
+
+The steps of 617 and 587 ms had backward passes of 305 and 262 ms instead of 190, probably from other
+load. So these runs show a shorter tail, but not a shorter step, and the two sizes were not compared on
+an idle machine. A block costs about 3 ms of CPU for its 28 frames, spread over many functions, so we
+went no smaller and left exact gradients alone.
+
+On an idle machine with 4 cores per group, `int4` then reached DDP's loss after 260 steps 1.96, 1.98 and
+2.08 times sooner. That is still a miss for two seeds.
+
+What remains:
+
+- A heal copies 22 MB over the same links. It lasts 12 to 14 steps, whose tails grow by 0.3 to 0.5 s in sum.
+- An admitted group's first computation overlaps no all-reduce, since the program may still declare
+  inputs. That step's tail is 175 to 225 ms. Forcing a warm-up removed it, but each heal took a step
+  longer: 80 steps with 4 kills took 34.1 s against 34.3 s, in one run each. Not adopted.
+- With 16 blocks in progress, the same run's tails summed to 6.6 s instead of 5.8 s. Not adopted.
+- The benchmark flushes denormals, which disables the native Adam step. Torch's takes about 10 ms.
+- The small parameters are 91 KB of exact values, which are sent last: 18 ms at this link's rate.
 
 ## Checking compressed histories
 

@@ -55,6 +55,11 @@ The result is 52, 59 and 61 ms, or 2.2 to 2.8 rooflines. With 1,024 rows and one
 **The target of 1.5 is missed.** A table of 10,000 rows takes 26 to 29 ms, of which 15 to 17 ms of CPU, so the
 remainder is the fixed cost of a step. A profile spreads it over many functions. With 4M rows, one run gave 1.27.
 
+We expected an idle machine to close the gap. There the steps took 41, 47 and 44 ms, or 2.2 to 2.5 rooflines. With
+1,024 rows and one core they took 40, 51 and 46 ms, or 1.2, 2.4 and 1.8 rooflines; the 1.2 is due to a slow checksum
+run. A trace of a 37 ms step with 2 cores shows a serial chain: 6 ms for the table's checksum, 21 ms until the commit
+(the other two checksums, the computation and the syncs), 8 ms for the two all-reduces, and 2 ms for the update.
+
 Copying only rows trusts the adapter's knowledge of three optimizers. A wrong list cannot save a wrong step, but
 it corrupts the saved copy, so the core does not offer it publicly. Checking it would cost another checksum. The
 first version was wrong for Adagrad state that a step creates, which fills every row with its initial value.
