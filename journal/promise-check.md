@@ -288,3 +288,18 @@ all in the launcher, which the simulator lacks: a flipped bit in a handshake loo
 a standby's unknown group size looked like a conflict, and `--restart-scope rank` restarted a rank whose
 sibling had left. Each has a test. The check covered neither unsynced writes, faults of the links between
 members, PyTorch nor forced recovery.
+
+## Version 0.4.0
+
+The harness gained resizes and rollbacks amid faults, encryption, compression, sparse gradients, metrics and
+weights. It found three defects, each of which has a test: an offline export could not replay metrics or
+weights, an added group's launcher exited during a service restart, and [a compressed sum](requantization.md)
+dropped small contributions.
+
+| Code | Jobs | Faults and operations | Recomputed steps | Flagged jobs |
+|---|---|---|---|---|
+| c8342db | 35 | 700 | 14,931 | 1, for the remaining bias of `int2` |
+| d576073 | 27 | 475 | 10,503 | 2 for that bias, and 1 for a resize that timed out |
+
+No step was lost or forked. In the resize, five learners had one member as their source, and replayed at half
+its step rate for 110 s. The cause is not confirmed. The check has the same gaps as that of 0.3.0.
