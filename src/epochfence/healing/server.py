@@ -270,6 +270,8 @@ def _send_file_range(
                     entry.end_offset = offset + sent_bytes
                     raise OSError(errno.EIO, f"{entry.path} is truncated")
                 sent_bytes += part_bytes
+    except (ConnectionError, BlockingIOError):
+        raise  # These come from the socket, although `open_descriptor` adds the path to them.
     except OSError as error:
         if error.errno in (errno.EIO, errno.ESTALE) or error.filename:
             logger.warning("cannot read %s: %s", entry.path, error)
