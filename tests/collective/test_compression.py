@@ -1,5 +1,6 @@
 """All-reduces of quantized gradients under the default plans."""
 
+import os
 import random
 from contextlib import closing
 
@@ -11,11 +12,22 @@ from jobs.support import TIMEOUT_SECONDS
 from epochfence.collective import Topology, Tuning
 from epochfence.collective.reduction import InputProgress, Segment
 from epochfence.collective.topology import get_plan
+from epochfence.state.memory import get_thread_limit
 from epochfence.state.quantization import QUANTIZED_ENCODINGS, UNIT_LENGTH
 
 ENCODING = QUANTIZED_ENCODINGS["int4"]
 MAX_ERROR = 0.19
 """One quantization has an error of 0.105. Three have 0.18, and four would have 0.21."""
+
+
+@pytest.fixture(autouse=True)
+def use_one_cpu():
+    """Dozens of members share this interpreter, and handing its lock between CPUs is slow."""
+    cpus = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {sorted(cpus)[os.getpid() % len(cpus)]})
+    yield
+    os.sched_setaffinity(0, cpus)
+    get_thread_limit.cache_clear()
 
 
 def measure_error(group_count, unit_count, tuning=None):

@@ -23,6 +23,7 @@ def test_example_learns_and_writes_one_result(tmp_path, script, pattern):
 
 
 def test_trainer_example_trains_an_adapter(tmp_path):
+    transformers.set_seed(0)
     config = transformers.GPT2Config(vocab_size=384, n_embd=32, n_layer=1, n_head=2)
     transformers.GPT2LMHeadModel(config).save_pretrained(tmp_path / "model")
     transformers.ByT5Tokenizer().save_pretrained(tmp_path / "model")
