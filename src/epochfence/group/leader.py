@@ -48,6 +48,9 @@ _get_ranks, _get_command = attrgetter("ranks"), attrgetter("command")
 
 
 class RecordStore(Protocol):
+    is_current: bool
+    """The loaded records are known to be the last ones that the previous process wrote."""
+
     def load_records(self) -> tuple[HardState, ProgressRecord]: ...
 
     def write_record(

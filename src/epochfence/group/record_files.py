@@ -4,31 +4,68 @@ import asyncio
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 
+from msgspec.structs import replace
+
+from epochfence.group.record_digests import RecordDigests
 from epochfence.protocol.records import HardState, ProgressRecord
 from epochfence.storage import DiskStore
 
 
 class RecordFiles:
-    def __init__(self, store: DiskStore) -> None:
+    def __init__(self, store: DiskStore, digests_path: Path | None = None) -> None:
         self._store = store
-        # A repair rewrites them in this order, and a disk without `membership` counts as empty.
+        # A repair rewrites them in this order. A disk that lacks either counts as empty.
         self._progress = store.open_record("progress", ProgressRecord)
         self._membership = store.open_record("membership", HardState)
+        self._has_progress = self._progress.load() is not None
+        membership, progress = self.load_records()
+        self._loaded_member_epoch = membership.member_epoch
+        self._digests = RecordDigests(digests_path)
+        self.is_current = self._digests.has_record(membership) and self._digests.has_record(
+            progress
+        )
+        if not self.is_current:
+            self._digests.clear_digests()
         self._thread = ThreadPoolExecutor(1, "epochfence-memory")
 
     def load_records(self) -> tuple[HardState, ProgressRecord]:
         membership, progress = self._membership.load(), self._progress.load()
         if membership is None:
             return HardState(), ProgressRecord()
+        if progress is None:  # Its epochs are still history, but its acknowledgements are lost.
+            membership = replace(membership, has_participated=False, first_epoch=0, member_epoch=0)
         return membership, progress or ProgressRecord()
 
+    def _write_file(self, record: HardState | ProgressRecord) -> None:
+        if self.is_current:
+            self._digests.begin_write(record)
+        if isinstance(record, HardState):
+            self._store.write_with_repair(partial(self._membership.write, record))
+        else:
+            self._store.write_with_repair(partial(self._progress.write, record))
+        if self.is_current:
+            self._digests.complete_write(record)
+
+    def _create_progress(self) -> None:
+        """Write `progress` only once `membership` no longer claims a participation."""
+        for record in self.load_records():
+            self._write_file(record)
+        self._has_progress = True
+
     def _write_record(self, memory: HardState | ProgressRecord) -> str | None:
+        is_admitted = (
+            isinstance(memory, HardState) and memory.member_epoch != self._loaded_member_epoch
+        )
         try:
-            if isinstance(memory, HardState):
-                self._store.write_with_repair(partial(self._membership.write, memory))
-            else:
-                self._store.write_with_repair(partial(self._progress.write, memory))
+            if not self._has_progress and (is_admitted or isinstance(memory, ProgressRecord)):
+                self._create_progress()
+            self._write_file(memory)
+            if is_admitted and not self.is_current:
+                for record in self.load_records():
+                    self._digests.complete_write(record)
+                self.is_current = True
         except OSError as error:
             return str(error)
         return None
@@ -41,3 +78,4 @@ class RecordFiles:
 
     def close(self) -> None:
         self._thread.shutdown()
+        self._digests.close()

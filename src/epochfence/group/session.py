@@ -45,6 +45,8 @@ class LeaderIdentity:
     batch_position: BatchPosition | None = None
     implicit_data: ImplicitData | None = None
     stored_group: int | None = None
+    has_current_disk: bool = False
+    has_exclusive_service: bool = False
 
 
 class ServiceSession:
@@ -89,6 +91,10 @@ class ServiceSession:
     def is_responsive(self) -> bool:
         silence = self._now - self._heard_at
         return self._context.session is not None and silence < SERVICE_SILENCE_SECONDS
+
+    @property
+    def has_current_disk(self) -> bool:
+        return self._was_member or self._identity.has_current_disk
 
     def get_job_id(self) -> str | None:
         membership = self._context.membership
@@ -204,6 +210,10 @@ class ServiceSession:
             role.attempt if isinstance(role, StepDriver) and not is_broken else None,
             transfer,
             was_member=self._was_member,
+            has_current_disk=self.has_current_disk,
+            has_exclusive_service=(
+                self._identity.has_exclusive_service and not membership.has_known_standby
+            ),
             last_commit_age=commit and (commit[0], self._now - commit[1]),
             stored_group=self._identity.stored_group,
             knows_saved_step=context.knows_saved_step,

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import signal
 import time
 from collections.abc import Mapping
@@ -21,6 +22,11 @@ from epochfence.launcher.settings import LauncherSettings, PrefixMode, RestartSc
 from epochfence.launcher.watcher import REQUEST_TIMEOUT_SECONDS, StatusWatcher
 from epochfence.protocol.records import Address
 from epochfence.protocol.service_messages import CommandResult, Drain
+from epochfence.system.memory_file import (
+    RECORD_DIGESTS_FILE_NAME,
+    create_memory_file,
+    get_descriptor_path,
+)
 
 logger = logging.getLogger(__name__)
 CHECK_SECONDS = 0.05
@@ -68,6 +74,7 @@ class GroupSupervisor:
         self._processes: dict[int, ChildProcess] = {}
         self._recorders: dict[int, ExceptionRecorder] = {}
         self._saved_copies: dict[int, SavedCopyFile] = {}
+        self._record_digests_path = ""
         self._raising_rank: int | None = None
         self._is_stopping = False
 
@@ -83,6 +90,10 @@ class GroupSupervisor:
         async with AsyncExitStack() as stack:
             for rank in self._assignment.ranks:
                 self._saved_copies[rank] = stack.enter_context(closing(SavedCopyFile()))
+            if 0 in self._assignment.ranks:
+                descriptor = create_memory_file(RECORD_DIGESTS_FILE_NAME)
+                stack.callback(os.close, descriptor)
+                self._record_digests_path = str(get_descriptor_path(descriptor))
             return await self._restart_until_done()
 
     async def _restart_until_done(self) -> Outcome:
@@ -177,6 +188,11 @@ class GroupSupervisor:
             settings, self._assignment, rank, master, self.failures.total_count, self._launcher_id
         )
         variables["EPOCHFENCE_QUORUM"] = ",".join(map(str, self._watcher.quorum))
+        is_whole_job = not (settings.quorum or settings.groups)
+        variables["EPOCHFENCE_EXCLUSIVE_QUORUM"] = (
+            variables["EPOCHFENCE_QUORUM"] if is_whole_job else ""
+        )
+        variables["EPOCHFENCE_RECORD_DIGESTS"] = self._record_digests_path
         await self._saved_copies[rank].fence_previous_process()
         variables["EPOCHFENCE_SAVED_COPY"] = str(self._saved_copies[rank].path)
         self._recorders[rank] = ExceptionRecorder(

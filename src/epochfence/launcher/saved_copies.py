@@ -10,6 +10,7 @@ from typing import BinaryIO
 from epochfence.system.memory_file import (
     SAVED_COPY_FILE_NAME,
     create_memory_file,
+    get_descriptor_path,
     try_lock_file,
 )
 
@@ -36,7 +37,7 @@ class SavedCopyFile:
 
     @property
     def path(self) -> Path:
-        return Path(f"/proc/{os.getpid()}/fd/{self._descriptor}")
+        return get_descriptor_path(self._descriptor)
 
     async def fence_previous_process(self) -> None:
         """Replace the file with a copy if a process that outlived its SIGKILL still maps it."""

@@ -42,8 +42,9 @@ class MemberRuntime:
                 self._call_on_loop,
             )
             resources.callback(self.executor.close)
-            memory = RecordFiles(self.executor.store) if settings.rank == 0 else None
-            if memory:
+            memory = None
+            if settings.rank == 0:
+                memory = RecordFiles(self.executor.store, settings.record_digests_path)
                 resources.callback(memory.close)
             self.client: MemberClient = MemberClient(
                 settings, self.executor, memory, environment, self._record_heartbeat

@@ -128,5 +128,7 @@ def load_settings(**keywords: Unpack[SettingKeywords]) -> MemberSettings:
         find_run_id(keywords.get("run_id"), os.environ),
         root is default_root,
         connect_timeout=read_setting("connect_timeout", _parse_positive) or CONNECT_TIMEOUT_SECONDS,
+        record_digests_path=read_setting("record_digests", Path),
+        has_exclusive_service=read_setting("exclusive_quorum", parse_addresses) == quorum,
         gradient_compression=read_setting("gradient_compression", _parse_compression),
     )

@@ -37,6 +37,10 @@ class MemberSettings:
     run_id: str = ""
     has_default_data_directory: bool = False
     connect_timeout: float = CONNECT_TIMEOUT_SECONDS
+    record_digests_path: Path | None = None
+    """The launcher's memory file, in which the digests of rank 0's records outlive this process."""
+    has_exclusive_service: bool = False
+    """`quorum` is the service of a launcher that runs the whole job."""
     gradient_compression: str | None = None
     """Off, since it changes the arithmetic. Set it if the all-reduce outlasts the backward pass:
     "int4" sends 27% of the bytes of bfloat16. See journal/gradient-compression.md."""

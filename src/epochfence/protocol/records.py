@@ -252,6 +252,8 @@ class Claim(Record, frozen=True):
     """The step was the first of that epoch."""
     checksums: Checksums = ()
     """The state that was acknowledged. If empty, it is that of the step's `value`."""
+    refuting_group: int | None = None
+    """A group that lacks the acknowledgement, but whose disk may be an old copy."""
 
 
 class AdoptedStep(Record, frozen=True):
@@ -262,6 +264,14 @@ class AdoptedStep(Record, frozen=True):
 
     value: StepValue
     claims: tuple[Claim, ...] = ()
+
+
+class Configuration(Record, frozen=True):
+    """The fields of an EpochRecord that define its quorums."""
+
+    job: JobRecord
+    number: int
+    groups: tuple[int, ...]
 
 
 class EpochRecord(Message, frozen=True):
@@ -278,6 +288,11 @@ class EpochRecord(Message, frozen=True):
     """Step 0, a step that an earlier term may have saved, or an update that a survivor holds."""
     restore_points: tuple[RestorePoint, ...] = ()
     """Those that the first epoch with a new `history_key` inherits."""
+    term_ends: tuple[tuple[Term, int], ...] = ()
+    """The last step of each earlier term's epochs, ascending. The first entry is a lower bound:
+    the terms of the steps up to it are unknown."""
+    predecessors: tuple[Configuration, ...] = ()
+    """The last epoch of each earlier size, if no step was saved since the resize that ended it."""
 
     @property
     def order(self) -> tuple[int, Term, int]:

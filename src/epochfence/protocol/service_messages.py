@@ -79,7 +79,11 @@ class Report(Message, frozen=True):
     transfer: TransferRecord | None = None
     """The learner's open transfer, or the one that it has aborted because it lost a rank."""
     was_member: bool = False
-    """The leader's process has been in an epoch, so it has not just started on an old disk."""
+    """The leader's process has been in an epoch."""
+    has_current_disk: bool = False
+    """This process, or its launcher, has observed every write since the group was in an epoch."""
+    has_exclusive_service: bool = False
+    """One launcher runs this group, all others and the only service that they know."""
     knows_saved_step: bool = False
     """A process of the group has heard of a saved step, although its disk may not record it."""
     rank_epoch_number: int = 0

@@ -121,6 +121,8 @@ class MemberClient:
                 settings.batch_position,
                 executor.find_implicit_data(),
                 stored_group=find_stored_sibling(settings.data_directory),
+                has_current_disk=memory.is_current,
+                has_exclusive_service=settings.has_exclusive_service,
             )
             self._leader = Leader(
                 settings,

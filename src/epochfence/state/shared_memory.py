@@ -19,6 +19,7 @@ from epochfence.state.memory import Array, allocate_buffer, map_parallel
 from epochfence.system.memory_file import (
     SAVED_COPY_FILE_NAME,
     check_system_call,
+    open_memory_file,
     try_lock_file,
 )
 
@@ -76,10 +77,7 @@ def use_huge_pages(array: Array) -> None:
 
 
 def _map_memory_file(path: Path, byte_count: int) -> SavedBuffer:
-    # In another PID namespace, `path` may be any file of an unrelated process.
-    if str(path.readlink()) != f"/memfd:{SAVED_COPY_FILE_NAME} (deleted)":
-        raise OSError(errno.EINVAL, "it is not a launcher's memory file")
-    with path.open("r+b", buffering=0) as file:
+    with open_memory_file(path, SAVED_COPY_FILE_NAME) as file:
         descriptor = file.fileno()
         if not try_lock_file(descriptor):
             raise OSError(errno.EBUSY, "another Replica maps it")

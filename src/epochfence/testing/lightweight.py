@@ -59,6 +59,8 @@ class Behavior:
 
 
 class VolatileRecords:
+    is_current = False
+
     def load_records(self) -> tuple[HardState, ProgressRecord]:
         return HardState(), ProgressRecord()
 
