@@ -18,7 +18,7 @@ from launcher.commands import (
     wait_for_steps,
 )
 
-from epochfence.healing.export.file import read_job_id
+from epochfence.healing.export.file import find_export_info
 from epochfence.launcher.process import start_process
 from epochfence.protocol.records import parse_addresses
 from epochfence.transport.client import fetch_status
@@ -232,11 +232,15 @@ def test_final_export_of_another_job_is_not_taken_for_this_jobs(workspace):
         return workspace.run_command("run", *arguments, *program, exit_code=exit_code)
 
     run_job("first", exit_code=0)
-    first_job_id = read_job_id(exports / "final-step-2")
+    first_job_id = find_export_info(exports / "final-step-2").job_id
     run_job("first", exit_code=0)
     output = workspace.directory / run_job("second", exit_code=2).stderr.split()[-1]
-    assert output.name == f"final-step-2-{read_job_id(output)}"
-    assert read_job_id(exports / "final-step-2") == first_job_id != read_job_id(output)
+    assert output.name == f"final-step-2-{find_export_info(output).job_id}"
+    assert (
+        find_export_info(exports / "final-step-2").job_id
+        == first_job_id
+        != find_export_info(output).job_id
+    )
 
 
 def test_unwritable_export_directory_fails_before_any_member_starts(workspace):

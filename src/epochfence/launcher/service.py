@@ -150,13 +150,18 @@ async def supervise_exports(
 async def export_final_step(settings: LauncherSettings, status: LauncherStatus) -> None:
     if settings.export_directory is None or settings.data_directory is None:
         return
-    from epochfence.healing.export.file import read_job_id  # It imports numpy.
+    from epochfence.healing import export  # It imports numpy.
+    from epochfence.healing.export.file import find_export_info
 
     default_output = output = settings.export_directory / f"final-step-{status.saved_step or 0}"
-    stored_id = read_job_id(output) if output.exists() else status.job_id
+    stored_id = status.job_id
+    if output.exists():
+        stored_id = stored.job_id if (stored := find_export_info(output)) else None
     if stored_id != status.job_id:
         # The scheduler may wipe the data directory, so the result is stored before the error.
         output = output.with_name(f"{output.name}-{status.job_id}")
+    if output.exists():
+        export.rename_abandoned_export(output, export.read_head_info([settings.data_directory]))
     arguments = [f"--data-dir={settings.data_directory}", f"--output={output}"]
     if not output.exists() and (exit_code := await _run_export(settings, arguments)):
         message = f"the job finished, but the export to {output} failed"

@@ -26,9 +26,9 @@ from epochfence.healing.environment import describe_environment
 from epochfence.healing.export.file import (
     ExportInfo,
     create_tensor_views,
+    find_export_info,
     load_export,
     locate_weights,
-    read_job_id,
     write_rank_file,
 )
 from epochfence.healing.export.stopped_job import StoppedJob, open_stopped_job
@@ -83,9 +83,26 @@ def _delete_interrupted_exports(output: Path) -> None:
             with suppress(OSError, DirectoryLockedError):
                 if re.fullmatch(rf"\.{name}(\.[0-9a-f]{{8}}\.partial)?\.deleted", path.name):
                     shutil.rmtree(path)
-                elif re.fullmatch(rf"\.{name}\.[0-9a-f]{{8}}\.partial", path.name):
+                elif re.fullmatch(rf"\.{name}\.[0-9a-f]{{8}}\.partial", path.name) and any(
+                    path.iterdir()  # The writer of an empty one may be about to lock it.
+                ):
                     DirectoryLock(path, is_shared=True, is_blocking=False).release()
                     _delete_atomically(path)
+
+
+def rename_abandoned_export(output: Path, info: ExportInfo) -> None:
+    """Free the name `output` if it has another state for the job and step of `info`.
+
+    A job repeats its steps after its data directories are restored from a backup.
+    """
+    stored = find_export_info(output)
+    if stored is None or (stored.job_id, stored.step) != (info.job_id, info.step):
+        return
+    if stored.checksums != info.checksums:
+        abandoned = output.rename(
+            output.with_name(f"abandoned-{output.name}-{uuid.uuid4().hex[:8]}")
+        )
+        logger.warning("%s had the state of an abandoned history, and is now %s", output, abandoned)
 
 
 @contextmanager
@@ -99,9 +116,9 @@ def _create_atomically(output: Path) -> Iterator[Path]:
         with ExitStack() as stack:
             stack.callback(DirectoryLock(temporary).release)
             yield temporary
-        (temporary / LOCK_FILE_NAME).unlink()
-        files.sync_directory(temporary)
-        temporary.rename(output)
+            files.sync_directory(temporary)
+            (temporary / LOCK_FILE_NAME).unlink()
+            temporary.rename(output)
         files.sync_directory(output.parent)
     finally:
         shutil.rmtree(temporary, ignore_errors=True)
@@ -303,12 +320,14 @@ def export_periodically(
     created: list[Path] = []
 
     def choose_output(info: ExportInfo) -> Path | None:
+        files.create_directory(output_directory)  # It may have been moved away.
         output = output_directory / f"{_get_name_prefix(info)}-{info.step:010d}"
-        job_ids = map(read_job_id, _list_exports(output_directory))
+        job_ids = (stored.job_id for stored in _list_exports(output_directory).values())
         if others := [i for i in job_ids if get_lineage_id(i) != get_lineage_id(info.job_id)]:
             raise ConfigurationError(
                 f"{output_directory} holds exports of job {min(others)}, not of {info.job_id}"
             )
+        rename_abandoned_export(output, info)
         created[:] = [] if output.exists() else [output]
         return created[0] if created else None
 
@@ -326,8 +345,9 @@ def export_periodically(
                 is_weights_only=is_weights_only,
             )
             token.learn_job_id(get_lineage_id(info.job_id))
-            # A parent's exports are the only copies of its abandoned steps.
-            paths, prefix = _list_exports(output_directory), _get_name_prefix(info)
+            # A parent's exports, and those of later steps, may be the only copies of their states.
+            exports, prefix = _list_exports(output_directory), _get_name_prefix(info)
+            paths = [path for path, stored in exports.items() if stored.step <= info.step]
             for path in [p for p in paths if p.name.rpartition("-")[0] == prefix][:-keep_count]:
                 _delete_atomically(path)
         except (OSError, StorageError) as error:
@@ -350,8 +370,10 @@ def _get_name_prefix(info: ExportInfo) -> str:
     return f"{kind}-r{fork_epoch:0>10}" if fork_epoch else kind
 
 
-def _list_exports(directory: Path) -> list[Path]:
-    return sorted(path for path in directory.iterdir() if _PERIODIC_NAME.fullmatch(path.name))
+def _list_exports(directory: Path) -> dict[Path, ExportInfo]:
+    """Omit those that are damaged, or whose files are being moved away."""
+    paths = sorted(path for path in directory.iterdir() if _PERIODIC_NAME.fullmatch(path.name))
+    return {path: info for path in paths if (info := find_export_info(path))}
 
 
 def _replay_rank(
@@ -403,6 +425,13 @@ def _write_from_disks(
                 raise MissingDataError(f"rank {rank}: {error}") from None
             write_rank_file(directory, rank, state, manifest.tensors, info)
     return info
+
+
+def read_head_info(directories: list[Path]) -> ExportInfo:
+    """Describe the step that `export_from_disks` exports."""
+    with ExitStack() as stack:
+        job = open_stopped_job(directories, stack)
+        return job.create_export_info(job.value.snapshot)
 
 
 def export_from_disks(

@@ -1,7 +1,6 @@
 """One rank's exported state as a safetensors file."""
 
 import ast
-import errno
 import logging
 import math
 import os
@@ -200,9 +199,19 @@ def _read_header(descriptor: int) -> bytes:
     return os.pread(descriptor, header_bytes, 8)
 
 
-def _decode_verified_header(encoding: bytes) -> Any:
-    header = msgspec.json.decode(encoding)
-    metadata = msgspec.convert(header[METADATA_KEY], dict[str, str])
+class _Header(msgspec.Struct):
+    """A typed decoder skips unexpected values, which could take gigabytes as Python objects."""
+
+    metadata: dict[str, str] = msgspec.field(name=METADATA_KEY)
+
+
+class _HeaderEntry(msgspec.Struct):
+    data_offsets: tuple[int, int] = (0, 0)
+
+
+def _decode_verified_header(encoding: bytes) -> dict[str, str]:
+    """Return the metadata."""
+    metadata = msgspec.json.decode(encoding, type=_Header).metadata
     if (version := metadata["epochfence_format"]) not in READABLE_VERSIONS:
         raise ValueError(
             f"it has format version {version}, expected {' or '.join(READABLE_VERSIONS)}"
@@ -214,18 +223,7 @@ def _decode_verified_header(encoding: bytes) -> Any:
         )
         if checksum != expected:
             raise ValueError(f"its header checksum is {checksum}, expected {expected}")
-    return header
-
-
-def read_job_id(directory: Path) -> str:
-    """Return the job of the export in `directory`, or "unknown" if it is absent or corrupt."""
-    try:
-        with files.open_descriptor(get_rank_path(directory, 0)) as descriptor:
-            return str(msgspec.json.decode(_read_header(descriptor))[METADATA_KEY]["job_id"])
-    except _READ_ERRORS as error:
-        if isinstance(error, OSError) and error.errno not in (None, errno.ENOENT, errno.ENOTDIR):
-            raise
-        return "unknown"
+    return metadata
 
 
 def _decode_metadata(metadata: dict[str, str]) -> tuple[tuple[TensorSpec, ...], ExportInfo]:
@@ -258,14 +256,23 @@ def _translate_read_errors(path: Path | str, rank: int) -> Iterator[Path]:
 def read_metadata(path: Path | str, rank: int) -> tuple[tuple[TensorSpec, ...], ExportInfo]:
     """Verify and decode only the header of the file of `rank`."""
     with _translate_read_errors(path, rank) as file, files.open_descriptor(file) as descriptor:
-        return _decode_metadata(_decode_verified_header(_read_header(descriptor))[METADATA_KEY])
+        return _decode_metadata(_decode_verified_header(_read_header(descriptor)))
+
+
+def find_export_info(directory: Path) -> ExportInfo | None:
+    """Return None if the header of rank 0 is absent, unreadable or corrupt."""
+    try:
+        return read_metadata(directory, 0)[1]
+    except (ConfigurationError, StorageError):
+        return None
 
 
 def _read_rank_file(path: Path, rank: int) -> tuple[dict[str, Array], ExportInfo]:
     with files.open_descriptor(path) as descriptor:
         encoding = _read_header(descriptor)
-        header, header_bytes = _decode_verified_header(encoding), len(encoding)
-        tensors, info = _decode_metadata(header[METADATA_KEY])
+        metadata, header_bytes = _decode_verified_header(encoding), len(encoding)
+        entries = msgspec.json.decode(encoding, type=dict[str, _HeaderEntry])
+        tensors, info = _decode_metadata(metadata)
         byte_count = sum(math.prod(spec.shape) * spec.item_bytes for spec in tensors)
         if 8 + header_bytes + byte_count != (file_bytes := os.fstat(descriptor).st_size):
             raise ValueError(f"it has {file_bytes} bytes, expected {8 + header_bytes + byte_count}")
@@ -273,13 +280,13 @@ def _read_rank_file(path: Path, rank: int) -> tuple[dict[str, Array], ExportInfo
         views = create_tensor_views(tensors, buffer)
         for name, view in views.items():
             array = view if view.flags.c_contiguous else np.empty(view.shape, view.dtype)
-            offset = 8 + header_bytes + header[name]["data_offsets"][0]
+            offset = 8 + header_bytes + entries[name].data_offsets[0]
             files.read_at(descriptor, offset, [array.reshape(-1).view(np.uint8).data])
             if array is not view:
                 view[...] = array
     if info.is_weights_only:
         checksum = _compute_weights_checksum(views, tensors)
-        expected = header[METADATA_KEY]["weights_checksum"]
+        expected = metadata["weights_checksum"]
     else:
         chunk_bytes = choose_chunk_bytes(byte_count, is_update=False)
         digests = compute_digests(split_chunks(buffer.data, chunk_bytes))
