@@ -8,7 +8,7 @@ import re
 import ssl
 import time
 from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager, closing
+from contextlib import asynccontextmanager, closing, suppress
 from importlib.resources import files
 from pathlib import PurePath
 
@@ -19,6 +19,7 @@ from epochfence.monitoring.http_server import HttpServer
 from epochfence.monitoring.sampler import Document, Sample, StatusSampler
 from epochfence.protocol.records import Address
 from epochfence.protocol.status import FINAL_STATUS_SECONDS, Status
+from epochfence.transport.local_user import is_trusted_peer
 from epochfence.transport.sockets import create_listener
 
 ASSET_CONTENT_TYPES = {
@@ -74,6 +75,13 @@ def _is_trusted_host(host_header: str, configured_host: str) -> bool:
     return True
 
 
+def _is_from_own_user(request: web.BaseRequest) -> bool:
+    with suppress(OSError):
+        if (connection := request.get_extra_info("socket")) is not None:
+            return is_trusted_peer(connection)
+    return False
+
+
 def _create_text_response(status_code: int, text: str, **headers: str) -> web.Response:
     return web.Response(status=status_code, text=text + "\n", headers=COMMON_HEADERS | headers)
 
@@ -85,8 +93,10 @@ class _RequestHandler:
         credential: str,
         host: str,
         on_refusal: Callable[[str, str], None],
+        *,
+        is_loopback: bool,
     ) -> None:
-        self._host, self._on_refusal = host, on_refusal
+        self._host, self._on_refusal, self._is_loopback = host, on_refusal, is_loopback
         self._sampler = sampler
         self._credential = credential.encode()
         self._assets = _load_assets()
@@ -108,11 +118,14 @@ class _RequestHandler:
             # A restart ends no stall, so this reports only that the event loop runs.
             return _create_text_response(200, "ok")
         host_header = request.headers.get("Host", "localhost")
-        if not self._credential and not _is_trusted_host(host_header, self._host):
+        is_own_user = self._is_loopback and _is_from_own_user(request)
+        if is_own_user and not _is_trusted_host(host_header, self._host):
             return _create_text_response(
                 403, "the Host header must be localhost, an IP address or the host of --http"
             )
-        if self._credential and not hmac.compare_digest(
+        if not (is_own_user or self._credential):
+            return _create_text_response(403, "a job without a token answers only its own user")
+        if not is_own_user and not hmac.compare_digest(
             _parse_credential(request.headers.get("Authorization", "")), self._credential
         ):
             if "Authorization" in request.headers:  # A browser's first request has none.
@@ -156,16 +169,19 @@ async def serve_http(
 ) -> AsyncIterator[Address]:
     """Serve on the running event loop, and yield the bound address.
 
-    On a non-loopback `address`, every path but /healthz requires the read-only credential of
-    `token`. Raises ConfigurationError if that token is empty or the address cannot be bound.
+    Every path but /healthz requires the read-only credential of `token`, or on a loopback
+    `address`, this process's user. Raises ConfigurationError if `address` cannot be bound, or is
+    not loopback while `token` is empty.
     """
     with closing(create_listener(address.host, [address.port], token)) as listener:
         bound_address = Address(*listener.getsockname()[:2])
         is_loopback = ipaddress.ip_address(bound_address.host).is_loopback
         sampler = StatusSampler(get_status)
         sampler.take_sample()
-        credential = "" if is_loopback else derive_read_only_credential(token)
-        handler = _RequestHandler(sampler, credential, address.host, on_refusal)
+        credential = derive_read_only_credential(token) if token else ""
+        handler = _RequestHandler(
+            sampler, credential, address.host, on_refusal, is_loopback=is_loopback
+        )
         server = HttpServer(handler.handle_request, tls_context)
         sampling = asyncio.create_task(sampler.sample_forever())
         serving = asyncio.create_task(server.serve_forever(listener))

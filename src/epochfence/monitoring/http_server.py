@@ -4,8 +4,8 @@ import asyncio
 import logging
 import socket
 import ssl
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
 from aiohttp import web
@@ -32,6 +32,26 @@ class _Connection(NamedTuple):
     closed: asyncio.Event
 
 
+class _ConnectionHandler(web.RequestHandler):
+    """aiohttp lets errors of some request targets reach the event loop, which ends the service."""
+
+    def data_received(self, data: bytes) -> None:
+        with self._close_on_error():
+            super().data_received(data)
+
+    async def start(self) -> None:
+        with self._close_on_error():
+            await super().start()
+
+    @contextmanager
+    def _close_on_error(self) -> Iterator[None]:
+        try:
+            yield
+        except Exception as error:
+            logger.debug("closing an HTTP connection: %r", error)
+            self.force_close()
+
+
 class HttpServer(web.Server):
     """Limits all connections, since a viewer must not use up the service's open files either."""
 
@@ -40,15 +60,19 @@ class HttpServer(web.Server):
         handle_request: Callable[[web.BaseRequest], Awaitable[web.Response]],
         tls_context: ssl.SSLContext | None,
     ) -> None:
-        super().__init__(
-            self._answer_request,
-            access_log=None,
-            logger=logger,
-            keepalive_timeout=KEEPALIVE_TIMEOUT_SECONDS,
-        )
+        super().__init__(self._answer_request)
         self._handle_request, self._tls_context = handle_request, tls_context
         self._limiter = ConnectionLimiter(MAX_CONNECTION_COUNT, FILE_FRACTION)
         self._clients: dict[web.RequestHandler, _Connection] = {}
+
+    def __call__(self) -> web.RequestHandler:
+        return _ConnectionHandler(
+            self,
+            loop=asyncio.get_running_loop(),
+            access_log=None,  # type: ignore[arg-type]
+            logger=logger,
+            keepalive_timeout=KEEPALIVE_TIMEOUT_SECONDS,
+        )
 
     async def serve_forever(self, listener: socket.socket) -> None:
         await self._limiter.accept_connections(listener, self._serve_client)

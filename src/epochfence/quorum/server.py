@@ -151,8 +151,10 @@ class QuorumServer:
         try:
             self._execute_effects()
             self._notify_launchers()
-            await asyncio.wait((self._failure, recording), return_when=asyncio.FIRST_COMPLETED)
-            (recording if recording.done() else self._failure).result()
+            ended, _ = await asyncio.wait(
+                (self._failure, acceptor, recording), return_when=asyncio.FIRST_COMPLETED
+            )
+            ended.pop().result()
         except asyncio.CancelledError:
             if self._machine.get_status().is_finished:
                 await asyncio.sleep(self._watched_at + FINAL_STATUS_SECONDS - time.monotonic())

@@ -70,7 +70,9 @@ class _Label(NamedTuple):
 
 def _parse_label(label: bytes) -> _Label:
     job_id, has_run, run_id, _ = LABEL.unpack(label)
-    return _Label(job_id.decode(), run_id.decode() if has_run else None)
+    return _Label(
+        job_id.decode(errors="replace"), run_id.decode(errors="replace") if has_run else None
+    )
 
 
 def find_label_conflict(client_label: bytes, server_label: bytes) -> str | None:

@@ -52,6 +52,7 @@ _REQUEST = struct.Struct("<8sHB?q")
 RESPONSE = struct.Struct(f"<{_REQUEST.size}s{_NOISE_BYTES}sI")
 VERDICT = struct.Struct(f"<B{_NOISE_BYTES}s")
 _ACCEPTED, _WRONG_TOKEN, _OTHER_ENCRYPTION, _MEMBER_PORT = 0xA5, 0x5A, 0x3C, 0xC3
+_OTHER_USER = 0x69
 MIN_TOKEN_LENGTH = 20
 """One recorded handshake allows unlimited guesses."""
 
@@ -73,7 +74,7 @@ class ClientRefusedError(RefusedError):
 
 
 class _OpenHandshake:
-    """Without a token there is nothing to prove, and listeners are on loopback."""
+    """Without a token there is nothing to prove: the kernel names a loopback peer's user."""
 
     def __init__(self, prologue: bytes) -> None:
         self._transcript = prologue
@@ -155,6 +156,8 @@ class ClientHandshake:
                 f"the remote side {problem}; check --token-file, EPOCHFENCE_TOKEN_FILE or "
                 "EPOCHFENCE_TOKEN"
             )
+        if code == _OTHER_USER:
+            raise RefusedError("the remote side has no token, so it accepts only its own user")
         if code == _OTHER_ENCRYPTION:
             subject = "the remote side" if self._credentials.is_encrypted else "this process"
             raise RefusedError(f"only {subject} has {ENCRYPTION_VARIABLE}=off")
@@ -179,7 +182,9 @@ class HandshakeResult(NamedTuple):
     ciphers: "Ciphers | None" = None
 
 
-def answer_response(token: Token, challenge: bytes, response: bytes) -> HandshakeResult:
+def answer_response(
+    token: Token, challenge: bytes, response: bytes, *, is_other_user: bool = False
+) -> HandshakeResult:
     """Raises OSError or RefusedError if `response` deserves no verdict."""
     request, message, crc = RESPONSE.unpack(response)
     magic, version, channel, is_encrypted, group = _REQUEST.unpack(request)
@@ -191,6 +196,8 @@ def answer_response(token: Token, challenge: bytes, response: bytes) -> Handshak
         error = ClientRefusedError(reason, group if group >= 0 else None)
         return HandshakeResult(VERDICT.pack(code, answer), channel, error)
 
+    if is_other_user:
+        return refuse_client("the client is another user, and the job has no token", _OTHER_USER)
     credentials = get_credentials(token)
     if credentials.is_member_port and channel in (Channel.SERVICE, Channel.RENDEZVOUS):
         return refuse_client("the client expects the quorum service on this port", _MEMBER_PORT)

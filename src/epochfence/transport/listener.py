@@ -30,7 +30,7 @@ STARTED_GRACE_SECONDS = 2.0
 MAX_STALLED_HOST_COUNT = 4096
 MAX_ROUND_TRIP_SECONDS = 0.5
 CAPACITY_POLL_SECONDS = 0.01
-_overload_log, _refusal_log = PeerLog(logger), PeerLog(logger)
+_overload_log, _refusal_log, _failure_log = PeerLog(logger), PeerLog(logger), PeerLog(logger)
 
 
 class _Entry(NamedTuple):
@@ -115,8 +115,14 @@ class ConnectionLimiter:
     ) -> None:
         """Run until cancelled. `serve_client` calls `track_connection` before it first suspends."""
 
+        async def contain_errors(client: socket.socket, host: str) -> None:
+            try:
+                await serve_client(client, host)
+            except Exception as error:
+                _failure_log.log_warning(host, f"a connection from {host} failed: {error!r}")
+
         def start_task(client: socket.socket, address: tuple[str, int]) -> None:
-            tasks.create_task(serve_client(client, address[0].removeprefix("::ffff:")))
+            tasks.create_task(contain_errors(client, address[0].removeprefix("::ffff:")))
 
         async with asyncio.TaskGroup() as tasks:
             while True:
@@ -165,7 +171,7 @@ async def accept_clients(
                     stalled_hosts.pop()
                 stalled_hosts.add(host)
             on_rejection(host, error)
-        except asyncio.CancelledError:
+        except BaseException:
             client.close()
             raise
 

@@ -14,9 +14,10 @@ from typing import cast
 from epochfence.errors import ConfigurationError
 from epochfence.protocol.records import Address
 from epochfence.transport import handshake
-from epochfence.transport.credentials import Token
+from epochfence.transport.credentials import Token, get_credentials
 from epochfence.transport.encryption import SecureSocket
 from epochfence.transport.handshake import HANDSHAKE_TIMEOUT_SECONDS, Channel
+from epochfence.transport.local_user import check_server_user, is_trusted_peer
 from epochfence.transport.stream import receive_exactly
 
 LISTEN_BACKLOG = 16384
@@ -183,6 +184,8 @@ async def _authenticate_server(
     remainder = client.response[handshake.PREAMBLE.size :]
     verdict = await exchange_bytes(connection, remainder, handshake.VERDICT.size)
     connection.set_ciphers(client.check_verdict(verdict))
+    if not get_credentials(token).token:
+        check_server_user(connection)
 
 
 async def _exchange_blocking(connection: socket.socket, data: bytes, reply_bytes: int) -> bytes:
@@ -261,7 +264,8 @@ async def authenticate_client(connection: SecureSocket, token: Token) -> int:
     response += await _exchange_async(connection, b"", handshake.PREAMBLE.size - len(response))
     handshake.check_preamble(*handshake.PREAMBLE.unpack(response))
     response += await _exchange_async(connection, b"", handshake.RESPONSE.size - len(response))
-    result = handshake.answer_response(token, challenge, response)
+    is_other_user = not (get_credentials(token).token or is_trusted_peer(connection))
+    result = handshake.answer_response(token, challenge, response, is_other_user=is_other_user)
     await loop.sock_sendall(connection, result.verdict)
     if result.refusal:
         raise result.refusal
