@@ -26,6 +26,8 @@ MAX_HANDSHAKE_REFUSALS = 3
 RESOLVE_TIMEOUT_SECONDS = 10.0
 _SIOCGIFADDR = 0x8915
 _IFREQ_BYTES, _IFREQ_ADDRESS = 40, slice(20, 24)
+_generator = random.Random()
+"""The global generator belongs to the training program."""
 
 
 def _find_source_host(destinations: Sequence[Address]) -> str:
@@ -86,7 +88,7 @@ def find_local_host(quorum: Sequence[Address], token: str) -> str:
 async def sleep_with_jitter(attempt_count: int) -> None:
     if attempt_count:
         limit = min(FIRST_RETRY_SECONDS * 2 ** min(attempt_count, 16), MAX_RETRY_SECONDS)
-        await asyncio.sleep(random.uniform(limit / 4, limit))
+        await asyncio.sleep(_generator.uniform(limit / 4, limit))
 
 
 def create_connect_error(connect_timeout: float, failure: str) -> ConnectionError:

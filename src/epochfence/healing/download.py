@@ -35,6 +35,8 @@ SLOW_SOURCE_SECONDS = 20.0
 """A source whose requests have timed out for less than this long may still have the data."""
 MAX_CORRUPTION_COUNT = 3
 CORRUPTION_MEMORY_SECONDS = 10.0
+_generator = random.Random()
+"""The global generator belongs to the training program."""
 
 
 class DownloadCancelledError(Exception):
@@ -62,7 +64,9 @@ class _Source:
     backoff_seconds: float = MIN_BACKOFF_SECONDS
 
     def back_off(self, now: float) -> None:
-        self.request_time = self.probe_time = now + self.backoff_seconds * random.uniform(0.5, 1.5)
+        self.request_time = self.probe_time = now + self.backoff_seconds * _generator.uniform(
+            0.5, 1.5
+        )
         self.backoff_seconds = min(MAX_BACKOFF_SECONDS, 2 * self.backoff_seconds)
 
     def draw_cost(self, unrelayed: set[int]) -> tuple[int, float]:
@@ -73,7 +77,7 @@ class _Source:
         if self.is_learner:
             # One that has just sent a chunk has a free upload slot and an open congestion window.
             return 1 if self.backoff_seconds == MIN_BACKOFF_SECONDS else 2, -self.probe_time
-        return 3 if unrelayed.isdisjoint(self.least_served) else 0, random.random()
+        return 3 if unrelayed.isdisjoint(self.least_served) else 0, _generator.random()
 
 
 class Download:
@@ -109,7 +113,7 @@ class Download:
         """The chunks that no source offers, or None for the manifest."""
         self._uncovered_time = -math.inf
         self._manifest_count = 0
-        self._rotation = random.getrandbits(30)
+        self._rotation = _generator.getrandbits(30)
         self._last_probe_time = self._corruption_reset_time = time.monotonic()
         self._last_chunk_time = self._local_read_time = time.monotonic()
 
@@ -186,7 +190,7 @@ class Download:
         is_same = previous is not None and transfer is not None and previous.tag == transfer.tag
         kept = self._sources if is_same else {}
         addresses = list(transfer.addresses) if transfer else []
-        random.shuffle(addresses)
+        _generator.shuffle(addresses)
         addresses.sort(key=lambda address: address not in self._fetcher.useful_addresses)
         addresses.sort(key=self._fetcher.is_remote)
         self._sources = {address: kept.get(address) or _Source(address) for address in addresses}
@@ -318,7 +322,7 @@ class Download:
             if len(other.available) < manifest.chunk_count:
                 holder_counts.update(other.available & candidates)
         # Rarest first. Ties follow a random rotation, which keeps a batch contiguous.
-        rotation = random.getrandbits(30) if source.is_contended else self._rotation
+        rotation = _generator.getrandbits(30) if source.is_contended else self._rotation
         ordered = sorted(
             candidates, key=lambda i: (holder_counts[i], (i + rotation) % manifest.chunk_count)
         )
