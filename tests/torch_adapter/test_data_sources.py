@@ -1,5 +1,6 @@
 """Samplers, streams, DataLoaders and token files give each sample once, in any order of loads."""
 
+import multiprocessing
 import random
 
 import datasets
@@ -158,3 +159,54 @@ def test_invalid_token_file_is_named(tmp_path, name, content):
         (tmp_path / name).write_bytes(content)
     with pytest.raises(ConfigurationError, match=f"token file {tmp_path / name}"):
         TokenDataset(tmp_path / name, 1)
+
+
+class ScaledSamples:
+    scale = 1
+
+    def __len__(self):
+        return 100
+
+    def __getitem__(self, index):
+        return self.scale
+
+
+class CountedStream(data.IterableDataset):
+    def __init__(self):
+        self.item_count = multiprocessing.Value("i", 0)
+
+    def __iter__(self):
+        for sample in SAMPLES:
+            self.item_count.value += 1
+            yield sample
+
+
+@pytest.mark.parametrize(("persistent_workers", "expected"), [(False, 2), (True, 1)])
+def test_workers_see_a_changed_dataset_as_in_a_data_loader(persistent_workers, expected):
+    dataset = ScaledSamples()
+    loader = create_loader(dataset, num_workers=1, persistent_workers=persistent_workers)
+    assert loader.load_batch(0, [1, 2]) == 1
+    dataset.scale = 2
+    loader.begin_iteration()
+    assert loader.load_batch(1) == expected
+    loader.close()
+
+
+def test_new_worker_of_a_stream_reads_no_finished_pass_again():
+    stream = CountedStream()
+    loader = create_loader(stream, num_workers=1)
+    assert loader.load_batch(10 * len(SAMPLES) + 100) == 100
+    loader.begin_iteration()
+    stream.item_count.value = 0
+    assert loader.load_batch(10 * len(SAMPLES) + 101) == 101
+    assert stream.item_count.value == 102
+    loader.close()
+
+
+def test_data_loader_with_its_own_iteration_is_refused():
+    class ScalingLoader(data.DataLoader):
+        def __iter__(self):
+            return (2 * batch for batch in super().__iter__())
+
+    with pytest.raises(ConfigurationError, match=r"overrides DataLoader.__iter__.*collate_fn"):
+        create_loader(ScalingLoader(SAMPLES))

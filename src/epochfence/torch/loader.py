@@ -57,11 +57,12 @@ class _BatchDataset(Dataset[Any]):
             return self._collate(get_items(items))
         return self._collate([self._dataset[index] for index in items])
 
-    def __getitem__(self, batch_index: int | None) -> Any:
+    def __getitem__(self, batch_index: int | None) -> tuple[Any, dict[int, int]]:
         if batch_index is None:
-            return None
+            return None, {}
         parts = list(map(self._load_part, self._order.list_parts(batch_index)))
-        return parts if self._order.micro_batch_count else parts[0]
+        pass_starts = self.source.take_new_pass_starts() if self.source else {}
+        return parts if self._order.micro_batch_count else parts[0], pass_starts
 
 
 def _convert_only_sample(convert: Callable[[Any], Any], samples: list[Any]) -> Any:
@@ -123,7 +124,7 @@ class BatchLoader:
         self.dataset, self.order = dataset, order
         self._on_load, self._sampler = on_load, _RequestSampler()
         # The iterator never ends, so its workers persist, and stop when it is dropped.
-        options.pop("persistent_workers", None)
+        self._has_persistent_workers = options.pop("persistent_workers", False)
         self._loader = DataLoader(
             self._batches,
             batch_size=None,
@@ -177,7 +178,9 @@ class BatchLoader:
                     self._batches.source.close()
                 self._iterator = iter(self._loader)
             while batch_index not in sampler.loaded:
-                batch = next(self._iterator)
+                batch, pass_starts = next(self._iterator)
+                if self._batches.source:
+                    self._batches.source.add_pass_starts(pass_starts)
                 if (index := sampler.requested.popleft()) is not None and index in sampler.upcoming:
                     sampler.loaded[index] = batch
         except BaseException:
@@ -185,8 +188,13 @@ class BatchLoader:
             raise
         return sampler.loaded.pop(batch_index)
 
+    def begin_iteration(self) -> None:
+        """Like `iter()` of a DataLoader, let new workers copy the dataset, unless they persist."""
+        if self._loader.num_workers and not self._has_persistent_workers:
+            self.close()
+
     def close(self) -> None:
         """Stop the workers. The next `load_batch` starts new ones."""
-        self._iterator = None
+        self._iterator = self._last_batch_index = None
         self._sampler.requested.clear()
         self._sampler.loaded.clear()

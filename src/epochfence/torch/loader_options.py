@@ -20,6 +20,13 @@ def is_stream(dataset: object) -> bool:
 
 def read_data_loader(loader: data.DataLoader[Any]) -> dict[str, Any]:
     """torch's plain samplers become `shuffle`, which needs no pass over the earlier indexes."""
+    for name in ("__iter__", "_get_iterator"):
+        if getattr(type(loader), name) is not getattr(data.DataLoader, name):
+            raise ConfigurationError(
+                f"{type(loader).__name__} overrides DataLoader.{name}, which is never called, "
+                "since batches are loaded by their indexes; pass a plain DataLoader, and move that "
+                "code to its collate_fn, dataset or sampler"
+            )
     options = {name: getattr(loader, name) for name in (*_DATA_LOADER_OPTIONS, "batch_size")}
     options["shuffle"] = False
     sampler: Any = loader.sampler

@@ -76,6 +76,7 @@ class SequentialSource:
     def __init__(self, source: Iterable[Any], seed: int, part_size: int, stride: int) -> None:
         self._source, self._seed, self._part_size, self._stride = source, seed, part_size, stride
         self._pass_starts = [0]
+        self._reported_pass_count = 1
         self._iterator: Iterator[Any] | None = None
         self._generator_states: _GeneratorStates | None = None
         self._next_part = 0
@@ -88,6 +89,17 @@ class SequentialSource:
     def close(self) -> None:
         """Call this before a fork, whose child would share the offsets of open files."""
         self._iterator = None
+
+    def take_new_pass_starts(self) -> dict[int, int]:
+        """Return the positions of the passes that were found since the last call, by pass index."""
+        start, self._reported_pass_count = self._reported_pass_count, len(self._pass_starts)
+        return dict(enumerate(self._pass_starts[start:], start))
+
+    def add_pass_starts(self, pass_starts: dict[int, int]) -> None:
+        """Keep what a worker has found, so that its successor need not read those passes."""
+        for pass_index, position in pass_starts.items():
+            if pass_index == len(self._pass_starts):
+                self._pass_starts.append(position)
 
     def _iter_items(self, start: int) -> Iterator[Any]:
         pass_index = bisect_right(self._pass_starts, start) - 1
