@@ -82,6 +82,9 @@ _REASON_ADVICE: dict[StallKind, dict[str, str]] = {
         "initial state of": "Start the named groups, or wait until they have entered their loops.",
     },
     "missing_data": {
+        "with the saved state responds": (
+            "Resume or reconnect the named groups, or restart them with their data directories."
+        ),
         "cannot be rebuilt": (
             "Start the absent groups with their data directories, and delete none. If they are "
             "permanently lost, start a new job from your last export."

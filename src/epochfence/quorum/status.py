@@ -55,6 +55,21 @@ def is_run_over(state: JobState) -> bool:
     return _is_finished(state) or (has_left and not is_any_running)
 
 
+def _describe_missing_data(state: JobState, learners: list[Group]) -> str | None:
+    # In a cold start, the first groups miss the stripes of those that are still starting.
+    if get_head_holders(state) or state.now - state.recovery.completed_at <= REPORT_DELAY_SECONDS:
+        return None
+    missing = next(filter(None, (g.heal.get_missing_data(state.now) for g in learners)), None)
+    if silent_holders := [group.id for group in state.get_members() if group.has_reported]:
+        idle_since = max((group.heal.marker_changed_at for group in learners), default=state.now)
+        if missing or state.now - idle_since > REPORT_DELAY_SECONDS:
+            return f"no group with the saved state responds ({format_groups(silent_holders)})"
+        return None
+    if state.commit is None:
+        return missing and f"the initial state cannot be copied: {missing}"
+    return missing and f"saved step {state.saved_step} cannot be rebuilt: {missing}"
+
+
 def _describe_shortage(state: JobState, healthy: set[int]) -> tuple[StallKind, str]:
     if awaited := find_awaited_groups(state):
         return "below_minimum", f"step 0 waits for the initial state of {format_groups(awaited)}"
@@ -62,15 +77,8 @@ def _describe_shortage(state: JobState, healthy: set[int]) -> tuple[StallKind, s
     learners = [group for group in learners if state.is_responsive(group) and not group.is_hung]
     absent = set(range(state.settings.group_count)) - healthy - {group.id for group in learners}
     suffix = f"; waiting for {format_groups(absent)}" if absent else ""
-    has_holder = get_head_holders(state) or any(group.has_reported for group in state.get_members())
-    # In a cold start, the first groups miss the stripes of those that are still starting.
-    if not has_holder and state.now - state.recovery.completed_at > REPORT_DELAY_SECONDS:
-        for group in learners:
-            if (progress := group.session.heartbeat.heal_progress) and progress.missing:
-                text = f"saved step {state.saved_step} cannot be rebuilt: {progress.missing}"
-                if state.commit is None:
-                    text = f"the initial state cannot be copied: {progress.missing}"
-                return "missing_data", text + suffix
+    if text := _describe_missing_data(state, learners):
+        return "missing_data", text + suffix
     # A grace period covers the members that have yet to reconnect to a new term.
     returning = [g for g in state.get_members() if g.id in absent and state.get_silence(g) < 0]
     if len(healthy) + len(learners) + len(returning) >= state.settings.min_replicas:

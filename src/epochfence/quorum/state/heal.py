@@ -7,6 +7,8 @@ from epochfence.protocol.records import HealProgress, Snapshot, TransferRecord
 
 STEADY_LAG_STEPS = 2
 RATE_SAMPLE_COUNT = 32
+MISSING_REPORT_SECONDS = 5.0
+"""A new transfer needs some time to find that the same data is still missing."""
 
 
 class HealState:
@@ -25,6 +27,8 @@ class HealState:
         self.missed_hold_count = 0
         self._smallest_lag = math.inf
         self._is_from_log = False
+        self._missing, self._missing_until = "", -math.inf
+        self._missing_marker: tuple[int, ...] = ()
 
     def restore_transfer(self, transfer: TransferRecord, now: float) -> None:
         """The log may be old, so its snapshot is only retained until the learner reports."""
@@ -63,6 +67,15 @@ class HealState:
         if marker != self.progress_marker or is_at_head:
             self.progress_marker, self.progressed_at = marker, now
         self.rate_samples.append((now, progress.verified_bytes))
+        if progress.missing:
+            self._missing, self._missing_until = progress.missing, now + MISSING_REPORT_SECONDS
+            self._missing_marker = marker
+        elif progress.total_bytes and marker > self._missing_marker:
+            self._missing = ""
+
+    def get_missing_data(self, now: float) -> str:
+        """Describe what the learner recently found on no source, unless it has advanced since."""
+        return self._missing if now < self._missing_until else ""
 
     def record_lag(self, lag_steps: int, now: float) -> None:
         if not 0 <= lag_steps - self._smallest_lag <= STEADY_LAG_STEPS:
