@@ -17,6 +17,8 @@ from hypothesis import HealthCheck, settings
 os.environ["OMP_NUM_THREADS"] = "1"
 # A shell starts background commands with SIGINT ignored, and child processes would inherit that.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+if signal.getsignal(signal.SIGHUP) is signal.SIG_IGN:  # As under nohup. A handler is not inherited.
+    signal.signal(signal.SIGHUP, lambda *_: None)
 pytest.register_assert_rewrite("jobs")
 
 from jobs.job import Job  # noqa: E402

@@ -64,4 +64,4 @@ def test_corrupt_metadata_does_not_attribute_an_export_to_another_job(rank_path)
     rank_path.write_bytes(rank_path.read_bytes().replace(b'"60"', b'"20"'))
     with pytest.raises(StorageError, match="header checksum"):
         read_export(rank_path.parent, 0)
-    assert find_export_info(rank_path.parent).job_id == "job"
+    assert find_export_info(rank_path.parent) is None

@@ -167,6 +167,7 @@ def test_exports_and_restarts_continue_after_a_rollback(workspace):
         "--export-interval=0.2",
         "--export-keep=1",
         "--checkpoint-interval=4",
+        "--retained-checkpoints=64",
     )
     launcher, quorum = start_job(workspace, 2, *options)
     parent, exports = wait_for_steps(quorum, 0, 1), workspace.directory / "exports"

@@ -166,14 +166,15 @@ def test_ranks_move_together_through_aborts_and_warmups(start_job, slow_rank):
         job.clear_flag(location, nodes[1])
         job.start_slow_heal(failed_group, 0.5)
         job.wait_for_groups(job.all_groups)
-    for flag, name in {
-        "flip_bit_once": "removals",
-        "non_finite_once": "rejected_gradients",
-    }.items():
-        count = job.require_status().counters[name]
-        job.set_flag(flag, job.get_members(2)[1])
-        job.wait_until(lambda status, name=name, count=count: status.counters[name] > count)
-        job.wait_for_groups(job.all_groups)
+    before, node = job.require_status(), job.get_members(2)[1]
+    job.set_flag("flip_bit_once", node)
+    job.wait_until(lambda status: status.counters["removals"] > before.counters["removals"])
+    # The old epoch lists the removed group, whose next computation is discarded.
+    job.wait_until(lambda status: status.epoch > before.epoch)
+    rejected_count = job.wait_for_groups(job.all_groups).counters["rejected_gradients"]
+    job.set_flag("non_finite_once", node)
+    job.wait_until(lambda status: status.counters["rejected_gradients"] > rejected_count)
+    job.wait_for_groups(job.all_groups)
     job.wait_for_more_steps()
     assert job.get_events("compute", is_warmup=True)
     assert not job.unexpected_exits

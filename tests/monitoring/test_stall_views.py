@@ -120,7 +120,8 @@ def fail_batches(create_job):
 def leave_only_standby(create_job):
     job = create_job(standby_count=1)
     job.services[0].command = [a for a in job.services[0].command if not a.startswith("--http")]
-    start_training(job).kill(job.services[0], *job.get_all_members())
+    start_training(job).kill(*job.get_all_members())  # One that outlived the service would vote.
+    job.kill(job.services[0])
     yield job
     job.start(job.services[0], *job.get_all_members())
 

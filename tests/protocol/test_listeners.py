@@ -117,14 +117,17 @@ def test_burst_of_valid_clients_above_the_handshake_limit_is_admitted(create_job
                 return await connect_async(job.addresses[0], Channel.SERVICE, TOKEN)
         pytest.fail("a client failed 10 handshakes")
 
+    async def request_info():
+        connection = await connect_client()
+        connection.settimeout(TIMEOUT_SECONDS)
+        send_frame(connection, GetServiceInfo())  # The service closes a silent connection.
+        return connection
+
     async def connect_clients():
-        return await asyncio.gather(*(connect_client() for _ in range(2048)))
+        return await asyncio.gather(*(request_info() for _ in range(2048)))
 
     with ExitStack() as stack:
         connections = list(map(stack.enter_context, asyncio.run(connect_clients())))
-        for connection in connections:
-            connection.settimeout(TIMEOUT_SECONDS)
-            send_frame(connection, GetServiceInfo())
         assert all(receive_frame(each, ServiceInfo, 1 << 16).is_active for each in connections)
 
 

@@ -69,6 +69,7 @@ class Fault(Table, frozen=True, kw_only=True, tag_field="kind", tag=_get_kind):
     repeat: Count = 1
     period: Seconds = 0.0
     duration: Duration = 0.0
+    outlasts_later_faults: bool = False
     stall_kind: StallKind | None = None
     stall_reason: str = ""
     is_final: bool = False

@@ -26,10 +26,12 @@ class FaultThread(threading.Thread):
     """Starts waiting for its triggers once the previous fault is injected."""
 
     def __init__(
-        self, testbed: Testbed, earlier: list["FaultThread"], notify: Callable[[str], None]
+        self, testbed: Testbed, threads: list["FaultThread"], notify: Callable[[str], None]
     ) -> None:
         super().__init__(daemon=True)
-        self._testbed, self._earlier, self._notify = testbed, list(earlier), notify
+        """`threads` has the earlier faults' threads. The caller appends this and the later ones."""
+        self._testbed, self._threads, self._notify = testbed, threads, notify
+        self._earlier = earlier = list(threads)
         self._fault = testbed.scenario.faults[len(earlier)]
         self._label = f"faults[{len(earlier)}] ({self._fault.kind})"
         self._generator = random.Random(f"{testbed.scenario.seed}/{len(earlier)}")
@@ -176,6 +178,8 @@ class FaultThread(threading.Thread):
             self._verify_stall()
             return injected_at
         testbed.wait_until(injection.has_effect, "the fault's effect", EFFECT_TIMEOUT_SECONDS)
+        if fault.outlasts_later_faults:
+            self._wait_for_later_faults()
         ends_at = time.monotonic() + fault.duration
         if not fault.is_final:
             self._verify_stall()
@@ -190,6 +194,15 @@ class FaultThread(threading.Thread):
         else:
             testbed.record_health()
         return injected_at
+
+    def _wait_for_later_faults(self) -> None:
+        start = len(self._earlier) + 1
+        later_count = len(self._testbed.scenario.faults) - start
+        self._testbed.wait_until(
+            lambda: sum(thread.is_finished for thread in self._threads[start:]) == later_count,
+            "the later faults to end",
+        )
+        self._testbed.wait_for_steps(lambda _: True, "saved steps")
 
     def _verify_stall(self) -> None:
         fault = self._fault
