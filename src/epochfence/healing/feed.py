@@ -20,6 +20,10 @@ MIN_PREFETCH_SECONDS, MIN_PREFETCH_BYTES = 0.1, 1 << 20
 COPY_PRIORITY_SECONDS = 1.0
 """Updates wait this long for the copy of the base. Spooled ones need new pages, whose faults slow
 a fast copy, while those that are fetched during the replay reuse its buffers."""
+MAX_UNFETCHED_STEPS = 64
+"""During the replay, older updates are spooled to the disk, since sources keep only 256 or more."""
+MAX_BACKLOG_GROWTH = 2
+"""Bounds the disk use of a learner that replays more slowly than the job saves steps."""
 
 
 class UpdateFeed:
@@ -45,6 +49,8 @@ class UpdateFeed:
         self._on_error = on_error
         self._replay_step = self._fetch_step = base_step + 1
         self._pending: set[int] = set()
+        self._initial_backlog: int | None = None
+        """The number of updates that were left when the replay started."""
         self._last_manifest: Manifest | None = None
         self._is_base_complete = self._has_prefetched = False
         self._prefetched_chunks: Sized = ()
@@ -69,9 +75,19 @@ class UpdateFeed:
             while is_obtained(self._fetch_step):
                 self._fetch_step += 1
             step = self._fetch_step
-            if not self._spool.has_room(len(self._pending)):
+            if not self._spool.has_room(len(self._pending), may_spill=self._may_spill(step)):
                 return None
         return step if step <= self._get_last_fetchable_step() else None
+
+    def _may_spill(self, step: int) -> bool:
+        return self._initial_backlog is None or (
+            self._history.target.step - step > MAX_UNFETCHED_STEPS
+            and step - self._replay_step <= MAX_BACKLOG_GROWTH * self._initial_backlog
+        )
+
+    def mark_replay_started(self) -> None:
+        if self._initial_backlog is None:
+            self._initial_backlog = self._history.target.step - self._replay_step
 
     def _is_prefetch_useful(self) -> bool:
         return (
@@ -148,7 +164,8 @@ class UpdateFeed:
             update, staging = self._fetcher.fetch_update(checksum, step, self._scope, publish)
             self.fetch_seconds = time.monotonic() - start_time
         self._last_manifest = update.manifest
-        self._spool.add_update(update, staging, is_urgent=step == self._replay_step)
+        is_urgent, may_spill = step == self._replay_step, self._may_spill(step)
+        self._spool.add_update(update, staging, is_urgent=is_urgent, may_spill=may_spill)
 
     def wait_for_update(self, timeout: float | None) -> bool:
         """Return whether the next update to replay is spooled."""

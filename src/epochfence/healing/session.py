@@ -271,7 +271,7 @@ class HealSession:
         if plan.manifest is None:
             history.resolve_base(*plan.base, scope)
         self._spool.discard_through(base_step)
-        self._spool.can_spill = True
+        self._spool.has_disk_space = True
         feed = self._feed = UpdateFeed(
             base_step,
             history,
@@ -323,7 +323,7 @@ class HealSession:
 
         def replay_and_report() -> None:
             nonlocal start_time
-            self._spool.can_spill = False
+            feed.mark_replay_started()
             if update_count := replay_batch(self._shard, feed, history, apply_update):
                 now = time.monotonic()
                 start_time = max(start_time, self._target_time)

@@ -1,4 +1,4 @@
-"""Holds fetched updates until they are replayed: in memory, then in an unlinked file."""
+"""Holds fetched updates until they are replayed: in memory, then in unlinked files."""
 
 import os
 import shutil
@@ -18,6 +18,8 @@ MAX_PENDING_BYTES = 24 << 20
 """Fetches of this size fill the link. More only add threads and page faults."""
 ENTRY_OVERHEAD_BYTES = 16 << 10
 RESERVED_DISK_BYTES = 256 << 20
+FILE_BYTES = 1 << 30
+"""A file is freed once all its updates are replayed, while later ones are still being spooled."""
 
 
 class _InMemory(NamedTuple):
@@ -28,6 +30,7 @@ class _InMemory(NamedTuple):
 
 class _OnDisk(NamedTuple):
     checksum: str
+    file: IO[bytes]
     offset: int
     manifest_bytes: int
 
@@ -48,28 +51,31 @@ class Spool:
         self._file_lock = threading.Lock()
         self._entries: dict[int, _InMemory | _OnDisk] = {}
         self._memory_bytes = self._entry_bytes = self._file_bytes = 0
-        self._file: IO[bytes] | None = None
-        self.can_spill = True
+        self._files: list[IO[bytes]] = []
+        self.has_disk_space = True
 
     def has_step(self, step: int) -> bool:
         return step in self._entries
 
-    def has_room(self, pending_count: int) -> bool:
+    def has_room(self, pending_count: int, *, may_spill: bool) -> bool:
         """Whether another update may be fetched while `pending_count` are being fetched."""
         if not self._entry_bytes or pending_count * self._entry_bytes > MAX_PENDING_BYTES:
             return not pending_count
         needed_bytes = (pending_count + 1) * self._entry_bytes
-        if self.can_spill:
+        if may_spill and self.has_disk_space:
             return not pending_count or needed_bytes <= self._budget_bytes // 2
         return self._memory_bytes + needed_bytes <= self._budget_bytes
 
-    def add_update(self, update: Update, published: ChunkSet, *, is_urgent: bool) -> None:
-        """Keep `update`. If memory and disk are full it is dropped, and `can_spill` is False."""
+    def add_update(
+        self, update: Update, published: ChunkSet, *, is_urgent: bool, may_spill: bool
+    ) -> None:
+        """Keep `update`. If memory and disk are full, drop it and clear `has_disk_space`."""
         step, cost = update.link.step, _get_cost(update.manifest)
         with self._lock:
             self._entry_bytes = cost
             # While spilling is possible, half of the budget is for the fetches in progress.
-            budget_bytes = self._budget_bytes // 2 if self.can_spill else self._budget_bytes + cost
+            can_spill = may_spill and self.has_disk_space
+            budget_bytes = self._budget_bytes // 2 if can_spill else self._budget_bytes + cost
             if is_urgent or self._memory_bytes + cost <= budget_bytes:
                 self._remove_entry(step)
                 self._entries[step] = _InMemory(update, published)
@@ -78,20 +84,22 @@ class Spool:
         try:
             self._spill_update(update)
         except OSError:
-            self.can_spill = False
+            self.has_disk_space = False
 
     def _spill_update(self, update: Update) -> None:
         manifest = update.manifest
         with self._file_lock:
             if shutil.disk_usage(self._directory).free < self._reserved_bytes + update.byte_count:
                 raise OSError(f"{self._directory} has no space for spooled updates")
-            if self._file is None:
-                self._file = tempfile.TemporaryFile(dir=self._directory)  # noqa: SIM115
-            entry = _OnDisk(manifest.checksum, self._file_bytes, len(manifest.encoding))
-            files.write_at(self._file.fileno(), entry.offset, [manifest.encoding, *update.chunks])
+            if not self._files or self._file_bytes >= FILE_BYTES:
+                self._files.append(tempfile.TemporaryFile(dir=self._directory))  # noqa: SIM115
+                self._file_bytes = 0
+            file = self._files[-1]
+            entry = _OnDisk(manifest.checksum, file, self._file_bytes, len(manifest.encoding))
+            files.write_at(file.fileno(), entry.offset, [manifest.encoding, *update.chunks])
             self._file_bytes += entry.manifest_bytes + update.byte_count
-        with self._lock:
-            self._entries.setdefault(update.link.step, entry)
+            with self._lock:
+                self._entries.setdefault(update.link.step, entry)
 
     def _remove_entry(self, step: int) -> _InMemory | _OnDisk | None:
         entry = self._entries.pop(step, None)
@@ -106,9 +114,9 @@ class Spool:
         if not isinstance(entry, _OnDisk):
             return entry.update if entry else None
         with self._file_lock, suppress(OSError):
-            if self._file is None:
+            if entry.file.closed:
                 return None
-            descriptor = self._file.fileno()
+            descriptor = entry.file.fileno()
             encoding = os.pread(descriptor, entry.manifest_bytes, entry.offset)
             if (manifest := decode_manifest(encoding, entry.checksum)) is not None:
                 update = Update.from_manifest(manifest, self._buffers)
@@ -118,12 +126,10 @@ class Spool:
         return None
 
     def discard_through(self, last_step: float) -> None:
-        with self._lock:
-            for step in [step for step in self._entries if step <= last_step]:
-                self._remove_entry(step)
-            is_file_used = any(isinstance(entry, _OnDisk) for entry in self._entries.values())
-        if not is_file_used:
-            with self._file_lock:
-                if self._file is not None:
-                    self._file.close()
-                self._file, self._file_bytes = None, 0
+        with self._file_lock:
+            with self._lock:
+                for step in [step for step in self._entries if step <= last_step]:
+                    self._remove_entry(step)
+                used = {each.file for each in self._entries.values() if isinstance(each, _OnDisk)}
+            while self._files and self._files[0] not in used:
+                self._files.pop(0).close()
