@@ -120,3 +120,22 @@ def test_crash_after_any_write_leaves_only_complete_checkpoints(holder, tmp_path
     holder.after_write = check_crash_image
     holder.write_checkpoint()
     assert steps == [{2}] * (1 + CHANGED_COUNT) + [{2, 3}]
+
+
+def test_file_of_a_slow_writer_is_not_reused(holder):
+    later_files = []
+
+    def write_later_checkpoints():
+        if holder.chunk_write_count == 1:
+            holder.after_write = lambda: None
+            later_files.extend(holder.write_checkpoint() for _ in range(2))
+
+    holder.store._delete_free_files()  # Only a new file has its header during the write.
+    holder.state["adapter"] += 1
+    holder.step, holder.chunk_write_count = 3, 0
+    holder.shard.save_step(manifest := holder.shard.compute_manifest(), 3)
+    holder.after_write = write_later_checkpoints
+    holder.store.write_checkpoint(holder.shard.pin_stripe(manifest.checksum, WHOLE_SHARD), 3)
+    assert read_valid_chunks(holder.store, later_files[-1].checksum) == set(range(CHUNK_COUNT))
+    holder.write_checkpoint()
+    assert holder.store.find_stripe_files(manifest.checksum) == []

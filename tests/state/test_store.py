@@ -157,10 +157,10 @@ def test_damage_loses_only_the_affected_chunks(store):
 
 def test_unknown_version_is_refused(store, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(files, "FORMAT_VERSION", 2)
+        patch.setattr(files, "FORMAT_VERSIONS", dict.fromkeys(files.FORMAT_VERSIONS, 3))
         store.write_update(create_update(1), Stripe(0, 1))
     store.close()
-    with pytest.raises(StorageError, match="format version 2"):
+    with pytest.raises(StorageError, match="format version 3"):
         DiskStore(store.directory)
 
 

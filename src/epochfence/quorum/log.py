@@ -21,10 +21,11 @@ from epochfence.protocol.records import (
     LogRecord,
     TransferRecord,
 )
+from epochfence.system.directories import create_directory, sync_directory
 from epochfence.system.directory_lock import DirectoryLock, DirectoryLockedError
 
 logger = logging.getLogger(__name__)
-FORMAT_VERSION = 2
+FORMAT_VERSION = 4
 """Every version has an odd number of set bits (1, 2, 4, 7), so a flipped bit yields no version."""
 LOG_FILE_NAME = "quorum.sqlite3"
 RETAINED_RECORD_COUNT = 100_000
@@ -113,7 +114,19 @@ def _confirm_corruption(path: Path) -> None:
     raise StorageError(f"cannot open {path}: a read failed, but its contents are valid; try again")
 
 
+def _copy_linked_files(path: Path) -> None:
+    """Replace each file that has a hard link, as in a backup, since SQLite writes in place."""
+    for source in (path.with_name(path.name + suffix) for suffix in ("", "-wal", "-shm")):
+        if source.exists() and source.stat().st_nlink > 1:
+            copy = Path(shutil.copy(source, path.with_suffix(".partial")))
+            with copy.open("rb") as file:
+                os.fsync(file.fileno())
+            copy.replace(source)
+            sync_directory(path.parent)
+
+
 def _read_or_replace_log(path: Path) -> list[LogRecord]:
+    _copy_linked_files(path)
     try:
         return _read_log(path)
     except _CorruptLogError as error:
@@ -137,7 +150,7 @@ class ServiceLog:
     def _open_log(self) -> None:
         directory = self._path.parent
         try:
-            directory.mkdir(0o700, parents=True, exist_ok=True)
+            create_directory(directory)
             lock = DirectoryLock(directory, is_blocking=False)
         except DirectoryLockedError:
             raise StorageError(f"another service uses data directory {directory}") from None

@@ -16,8 +16,11 @@ from typing import TypeVar
 import xxhash
 
 from epochfence.errors import StorageError
+from epochfence.system.directories import create_directory as create_directory
+from epochfence.system.directories import sync_directory as sync_directory
 
-FORMAT_VERSION = 1
+FORMAT_VERSIONS = {b"EFRECORD": 2, b"EFSTRIPE": 1}
+"""By magic. Records of version 1 lack only fields that have defaults."""
 MAX_PAYLOAD_BYTES = 256 << 20
 MAX_VECTOR_LENGTH = 1024
 BLOCK_BYTES = 4096
@@ -34,16 +37,12 @@ ResultT = TypeVar("ResultT")
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
-def _sync_descriptor(operation: str, descriptor: int) -> None:
-    try:
-        getattr(os, operation, os.fsync)(descriptor)
-    except OSError as error:
-        error.strerror = f"{operation}: {error.strerror}"
-        raise
-
-
 def sync_data(descriptor: int) -> None:
-    _sync_descriptor("fdatasync", descriptor)
+    try:
+        getattr(os, "fdatasync", os.fsync)(descriptor)
+    except OSError as error:
+        error.strerror = f"fdatasync: {error.strerror}"
+        raise
 
 
 def sync_range(descriptor: int, start: int, stop: int) -> None:
@@ -63,7 +62,8 @@ def sync_range(descriptor: int, start: int, stop: int) -> None:
 
 
 def encode_envelope(magic: bytes, payload: bytes) -> bytes:
-    preamble = _PREAMBLE.pack(magic, FORMAT_VERSION, len(payload), xxhash.xxh3_128_digest(payload))
+    digest = xxhash.xxh3_128_digest(payload)
+    preamble = _PREAMBLE.pack(magic, FORMAT_VERSIONS[magic], len(payload), digest)
     return preamble + zlib.crc32(preamble).to_bytes(4, "little") + payload
 
 
@@ -118,8 +118,8 @@ def read_envelope(descriptor: int, offset: int, magic: bytes, path: Path) -> byt
     if len(header) < ENVELOPE_BYTES or preamble[:8] != magic or zlib.crc32(preamble) != crc:
         return None
     _, version, length, digest = _PREAMBLE.unpack(preamble)
-    if version != FORMAT_VERSION:
-        raise StorageError(f"{path} has format version {version}, expected {FORMAT_VERSION}")
+    if not 1 <= version <= (expected := FORMAT_VERSIONS[magic]):
+        raise StorageError(f"{path} has format version {version}, expected {expected}")
     payload = _read_bytes(descriptor, offset + ENVELOPE_BYTES, min(length, MAX_PAYLOAD_BYTES), path)
     return payload if xxhash.xxh3_128_digest(payload) == digest else None
 
@@ -225,18 +225,3 @@ def delete_incrementally(path: Path, wait_for_disk: Callable[[], None] = lambda:
             os.ftruncate(descriptor, size)
             sync_data(descriptor)
             wait_for_disk()
-
-
-def sync_directory(directory: Path) -> None:
-    with open_descriptor(directory) as descriptor:
-        _sync_descriptor("fsync", descriptor)
-
-
-def create_directory(directory: Path) -> None:
-    """Create `directory` and its parents durably."""
-    if not directory.is_dir():
-        create_directory(directory.parent)
-        directory.mkdir(0o700, exist_ok=True)
-    # Also if it exists: the process that created it may have crashed before its own sync.
-    if os.access(directory.parent, os.R_OK):
-        sync_directory(directory.parent)

@@ -54,8 +54,8 @@ class RecordFile(Generic[RecordT]):
             self._replace_file(self._encode_region(self._payload) if self._payload else b"")
 
     def _scan_regions(self, descriptor: int) -> None:
-        file_bytes = os.fstat(descriptor).st_size
-        region_bytes = MIN_REGION_BYTES
+        status = os.fstat(descriptor)
+        file_bytes, region_bytes = status.st_size, MIN_REGION_BYTES
         while region_bytes * REGION_COUNT < file_bytes:
             region_bytes *= 2
         # A truncated file has an unknown region size, so every possible offset is read.
@@ -65,7 +65,8 @@ class RecordFile(Generic[RecordT]):
             if sequence > self._sequence:
                 self._sequence, self._payload = sequence, region[SEQUENCE_BYTES:]
                 self._next_slot = 1 - offset // (2 * region_bytes)
-        if region_bytes * REGION_COUNT == file_bytes:
+        # A file with a hard link, as in a backup, is replaced instead of overwritten.
+        if region_bytes * REGION_COUNT == file_bytes and status.st_nlink == 1:
             self._region_bytes = region_bytes
 
     def _encode_region(self, payload: bytes) -> bytes:

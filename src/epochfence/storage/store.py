@@ -24,7 +24,7 @@ from epochfence.storage.checkpoint_file import (
     read_chunk_digests,
 )
 from epochfence.storage.record_file import RecordFile, RecordT
-from epochfence.storage.space_reserve import SpaceReserve
+from epochfence.storage.space_reserve import FULL_DISK_ERRNOS, ReserveExhaustedError, SpaceReserve
 from epochfence.storage.stripe_file import StripeFile, create_stripe_files, encode_header
 from epochfence.storage.write_gate import WriteGate
 from epochfence.system.directory_lock import DirectoryLock
@@ -259,23 +259,41 @@ class DiskStore:
     def write_update(self, update: Update, stripe: Stripe) -> None:
         """Write the manifest and `stripe` of a sealed update with one sync. Raises OSError."""
         write = partial(self.write_with_repair, partial(self._write_update_file, update, stripe))
+        self._restore_reserve()
         try:
             if not self._reserve.is_disk_full:
                 return write()
-            # The lock keeps this write out of the space that a checkpoint has released.
+            # A running checkpoint holds the lock until it has released the space for updates.
             with self._full_disk_lock, suppress(OSError):
                 return write()
             time.sleep(CHECKPOINT_START_SECONDS)
+            self._wait_for_deletions()
             with self._full_disk_lock:
                 return write()
         except OSError as error:
-            self._handle_write_error(error, update.link.step - 1)
+            saved_step = update.link.step - 1
+            self._handle_write_error(error, saved_step, is_exhausted=self._reserve.is_empty())
             raise
 
-    def _handle_write_error(self, error: OSError, saved_step: int) -> None:
-        if error.errno in (errno.ENOSPC, errno.EDQUOT):
+    def _wait_for_deletions(self) -> None:
+        with suppress(RuntimeError):  # The store is closed.
+            self._cleaner.submit(lambda: None).result()
+
+    def _restore_reserve(self) -> None:
+        """Refuse a write into the space without which the disk could not be freed again."""
+        if self._reserve.is_allocation_pending and self._reserved_sizes:
+            self._wait_for_deletions()
+            self._reserve.allocate_space(*self._reserved_sizes)
+            if self._reserve.is_allocation_pending:
+                reason = f"{os.strerror(errno.ENOSPC)} for the reserve"
+                raise ReserveExhaustedError(errno.ENOSPC, reason, str(self.directory))
+
+    def _handle_write_error(self, error: OSError, saved_step: int, *, is_exhausted: bool) -> None:
+        if error.errno in FULL_DISK_ERRNOS:
             self._reserve.record_full_disk(saved_step)
             self._delete_free_files()
+            if is_exhausted:
+                raise ReserveExhaustedError(error.errno, error.strerror, error.filename) from error
 
     def _write_update_file(self, update: Update, stripe: Stripe) -> None:
         manifest, step = update.manifest, update.link.step
@@ -299,18 +317,18 @@ class DiskStore:
 
     def write_checkpoint(self, pin: Pin, step: int) -> None:
         """Write `pin` durably and release it. Raises OSError, or its subclass PinEvictedError."""
+        is_disk_full = self._reserve.is_disk_full
         try:
             self.repair_directory()
-            if self._reserve.is_disk_full:
-                # The service repeats its request, and the reserve has space for one file.
-                with self._full_disk_lock:
-                    self._reserve.release_checkpoint_space()
-                    self._write_checkpoint_file(pin, step)
-                    self._reserve.release_update_space()
+            self._restore_reserve()
+            if is_disk_full:
+                self._wait_for_deletions()
+                with self._full_disk_lock, self._reserve.use_checkpoint_space() as reserve_path:
+                    self._write_checkpoint_file(pin, step, reserve_path)
             else:
                 self._write_checkpoint_file(pin, step)
         except OSError as error:
-            self._handle_write_error(error, step)
+            self._handle_write_error(error, step, is_exhausted=is_disk_full)
             raise
         finally:
             pin.release()
@@ -322,17 +340,18 @@ class DiskStore:
         self.repair_directory()
         self._write_checkpoint_file(pin, step)
 
-    def _write_checkpoint_file(self, pin: Pin, step: int) -> None:
+    def _write_checkpoint_file(self, pin: Pin, step: int, reserve_path: Path | None = None) -> None:
+        """`reserve_path` is renamed last, so a failure or a crash leaves the reserve intact."""
         checksum = pin.manifest.checksum
         if not self._prepare_write(checksum, step, pin.stripe):
             return
         header = encode_header(pin.manifest, step, pin.stripe)
         (path,) = create_stripe_files(self._checkpoint_directory, f"step-{step}", 1)
         entry = StripeFile(path, checksum, step, pin.stripe, len(header), len(header), False)
-        entry.is_open = True
+        entry.path, entry.is_open = reserve_path or path, True
         try:
-            stored_digests = self._move_free_checkpoint(path)
-            with files.open_descriptor(path, os.O_RDWR) as descriptor:
+            stored_digests = None if reserve_path else self._move_free_checkpoint(path)
+            with files.open_descriptor(entry.path, os.O_RDWR) as descriptor:
                 writer = CheckpointWriter(descriptor, pin, entry, self._wait_for_disk)
                 if stored_digests is None:
                     files.write_at(descriptor, 0, [header])
@@ -341,6 +360,11 @@ class DiskStore:
                 else:
                     self._add_entry(entry)
                     writer.overwrite_file(header, stored_digests)
+            if reserve_path:
+                os.truncate(reserve_path, entry.end_offset)
+                entry.path = reserve_path.replace(path)
+                files.sync_directory(path.parent)
+                files.sync_directory(reserve_path.parent)
         except Exception:
             self._remove_entry(entry)
             path.unlink(missing_ok=True)
@@ -407,6 +431,8 @@ class DiskStore:
         for entry in entries:
             if cancelled.is_set():
                 break
+            if entry.is_open:
+                continue  # Its writer would corrupt a checkpoint that reused the file.
             if entry.is_update:
                 if entry.step <= log_floor and self._remove_entry(entry):
                     # The directory entry of another process's file may not be durable.
@@ -416,8 +442,11 @@ class DiskStore:
                 # A recovery may count on any stripe of a checkpoint from which it can replay.
                 self._remove_entry(entry)
                 deleted.append(entry.path)
-            elif entry.step < newest_step and entry.step not in checkpoint_steps:
-                self._remove_entry(entry)
+            elif (
+                entry.step < newest_step
+                and entry.step not in checkpoint_steps
+                and self._remove_entry(entry)
+            ):
                 if self._reserve.is_disk_full or not (
                     retained and is_worth_reusing(entry, retained)
                 ):
@@ -444,6 +473,5 @@ class DiskStore:
         with suppress(OSError):
             self._delete_free_files()
             if self._reserved_sizes:
-                self._reserve.release_checkpoint_space()
-                self._reserve.release_update_space()
+                self._reserve.release_space()
         self._directory_lock.release()
