@@ -127,16 +127,20 @@ def test_copy_of_a_stripe_continues_across_epoch_changes(start_job):
     assert all(node.is_running for node in job.get_members(3, 4))
 
 
-def test_checkpoint_that_every_disk_has_lost_is_no_longer_offered(start_job):
+def test_checkpoint_that_no_disk_can_read_is_repaired_later(start_job):
     job, step = start_job(group_count=2, min_replicas=1)
-    for group in job.all_groups:
-        (entry,) = job.list_checkpoint_files(group, step)
-        entry.path.write_bytes(entry.path.read_bytes()[:-9] + b"corrupted")
+    paths = [job.list_checkpoint_files(group, step)[0].path for group in job.all_groups]
+    content = paths[0].read_bytes()
+    for path in paths:
+        path.write_bytes(path.read_bytes()[:-9] + b"corrupted")
     job.restart(*job.get_members(1))
-    status = job.wait_until(
-        lambda status: step not in [c.step for c in status.retained_checkpoints]
-    )
-    assert status.retained_checkpoints[0].step == 0
+    job.wait_for_log(job.services[0], f"cannot repair the checkpoint of step {step}")
+    job.wait_for_more_steps(10)
+    assert step in [each.step for each in job.require_status().retained_checkpoints]
+    paths[0].write_bytes(content)
+    wait_for_result(lambda: not paths[1].exists())
+    (entry,) = job.list_checkpoint_files(1, step)
+    assert entry.verify_file(lambda: None)
 
 
 def test_checkpoint_outlasts_a_restart_of_the_surplus_groups(start_job):
@@ -167,7 +171,7 @@ def test_added_group_outlasts_a_service_that_has_forgotten_the_growth(start_job)
     job.wait_for_groups(range(3))
 
 
-def test_unreachable_source_is_no_proof_of_missing_data(tmp_path):
+def test_copy_from_an_unreachable_source_ends(tmp_path):
     replies, settings = Queue(), load_settings(quorum="127.0.0.1:0", group=0, data_dir=tmp_path)
     with (
         socket.socket() as reservation,
@@ -179,7 +183,7 @@ def test_unreachable_source_is_no_proof_of_missing_data(tmp_path):
         epoch = EnterEpoch("job", 1, peers, Schedule(), value)
         copier.start_copy(CopyStripe(1, value.snapshot, Stripe(0, 1), {}), epoch)
         reply = replies.get(timeout=60)
-    assert "no source has the manifest" in reply.error and not reply.is_data_missing
+    assert "no source has the manifest" in reply.error and reply.is_data_missing
 
 
 @pytest.mark.parametrize("disk", ["kept", "empty", "corrupt", "truncated"])

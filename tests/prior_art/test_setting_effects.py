@@ -28,6 +28,7 @@ SETTING_TEST_FILES = (
     "member/test_initial_state.py",
     "launcher/test_other_jobs.py",
     "launcher/test_lost_machines.py",
+    "scenarios/test_job_settings.py",
 )
 MEMBER_SETTINGS = SettingKeywords.__optional_keys__
 

@@ -8,7 +8,7 @@ from typing import Annotated, Any
 
 import typer
 
-from epochfence.quorum.settings import QuorumSettings, get_majority
+from epochfence.quorum.settings import RETENTION_SETTINGS, QuorumSettings, get_majority
 
 JobOptions = Mapping[str, Any]
 """The value of each option, by the name of its field in QuorumSettings."""
@@ -28,10 +28,13 @@ _DESCRIPTIONS = {
 
 
 def _create_parameter(field: dataclasses.Field[Any]) -> inspect.Parameter:
-    has_default = field.default is not dataclasses.MISSING
+    is_inherited = field.name in RETENTION_SETTINGS
+    has_default = field.default is not dataclasses.MISSING and not is_inherited
     value_type: Any = field.type
     option = typer.Option(
-        metavar="SECONDS" if value_type is float else None, help=_DESCRIPTIONS[field.name]
+        metavar="SECONDS" if value_type is float else None,
+        help=_DESCRIPTIONS[field.name]
+        + (f" Default: the stored job's, or {field.default:g}." if is_inherited else ""),
     )
     return inspect.Parameter(
         field.name,
@@ -62,6 +65,7 @@ def add_job_options(command: Callable[..., None]) -> Callable[..., None]:
 
 def create_quorum_settings(group_count: int, job_options: JobOptions) -> QuorumSettings:
     given = {name: value for name, value in job_options.items() if value is not None}
+    given["inherited_settings"] = tuple(name for name in RETENTION_SETTINGS if name not in given)
     return QuorumSettings(group_count, **{"min_replicas": get_majority(group_count), **given})
 
 
@@ -73,4 +77,5 @@ def format_job_options(group_count: int, job_options: JobOptions) -> list[str]:
         f"--{name.replace('_', '-')}={getattr(settings, name)}"
         for name in job_options
         if getattr(settings, name) != getattr(defaults, name)
+        or (name in RETENTION_SETTINGS and name not in settings.inherited_settings)
     ]

@@ -31,6 +31,7 @@ class ServiceInfo(Message, frozen=True):
     addresses: tuple[Address, ...]
     """The standbys in contact with the sender. A standby also names the working service."""
     settings: dict[str, int | float | None]
+    run_id: str = ""
 
     @property
     def preference(self) -> tuple[bool, bool, Term]:

@@ -117,6 +117,10 @@ class JobRecord(Record, frozen=True):
     additions: tuple[tuple[int, int], ...] = ()
     """The first index that each growth has added, and its epoch. Both ascend."""
     fork: Fork | None = None
+    settings: dict[str, int | float | None] = msgspec.field(default_factory=dict)
+    """The service's other job settings. Empty in records from before version 0.5.0."""
+    run_id: str = ""
+    """That which the service requires of new members and launchers."""
 
     @property
     def fork_epoch(self) -> int:
@@ -229,6 +233,8 @@ class RestorePoint(Record, frozen=True):
     holders: tuple[int, ...]
     time: float
     """Unix time."""
+    is_incomplete: bool = False
+    """Its last repair found no source for a chunk, which an absent or failing disk may hold."""
 
     @property
     def step(self) -> int:
@@ -240,6 +246,8 @@ class RestorePoints(Message, frozen=True):
     version: tuple[Term, int] = (Term(), 0)
     points: tuple[RestorePoint, ...] = ()
     """In ascending order of steps."""
+    deleted_step: int = NO_STEP
+    """The points up to this step are deleted. A later one may only be unknown to this list."""
 
 
 class Claim(Record, frozen=True):

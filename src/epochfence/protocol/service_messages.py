@@ -214,6 +214,9 @@ class StorageFailed(Message, frozen=True):
     """A rank could not write a stripe."""
 
     reason: str
+    is_disk_full: bool = False
+    is_reserve_exhausted: bool = False
+    """A checkpoint into the reserved space cannot free the full disk."""
 
 
 class CheckpointWritten(Message, frozen=True):
@@ -224,7 +227,7 @@ class StripeCopied(Message, frozen=True):
     request_id: int
     error: str = ""
     is_data_missing: bool = False
-    """Every source has answered that it lacks a chunk."""
+    """No source offers a chunk. That is no proof: a source may be unreachable or unreadable."""
 
 
 class GradientLayouts(Message, frozen=True):

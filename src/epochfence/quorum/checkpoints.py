@@ -1,7 +1,7 @@
 """Checkpoints: when to write one, which one a learner copies, and what may be deleted."""
 
 from epochfence.protocol.records import STRIPE_COPY_COUNT, Snapshot, order_holders
-from epochfence.protocol.service_messages import Retain, WriteCheckpoint
+from epochfence.protocol.service_messages import Retain, StorageFailed, WriteCheckpoint
 from epochfence.quorum import restore_points
 from epochfence.quorum.removal import suspend_storage
 from epochfence.quorum.state import Counter, Group, JobState
@@ -78,6 +78,48 @@ def _has_failed_holder(state: JobState) -> bool:
     )
 
 
+def _needs_space(state: JobState) -> bool:
+    """Return whether too few members can store stripes without a full disk."""
+    if (shortage := state.checkpoints.shortage) is None or state.epoch is None:
+        return False
+    other_count = sum(group.id not in shortage.groups for group in state.get_members())
+    required_count = min(STRIPE_COPY_COUNT, state.settings.min_replicas)
+    is_holder = not shortage.groups.isdisjoint(state.epoch.holders)
+    # An epoch that began after the report has chosen such a disk over the other suspended ones.
+    is_chosen = shortage.epoch < state.epoch_number and len(state.epoch.holders) <= required_count
+    return is_holder and (other_count < required_count or is_chosen)
+
+
+def is_freeing_space(state: JobState) -> bool:
+    """Return whether steps must wait, since they would use the reserve before it frees the log."""
+    shortage, complete = state.checkpoints.shortage, state.checkpoints.complete
+    if shortage is None or complete is None or complete.step >= shortage.step:
+        return False
+    return bool(state.checkpoints.write or state.checkpoints.needs_repair) and _needs_space(state)
+
+
+def handle_full_disk(state: JobState, group: Group, failure: StorageFailed) -> None:
+    """Delete abandoned checkpoints, and one restore point per epoch if that is too little."""
+    table, commit, epoch = state.checkpoints, state.commit, state.epoch
+    if commit is None or epoch is None or group.id not in epoch.holders or state.history.rollback:
+        return
+    shortage = table.record_full_disk(group.id, state.saved_step, epoch.number)
+    # Until a fork has saved a step, a fault returns the job to its parent's files.
+    if not _needs_space(state) or commit.epoch < epoch.job.fork_epoch:
+        return
+    used_steps = _list_used_steps(state)
+    can_free_space = any(
+        group.id in point.holders and point.step not in used_steps
+        for point in state.restore_points.points
+    )
+    is_repeated = failure.is_reserve_exhausted and shortage.epoch < epoch.number
+    if is_repeated and can_free_space and not state.is_rollback_pending:
+        shortage.record_deletion(epoch.number)
+        restore_points.delete_oldest_point(state, group)
+    retention = Retain(_list_retained_steps(state), table.retention.log_floor)
+    state.send_message(state.get_members(), retention)
+
+
 def start_checkpoint(state: JobState) -> bool:
     """Have the head written unless a write is running. Return whether it is or will be stored.
 
@@ -142,7 +184,7 @@ def end_write(state: JobState, group: Group, *, is_written: bool) -> None:
         state.checkpoints.finish_write()
         if write.is_intact:
             state.count_events(Counter.CHECKPOINTS)
-            restore_points.add_point(state, state.restore_points.candidate)
+            restore_points.add_candidate(state)
         state.request_advance()
 
 
@@ -217,18 +259,32 @@ def select_snapshot(state: JobState, learner: Group) -> Snapshot:
     return state.head.snapshot if is_stalled else state.checkpoints.newest or newest
 
 
+def _list_used_steps(state: JobState) -> set[int]:
+    """Return the steps of the checkpoints that a recovery, a heal or an export may read."""
+    table = state.checkpoints
+    commits = [state.commit]
+    if table.synced is None:
+        commits += (report.progress.commit for report in state.recovery.reports.values())
+    snapshots = [table.synced, table.complete, table.newest]
+    snapshots += (commit.checkpoint for commit in commits if commit)
+    snapshots += (group.heal.snapshot for group in state.groups)
+    snapshots += (lease.snapshot for lease in state.readers.leases.values() if lease)
+    return {snapshot.step for snapshot in snapshots if snapshot}
+
+
+def _list_retained_steps(state: JobState) -> tuple[int, ...]:
+    point_steps = (point.step for point in state.restore_points.points)
+    return tuple(sorted(_list_used_steps(state).union(point_steps)))
+
+
 def update_retention(state: JobState, members: list[Group], synced: Snapshot) -> None:
     """Permit deletions. Every member has synced a commit record that names `synced`."""
     state.checkpoints.record_synced_checkpoint(synced)
-    if needs_space := _has_failed_holder(state):
-        restore_points.drop_points(state, "the job needs the space of a failed disk")
+    needs_space = _needs_space(state)
     if state.now - state.recovery.completed_at < RETENTION_DELAY_SECONDS and not needs_space:
         return  # Learners of an earlier term may not have reported their snapshots yet.
     heals = [group.heal.snapshot for group in state.groups if group.heal.snapshot]
-    leased = [lease.snapshot for lease in state.readers.leases.values() if lease]
-    snapshots = [synced, state.checkpoints.complete, state.checkpoints.newest, *heals, *leased]
-    snapshots += (point.commit.checkpoint for point in state.restore_points.points)
-    steps = tuple(sorted({snapshot.step for snapshot in snapshots if snapshot}))
+    steps = _list_retained_steps(state)
 
     interval = _get_checkpoint_interval(state)
     # Learners spool updates as they are saved, so a slow one holds back a bounded number.

@@ -82,6 +82,7 @@ def try_commit(state: JobState) -> None:
         or state.history.unresolved_proposals
         or state.history.rollback
         or state.job != state.epoch.job
+        or checkpoints.is_freeing_space(state)
     ):
         return
     # Had the repeated computation changed the state again, the members would have named the tensor.
@@ -120,7 +121,8 @@ def _commit_step(state: JobState, value: StepValue) -> None:
     if learners := [group for group in state.groups if group.heal.transfer]:
         state.send_message(learners, Follow(value, plan_warmup(state)))
     if previous is None:
-        restore_points.add_point(state, restore_points.describe_head(state, state.epoch.holders))
+        state.restore_points.set_candidate(restore_points.describe_head(state, state.epoch.holders))
+        restore_points.add_candidate(state)
     else:
         checkpoints.update_retention(state, members, previous.checkpoint)
     transfers.start_scheduled_leases(state)

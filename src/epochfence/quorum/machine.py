@@ -21,6 +21,7 @@ from epochfence.quorum import (
     forced_recovery,
     initial_state,
     inputs,
+    job_settings,
     layouts,
     membership,
     operations,
@@ -157,6 +158,7 @@ class QuorumMachine:
                 if group.has_reported:
                     sessions.synchronize_group(state, group)
         if state.is_recovered:
+            job_settings.record_settings(state)
             detector.detect_failures(state)
             if state.attempt.retry_at is not None:  # Different layouts fail the all-reduce.
                 layouts.check_members(state)
@@ -314,7 +316,7 @@ class QuorumMachine:
             case messages.StripeCopied():
                 restore_points.handle_copied_stripe(state, group, message)
             case messages.StorageFailed():
-                self._handle_storage_failure(state, group, message.reason)
+                self._handle_storage_failure(state, group, message)
             case messages.TransferFailed():
                 self._handle_transfer_failure(state, group, message)
             case messages.Leave(can_step=True):
@@ -358,13 +360,17 @@ class QuorumMachine:
             )
 
     @staticmethod
-    def _handle_storage_failure(state: JobState, group: Group, reason: str) -> None:
-        suspend_storage(state, group, reason)
+    def _handle_storage_failure(
+        state: JobState, group: Group, failure: messages.StorageFailed
+    ) -> None:
+        suspend_storage(state, group, failure.reason)
         checkpoints.end_write(state, group, is_written=False)
+        if failure.is_disk_full:
+            checkpoints.handle_full_disk(state, group, failure)
         if state.history.rollback:
             state.change.delay_until(state.now + NO_STORAGE_RETRY_SECONDS)
         if group.is_member and state.epoch and group.id in state.epoch.holders:
-            cause = f"group {group.id} cannot store stripes: {reason}"
+            cause = f"group {group.id} cannot store stripes: {failure.reason}"
             if group.id in membership.select_holders(state, state.get_members()):
                 state.attempt.report_stall("no_storage", f"too few disks work; {cause}")
                 state.change.delay_until(state.now + NO_STORAGE_RETRY_SECONDS)

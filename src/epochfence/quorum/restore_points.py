@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from epochfence.protocol.records import (
+    NO_STEP,
     STRIPE_COPY_COUNT,
     CommitRecord,
     EpochRecord,
@@ -16,34 +17,59 @@ from epochfence.protocol.service_messages import CopyCheckpoint, Report, StripeC
 from epochfence.quorum.state import Group, JobState
 
 REVIEW_SECONDS = 0.5
-RETRY_SECONDS = 5.0
 ABSENCE_SECONDS = 60.0
 """A holder that returns sooner copies its own stripe. After that, all holders copy new ones."""
 HEALING_ABSENCE_SECONDS = 300.0
 """The same for a holder that is healing. New stripes would slow both its heal and the steps."""
 
 
-def publish_points(state: JobState, points: Iterable[RestorePoint]) -> None:
+def publish_points(
+    state: JobState, points: Iterable[RestorePoint], deleted_step: int = NO_STEP
+) -> None:
     """Have every group sync the list, since the service's disk may be lost."""
     assert state.epoch is not None
-    table, job = state.restore_points, state.epoch.job
+    table, history_key = state.restore_points, state.epoch.job.history_key
+    if table.record.history_key == history_key:
+        deleted_step = max(deleted_step, table.record.deleted_step)
     version = (state.term, table.record.version[1] + 1)
-    table.set_record(RestorePoints(job.history_key, version, tuple(points)))
+    table.set_record(RestorePoints(history_key, version, tuple(points), deleted_step))
     state.send_message(state.groups, table.record)
+
+
+def _merge_records(state: JobState, records: list[RestorePoints]) -> RestorePoints:
+    """Return the union of the lists with the first one's history, less the recorded deletions."""
+    current = (record for record in records if record.history_key == records[0].history_key)
+    ordered = sorted(current, key=lambda record: record.version)
+    deleted_step = max(record.deleted_step for record in ordered)
+    # A forced recovery may continue from an earlier step.
+    last_step = commit.value.step if (commit := state.history.logged_commit) else NO_STEP
+    by_step = {point.step: point for record in ordered for point in record.points}
+    points = tuple(by_step[step] for step in sorted(by_step) if deleted_step < step <= last_step)
+    return replace(ordered[-1], points=points, deleted_step=deleted_step)
 
 
 def recover_points(state: JobState, epoch: EpochRecord, reports: Iterable[Report]) -> None:
     records = [RestorePoints(epoch.job.history_key, points=epoch.restore_points)]
     records += (report.membership.restore_points for report in reports)
-    current = (record for record in records if record.history_key == epoch.job.history_key)
-    newest = max(current, key=lambda record: record.version)
-    # A forced recovery may continue from an earlier step.
-    points = tuple(point for point in newest.points if point.step <= state.saved_step)
-    state.restore_points.set_record(replace(newest, points=points))
+    state.restore_points.set_record(_merge_records(state, records))
+
+
+def synchronize_points(state: JobState, group: Group, reported: RestorePoints) -> None:
+    """A group that reports after the recovery may know points that the others do not."""
+    table = state.restore_points
+    table.reset_backoffs(state.now)
+    if reported == table.record:
+        return
+    merged = _merge_records(state, [table.record, reported])
+    if merged.points != table.points:
+        publish_points(state, merged.points, merged.deleted_step)
+    else:
+        state.send_message([group], table.record)
 
 
 def start_epoch(state: JobState, epoch: EpochRecord) -> None:
     state.restore_points.schedule_review(state.now + REVIEW_SECONDS)
+    state.restore_points.reset_backoffs(state.now)
     if epoch.base_commit and epoch.job.history_key != state.restore_points.record.history_key:
         publish_points(state, epoch.restore_points)
 
@@ -67,18 +93,26 @@ def describe_head(state: JobState, holders: tuple[int, ...]) -> RestorePoint | N
     )
 
 
-def add_point(state: JobState, point: RestorePoint | None) -> None:
+def add_candidate(state: JobState) -> None:
+    table = state.restore_points
     # A new point could evict the one that a rollback is about to load.
-    if point and (count := state.settings.retained_checkpoints) and not state.is_rollback_pending:
-        publish_points(state, (*state.restore_points.points, point)[-count:])
-        connected = (group for group in point.holders if state.groups[group].is_member)
-        state.restore_points.verify_holders(point.step, connected)
+    if table.candidate and state.settings.retained_checkpoints and not state.is_rollback_pending:
+        _keep_newest(state, (*table.points, table.candidate), state.settings.retained_checkpoints)
+        table.verify_holders(table.candidate.step, table.candidate_holders)
 
 
-def drop_points(state: JobState, reason: str) -> None:
-    if points := state.restore_points.points:
-        state.add_notice(f"{len(points)} retained checkpoints are deleted: {reason}")
-        publish_points(state, ())
+def _keep_newest(state: JobState, points: Iterable[RestorePoint], count: int) -> None:
+    by_step = {point.step: point for point in points}
+    steps, excess = sorted(by_step), max(0, len(by_step) - count)
+    deleted_step = max(steps[:excess], default=NO_STEP)
+    publish_points(state, map(by_step.__getitem__, steps[excess:]), deleted_step)
+
+
+def delete_oldest_point(state: JobState, group: Group) -> None:
+    oldest, *others = state.restore_points.points
+    text = f"its disk is full, so the retained checkpoint of step {oldest.step} is deleted"
+    state.add_notice(text, group, is_warning=True)
+    publish_points(state, others, oldest.step)
 
 
 def _is_absence_expired(state: JobState, group: int) -> bool:
@@ -95,13 +129,6 @@ def _needs_other_holders(state: JobState, point: RestorePoint, holders: tuple[in
     )
 
 
-def _has_all_sources(state: JobState) -> bool:
-    """A holder that a resize has removed may be restarting too."""
-    absences = state.restore_points.absent_since.items()
-    recent = (group for group, since in absences if state.now - since <= ABSENCE_SECONDS)
-    return state.get_responsive_ids() >= {*range(state.settings.group_count), *recent}
-
-
 def advance_repairs(state: JobState) -> None:
     table, epoch = state.restore_points, state.epoch
     is_stepping = state.commit is not None and state.commit.epoch == state.epoch_number
@@ -109,11 +136,12 @@ def advance_repairs(state: JobState) -> None:
         return
     assert epoch is not None
     table.schedule_review(state.now + REVIEW_SECONDS)
-    if (excess := len(table.points) - state.settings.retained_checkpoints) > 0:
-        publish_points(state, table.points[excess:])
+    count = state.settings.retained_checkpoints
+    if len(table.points) > count and not state.is_rollback_pending:
+        _keep_newest(state, table.points, count)
     all_holders = {group for point in table.points for group in point.holders}
     table.record_absences(all_holders.difference(epoch.holders), state.now)
-    for point in table.list_repair_order():
+    for point in table.list_repair_order(state.now):
         writers = table.get_unverified_holders(point).intersection(epoch.holders)
         if _needs_other_holders(state, point, epoch.holders):
             point, writers = replace(point, holders=epoch.holders), set(epoch.holders)
@@ -121,7 +149,7 @@ def advance_repairs(state: JobState) -> None:
         if groups and all(group.has_reported for group in groups):
             others = (g for g in state.groups if state.is_responsive(g) and not g.is_member)
             message = CopyCheckpoint(
-                table.start_repair(point, writers, _has_all_sources(state)),
+                table.start_repair(point, writers),
                 point.commit.checkpoint,
                 point.holders,
                 state.get_directory(others),
@@ -136,17 +164,23 @@ def handle_copied_stripe(state: JobState, group: Group, message: StripeCopied) -
         return
     step = repair.point.step
     if message.error:
-        table.fail_repair(state.now + RETRY_SECONDS)
+        table.fail_repair(state.now)
         state.add_notice(f"cannot repair the checkpoint of step {step}: {message.error}", group)
-        if message.is_data_missing and repair.has_all_sources:
-            publish_points(state, (point for point in table.points if point.step != step))
+        if message.is_data_missing:
+            current = (point for point in table.points if point.step == step)
+            _replace_point(state, replace(next(current, repair.point), is_incomplete=True))
         return
     repair.pending.discard(group.id)
     if repair.pending:
         return
     table.schedule_review(state.now)
-    points = tuple(repair.point if point.step == step else point for point in table.points)
-    if points != table.points:
-        publish_points(state, points)
-    if repair.point in points:
+    _replace_point(state, repaired := replace(repair.point, is_incomplete=False))
+    if repaired in table.points:
         table.verify_holders(step, repair.groups)
+
+
+def _replace_point(state: JobState, point: RestorePoint) -> None:
+    previous = state.restore_points.points
+    points = tuple(point if each.step == point.step else each for each in previous)
+    if points != previous:
+        publish_points(state, points)

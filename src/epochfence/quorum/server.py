@@ -1,6 +1,7 @@
 """The asyncio shell of the quorum service. It performs the state machine's I/O."""
 
 import asyncio
+import dataclasses
 import itertools
 import logging
 import math
@@ -81,7 +82,7 @@ class QuorumServer:
             address = Address(standby.address.host, self.address.port)
             standby = StandbySettings(address, standby.quorum)
         self._machine = ServiceMachine(
-            settings,
+            dataclasses.replace(settings, run_id=run_id),
             self._log.initial_records,
             service_id,
             time.monotonic(),
@@ -239,6 +240,7 @@ class QuorumServer:
         machine = self._machine
         if effects := machine.take_effects():
             self._execute_batch(effects)
+        self._token.run_id = machine.run_id or None
         if machine.wake_at < self._timer_at:
             if self._timer:
                 self._timer.cancel()

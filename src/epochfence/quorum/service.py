@@ -1,6 +1,5 @@
 """One service process: a standby, or active with a QuorumMachine. Messages in, effects out."""
 
-import dataclasses
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -70,6 +69,11 @@ class ServiceMachine:
         return self._role.state if isinstance(self._role, QuorumMachine) else None
 
     @property
+    def run_id(self) -> str:
+        role = self._role
+        return (role.options if isinstance(role, Election) else role.state.settings).run_id
+
+    @property
     def wake_at(self) -> float:
         state = self.state
         return min(self._review_at, state.wake_at) if state else self._review_at
@@ -123,7 +127,8 @@ class ServiceMachine:
             state is not None,
             self._is_working,
             (*referrals, *self._peers.get_live_addresses()),
-            dataclasses.asdict(state.options) if state else {},
+            state.options.get_copied_values() if state else {},
+            self.run_id,
         )
 
     def _is_foreign(self, job_id: str | None) -> bool:
@@ -141,6 +146,8 @@ class ServiceMachine:
         self._role = machine = QuorumMachine(
             election.options, log, self._service_id, self._now, self._clock_offset
         )
+        if epoch := election.find_newest_epoch():
+            machine.state.adopt_size(epoch.job)
         if is_automatic:
             machine.state.recovery.mark_automatic()
         self._viable_at = self._now
@@ -224,7 +231,7 @@ class ServiceMachine:
             return
         if isinstance(self._role, Election):
             self.job_id = info.job_id or self.job_id
-            self._role.adopt_settings(QuorumSettings(**info.settings))  # type: ignore[arg-type]
+            self._role.adopt_settings(info)
         elif info.term > self._role.state.term and not self._is_working:
             self._become_standby(f"the service at {address} works with term {info.term.counter}")
 

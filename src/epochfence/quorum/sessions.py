@@ -17,6 +17,7 @@ from epochfence.quorum.effects import Close, IncidentEvent
 from epochfence.quorum.membership import create_first_directive
 from epochfence.quorum.quarantine import record_fault
 from epochfence.quorum.removal import remove_member, send_exclusion
+from epochfence.quorum.restore_points import synchronize_points
 from epochfence.quorum.state import Counter, Group, JobState
 
 REFUSAL_CAUSE = "was refused"
@@ -228,8 +229,7 @@ def synchronize_group(state: JobState, group: Group) -> None:
     recovery.review_initial_state(state)
     state.suspicion.record_first_computation(report.progress.first_compute_seconds)
     state.checkpoints.record_sizes(shard_bytes=report.shard_bytes)
-    if report.membership.restore_points != state.restore_points.record:
-        state.send_message([group], state.restore_points.record)
+    synchronize_points(state, group, report.membership.restore_points)
     is_in_epoch = state.epoch is not None and recovery.knows_epoch(report, state.epoch)
     if not is_in_epoch and _has_missed_epoch_start(state, group, report):
         assert state.epoch is not None

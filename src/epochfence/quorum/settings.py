@@ -1,10 +1,25 @@
 """Settings of the quorum service. No timeout has to be ordered against another."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from typing import Any
 
 from epochfence.errors import ConfigurationError
-from epochfence.protocol.records import MAX_GROUP_COUNT
+from epochfence.protocol.records import MAX_GROUP_COUNT, JobRecord
+
+RETENTION_SETTINGS = ("retained_checkpoints", "retention_interval")
+"""A default could delete checkpoints, so a service without these options inherits them."""
+RECORDED_SETTINGS = (
+    *RETENTION_SETTINGS,
+    "contributors",
+    "heartbeat_timeout",
+    "progress_timeout",
+    "link_timeout",
+    "reconfiguration_hold",
+    "batch_lookahead",
+    "checkpoint_interval",
+)
+STANDBY_SETTINGS = (*RECORDED_SETTINGS, "min_replicas", "run_id")
 
 
 def get_majority(group_count: int) -> int:
@@ -33,6 +48,10 @@ class QuorumSettings:
     """The checkpoints that are kept for rollbacks."""
     retention_interval: float = 1800.0
     """The seconds between two retained checkpoints of a job that is several times as old."""
+    run_id: str = ""
+    """If set, the run id that a member or launcher without a job must have."""
+    inherited_settings: tuple[str, ...] = ()
+    """The names of the fields that yield to a stored job's record."""
 
     def __post_init__(self) -> None:
         integer_ranges = {
@@ -53,3 +72,19 @@ class QuorumSettings:
             raise ConfigurationError(
                 f"reconfiguration_hold={self.reconfiguration_hold} is not a non-negative number"
             )
+
+    def get_recorded_values(self) -> dict[str, int | float | None]:
+        return {name: getattr(self, name) for name in RECORDED_SETTINGS}
+
+    def get_copied_values(self) -> dict[str, int | float | None]:
+        """Return those that a standby copies from the working service."""
+        size = {"group_count": self.group_count, "min_replicas": self.min_replicas}
+        return {**self.get_recorded_values(), **size}
+
+    def inherit_values(self, job: JobRecord) -> "QuorumSettings":
+        recorded: dict[str, Any] = {**job.settings, "min_replicas": job.min_replicas}
+        values = {name: recorded[name] for name in self.inherited_settings if name in recorded}
+        if "min_replicas" in values:
+            contributors = values.get("contributors") or 0
+            values["group_count"] = max(self.group_count, job.group_count, contributors)
+        return replace(self, **values)

@@ -6,18 +6,21 @@ sets of groups cannot both pass that test, so a stable partition causes at most 
 Votes bind nobody: safety comes from the recovery with which the new term begins.
 """
 
+import dataclasses
 import math
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Any
 
 from msgspec.structs import replace
 
+from epochfence.protocol.discovery import ServiceInfo
 from epochfence.protocol.records import EpochRecord, LogRecord, Term
 from epochfence.protocol.service_messages import Hello, Redirect, Report
 from epochfence.quorum import recovery, sessions
 from epochfence.quorum.quorums import find_missing_confirmation
-from epochfence.quorum.settings import QuorumSettings
+from epochfence.quorum.settings import STANDBY_SETTINGS, QuorumSettings
 from epochfence.quorum.state import JobState, format_groups
 
 VOTE_LIFETIME_SECONDS = 2.0
@@ -57,7 +60,7 @@ class Election:
         self.log, self._may_create_job = log, may_create_job
         self.reason = NO_VOTES_REASON
         """Why the standby does not take over."""
-        self.options = settings
+        self.options = dataclasses.replace(settings, inherited_settings=STANDBY_SETTINGS)
         self._logged_epoch = next((r for r in reversed(log) if isinstance(r, EpochRecord)), None)
         self._known_epoch = self._logged_epoch
         """The record that votes may omit, since it is as large as the job."""
@@ -67,8 +70,10 @@ class Election:
         self._rehearsed_at = -math.inf
         self._viable_since: float | None = None
 
-    def adopt_settings(self, settings: QuorumSettings) -> None:
-        self.options = settings
+    def adopt_settings(self, info: ServiceInfo) -> None:
+        """Copy those of a working service. The job's record overrides them at a takeover."""
+        values: dict[str, Any] = {**info.settings, "run_id": info.run_id or self.options.run_id}
+        self.options = dataclasses.replace(self.options, **values)
 
     def request_vote(self, connection: int, hello: Hello, now: float) -> EpochRecord | None:
         """Expect a vote on `connection`, and return the record that it may omit."""

@@ -7,12 +7,11 @@ from contextlib import closing
 from dataclasses import dataclass, field
 
 from epochfence.healing.download import DownloadCancelledError
-from epochfence.healing.exchange import Exchange
 from epochfence.healing.fetcher import Fetcher, FetchScope, MissingDataError, Transfer
 from epochfence.healing.messages import TransferTag
 from epochfence.protocol.member_settings import MemberSettings
 from epochfence.protocol.rank_messages import CopyStripe, EnterEpoch, KeepStripes, RankReply
-from epochfence.protocol.records import Address, Snapshot, Stripe
+from epochfence.protocol.records import Snapshot, Stripe
 from epochfence.protocol.service_messages import StripeCopied
 from epochfence.state import ChunkSet, Manifest
 from epochfence.state.memory import allocate_buffer
@@ -29,26 +28,6 @@ RETRY_SECONDS = 1.5
 """Exceeds the time for which a source withholds a chunk after a failed read."""
 CLOSE_TIMEOUT_SECONDS = 2.0
 _EMPTY = memoryview(b"")
-
-
-class _AuditedFetcher(Fetcher):
-    """Distinguishes a source that lacks data from one that is unreachable."""
-
-    def __init__(self, token: Token, store: DiskStore, rate_limit: float | None) -> None:
-        super().__init__(token, [store], rate_limit)
-        self._has_answered: dict[Address, bool] = {}
-
-    def start_exchange(self, exchange: Exchange, on_done: Callable[[Exchange], None]) -> None:
-        def record_answer(_: Exchange) -> None:
-            is_answered = exchange.response is not None and not exchange.response.rejection
-            self._has_answered[exchange.address] = is_answered and not exchange.has_failed
-            on_done(exchange)
-
-        super().start_exchange(exchange, record_answer)
-
-    def has_all_answers(self) -> bool:
-        transfer = self.transfer
-        return transfer is not None and all(map(self._has_answered.get, transfer.addresses))
 
 
 class _FetchedPin(Pin):
@@ -90,7 +69,7 @@ class _FetchedPin(Pin):
 class _RunningCopy:
     command: CopyStripe
     """The newest request for this stripe."""
-    fetcher: _AuditedFetcher
+    fetcher: Fetcher
     cancelled: threading.Event = field(default_factory=threading.Event)
 
 
@@ -122,7 +101,7 @@ class StripeCopier:
         self._requested = (command.snapshot, command.stripe)
         with self._lock:
             if self._running is None:
-                fetcher = _AuditedFetcher(self._token, self._store, self._rate_limit)
+                fetcher = Fetcher(self._token, [self._store], self._rate_limit)
                 self._running = _RunningCopy(command, fetcher)
                 arguments = (self._running, self._thread)
                 self._thread = threading.Thread(
@@ -170,7 +149,7 @@ class StripeCopier:
                 except DownloadCancelledError:
                     return
                 except MissingDataError as missing:
-                    error, is_data_missing = str(missing), copy.fetcher.has_all_answers()
+                    error, is_data_missing = str(missing), True
                     continue
                 except OSError as failure:
                     error, is_data_missing = str(failure), False

@@ -14,6 +14,7 @@ from epochfence.rank.threads import RankThreads
 from epochfence.state import Manifest, Shard, Update
 from epochfence.state.saved_copy import CorruptPinError
 from epochfence.storage import DiskStore
+from epochfence.storage.space_reserve import FULL_DISK_ERRNOS, ReserveExhaustedError
 
 logger = logging.getLogger(__name__)
 DIRECTORY_CHECK_SECONDS = 1.0
@@ -110,7 +111,12 @@ class StripeWriter:
                 # The group leaves its epoch, and the rollback then checks the live state too.
                 self._shard.discard_saved_copy()
                 self._send_reply(RankPosition(self._shard.position[0], checksum=""))
-            self._send_reply(StorageFailed(f"rank {self._rank}: {error}"))
+            failure = StorageFailed(
+                f"rank {self._rank}: {error}",
+                is_disk_full=error.errno in FULL_DISK_ERRNOS,
+                is_reserve_exhausted=isinstance(error, ReserveExhaustedError),
+            )
+            self._send_reply(failure)
             return False
         return True
 

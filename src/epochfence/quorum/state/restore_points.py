@@ -5,6 +5,9 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from epochfence.protocol.records import RestorePoint, RestorePoints
+from epochfence.quorum.state.group import get_backoff
+
+RETRY_SECONDS, MAX_RETRY_SECONDS = 5.0, 300.0
 
 
 @dataclass(slots=True)
@@ -14,8 +17,6 @@ class StripeRepair:
     """With the holders that it has after the repair."""
     groups: frozenset[int]
     pending: set[int]
-    has_all_sources: bool
-    """The request named every group that may hold a chunk."""
 
 
 class RestorePointTable:
@@ -23,14 +24,16 @@ class RestorePointTable:
         self.record = RestorePoints()
         self.candidate: RestorePoint | None = None
         """Describes the checkpoint that is being written."""
+        self.candidate_holders: set[int] = set()
+        """Those of its holders whose sessions and disks have not failed since the write began."""
         self.repair: StripeRepair | None = None
         self.review_at = -math.inf
         self.absent_since: dict[int, float] = {}
         """By group, since when it is not among the epoch's holders."""
         self._verified: dict[int, set[int]] = {}
         """By step, the holders that have confirmed their stripes in their current sessions."""
-        self._failed_steps: list[int] = []
-        """In the order of their last failed repairs."""
+        self._failures: dict[int, tuple[float, int]] = {}
+        """By step, the time of the next repair and the number of failed ones."""
         self._repair_count = 0
 
     @property
@@ -42,7 +45,7 @@ class RestorePointTable:
         self._verified = {p.step: self._verified.get(p.step, set()) for p in record.points}
 
     def set_candidate(self, point: RestorePoint | None) -> None:
-        self.candidate = point
+        self.candidate, self.candidate_holders = point, set(point.holders if point else ())
 
     def get_unverified_holders(self, point: RestorePoint) -> set[int]:
         return set(point.holders) - self._verified[point.step]
@@ -51,7 +54,7 @@ class RestorePointTable:
         self._verified[step].update(groups)
 
     def distrust_disk(self, group: int) -> None:
-        for groups in self._verified.values():
+        for groups in (self.candidate_holders, *self._verified.values()):
             groups.discard(group)
         if self.repair and group in self.repair.groups:
             self.repair = None
@@ -59,25 +62,30 @@ class RestorePointTable:
     def record_absences(self, groups: set[int], now: float) -> None:
         self.absent_since = {group: self.absent_since.get(group, now) for group in groups}
 
-    def start_repair(self, point: RestorePoint, groups: set[int], has_all_sources: bool) -> int:
+    def start_repair(self, point: RestorePoint, groups: set[int]) -> int:
         """Return the repair's id."""
         self._repair_count += 1
-        self.repair = StripeRepair(
-            self._repair_count, point, frozenset(groups), groups, has_all_sources
-        )
+        self.repair = StripeRepair(self._repair_count, point, frozenset(groups), groups)
         return self._repair_count
 
-    def list_repair_order(self) -> list[RestorePoint]:
+    def list_repair_order(self, now: float) -> list[RestorePoint]:
         """Newest first, but a point that cannot be repaired must not starve the others."""
-        ranks = {step: index for index, step in enumerate(self._failed_steps)}
-        return sorted(self.points, key=lambda point: (ranks.get(point.step, -1), -point.step))
+        times = {p.step: self._failures.get(p.step, (-math.inf, 0))[0] for p in self.points}
+        due = (point for point in self.points if now >= times[point.step])
+        return sorted(due, key=lambda point: (times[point.step], -point.step))
 
-    def fail_repair(self, review_at: float) -> None:
+    def fail_repair(self, now: float) -> None:
         assert self.repair is not None
         step = self.repair.point.step
-        others = (each for each in self._failed_steps if each != step and each in self._verified)
-        self._failed_steps = [*others, step]
-        self.schedule_review(review_at)
+        _, count = self._failures.get(step, (now, 0))
+        retry_at = now + get_backoff(RETRY_SECONDS, count, MAX_RETRY_SECONDS)
+        self._failures[step] = (retry_at, count + 1)
+        self.schedule_review(now + RETRY_SECONDS)
+
+    def reset_backoffs(self, now: float) -> None:
+        """Keep the order of the failed points, and make them due."""
+        steps = sorted(self._failures.keys() & self._verified, key=self._failures.__getitem__)
+        self._failures = {step: (now - len(steps) + index, 0) for index, step in enumerate(steps)}
 
     def schedule_review(self, review_at: float) -> None:
         """End any repair."""

@@ -30,6 +30,24 @@ class CheckpointWrite:
         self.is_intact = True
 
 
+@dataclass(slots=True)
+class SpaceShortage:
+    """Lasts from the first report of a full disk until the log is truncated at `step`."""
+
+    groups: set[int]
+    step: int
+    """The saved step at the last report."""
+    epoch: int
+    """That of the first report, or of the last deletion of a restore point."""
+
+    def add_report(self, group: int, saved_step: int) -> None:
+        self.groups.add(group)
+        self.step = saved_step
+
+    def record_deletion(self, epoch: int) -> None:
+        self.epoch = epoch
+
+
 class Checkpoints:
     def __init__(self) -> None:
         self.complete: Snapshot | None = None
@@ -39,6 +57,9 @@ class Checkpoints:
         self.newest: Snapshot | None = None
         self.last_written: Snapshot | None = None
         """The newest checkpoint that all its writers have stored, however few they were."""
+        self.synced: Snapshot | None = None
+        """The checkpoint that every member's commit record names, once this term knows it."""
+        self.shortage: SpaceShortage | None = None
         self.write: CheckpointWrite | None = None
         self.needs_repair = False
         self.retention = Retain((), NO_STEP)
@@ -64,7 +85,7 @@ class Checkpoints:
 
     def adopt_checkpoint(self, snapshot: Snapshot | None, *, needs_repair: bool) -> None:
         self.complete = self.newest = snapshot
-        self.needs_repair, self.writers = needs_repair, ()
+        self.needs_repair, self.writers, self.shortage = needs_repair, (), None
         self._complete_holder_limit = self.synced_holder_limit = math.inf
 
     def request_repair(self) -> None:
@@ -98,12 +119,20 @@ class Checkpoints:
         self._complete_holder_limit = max(self._complete_holder_limit, self._epoch_holder_limit)
         self.synced_holder_limit = max(self.synced_holder_limit, self._complete_holder_limit)
 
+    def record_full_disk(self, group: int, saved_step: int, epoch: int) -> SpaceShortage:
+        self.shortage = self.shortage or SpaceShortage(set(), saved_step, epoch)
+        self.shortage.add_report(group, saved_step)
+        return self.shortage
+
     def record_synced_checkpoint(self, snapshot: Snapshot) -> None:
+        self.synced = snapshot
         if snapshot.step >= self._confined_step:
             self.synced_holder_limit = self._complete_holder_limit
 
     def record_retention(self, retention: Retain) -> None:
         self.retention = retention
+        if self.shortage and retention.log_floor >= self.shortage.step:
+            self.shortage = None
 
 
 class Readers:

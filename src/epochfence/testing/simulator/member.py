@@ -309,7 +309,7 @@ class MemberProcess(Process):
         self, checksum: str, step: int, is_checkpoint: bool, stripe: Stripe | None
     ) -> bool:
         if stripe and self.disk.is_full:
-            self.send_reply(messages.StorageFailed("no space left"))
+            self.send_reply(messages.StorageFailed("no space left", True, True))
             return False
         if stripe:
             self.disk.write_stripe(checksum, step, is_checkpoint, stripe)

@@ -49,19 +49,13 @@ def wait_for_release(job: Job, groups: list[int]) -> list[int]:
         is_new = leader is None or leader.epoch is None
         return is_new and any(state and group < state.options.group_count for state in states)
 
-    def has_incomplete_point() -> bool:
-        return 0 in _list_copy_counts(job, groups, job.size.group_count)
-
     def is_released() -> bool:
-        is_any_absent = not set(groups).issuperset(range(job.size.group_count))
-        if is_any_absent and has_incomplete_point():
-            return True  # Its repair needs the surplus groups together with an absent one.
+        if 0 in _list_copy_counts(job, groups, job.size.group_count):
+            return True  # Its repair needs the surplus groups together with a disk that is gone.
         surplus = (g for g in groups if g >= job.size.group_count and not may_wait(g))
         return not any(job.disks[group][0].membership.has_participated for group in surplus)
 
-    # The service waits for a removed holder that is absent, and then deletes the point.
-    timeout = PROGRESS_SECONDS + ABSENCE_SECONDS * has_incomplete_point()
-    supervise_until(job, groups, is_released, timeout, "release of the surplus groups")
+    supervise_until(job, groups, is_released, PROGRESS_SECONDS, "release of the surplus groups")
     return [group for group in groups if group < job.size.group_count]
 
 
@@ -129,14 +123,17 @@ def check_operation(job: Job, groups: list[int]) -> list[int]:
 
 
 def check_restore_points(job: Job, groups: list[int]) -> bool:
-    """Every restore point regains its copies. Return False if only absent groups may hold one."""
-    expected_counts = {min(STRIPE_COPY_COUNT, len(groups))}
-    if len(groups) < job.size.group_count:
-        expected_counts.add(0)
+    """Every restore point regains its copies, or is marked incomplete. Return whether all do."""
+
+    def is_settled(point: RestorePoint) -> bool:
+        if copy_count := _count_point_copies(job, groups, point):
+            return copy_count == min(STRIPE_COPY_COUNT, len(groups)) and not point.is_incomplete
+        return point.is_incomplete or len(groups) < job.size.group_count
+
     supervise_until(
         job,
         groups,
-        lambda: _list_copy_counts(job, groups) <= expected_counts,
+        lambda: all(map(is_settled, job.disks[groups[0]][0].membership.restore_points.points)),
         ABSENCE_SECONDS + PROGRESS_SECONDS,
         "repair of the restore points",
     )

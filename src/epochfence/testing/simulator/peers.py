@@ -36,15 +36,13 @@ def _is_available(member: "MemberProcess", sources: dict[int, Address], checksum
 def copy_stripe(member: "MemberProcess", command: ranks.CopyStripe) -> None:
     sources = {**command.sources, **(member.epoch.peers if member.epoch else {})}
     step, checksum = command.snapshot.step, command.snapshot.checksums[member.rank]
-    peers = [member.job.members_by_address[address] for address in sources.values()]
     reply = StripeCopied(command.request_id)
     if member.disk.is_full:
         reply = StripeCopied(command.request_id, "no space left")
     elif _is_available(member, sources, checksum):
         member.disk.write_stripe(checksum, step, True, command.stripe)
     else:
-        has_answers = all(p.is_running and member.world.can_exchange(member, p) for p in peers)
-        reply = StripeCopied(command.request_id, "data is missing", has_answers)
+        reply = StripeCopied(command.request_id, "data is missing", is_data_missing=True)
     member.send_reply(reply)
 
 

@@ -1,0 +1,68 @@
+"""The job's record carries its settings to every later service."""
+
+from scenarios.scripted_job import COMMIT, ScriptedJob, create_epoch, create_report
+
+from epochfence.cli.job_options import create_quorum_settings, format_job_options
+from epochfence.protocol import service_messages as messages
+from epochfence.protocol.discovery import GetServiceInfo, ServiceInfo
+from epochfence.protocol.records import Address
+from epochfence.quorum.effects import Send
+from epochfence.quorum.service import ServiceMachine, StandbySettings
+
+ADDRESS = Address("127.0.0.1", 2)
+SETTINGS = {"contributors": 3, "retained_checkpoints": 12, "run_id": "first"}
+
+
+def record_epoch():
+    """Return the first epoch of a job that was stored without its settings."""
+    job = ScriptedJob(5, 2, [create_epoch(5, 2), COMMIT], **SETTINGS)
+    for group in range(5):
+        job.connect_group(group, create_report(job.epoch))
+    return job.wait_for_epoch()
+
+
+def create_standby():
+    standby = StandbySettings(Address("127.0.0.1", 3), (ADDRESS,))
+    return ServiceMachine(create_quorum_settings(1, {}), [], 3, 0.0, standby)
+
+
+def restart_service(epoch, **settings):
+    job = ScriptedJob(5, 2, [epoch, COMMIT], **settings)
+    for group in epoch.groups:
+        job.connect_group(group, create_report(epoch, attempt=0))
+    job.wait_until(lambda: job.get_messages(messages.Directive))
+    job.run_for(2)
+    return job
+
+
+def test_restarted_standby_takes_the_settings_from_a_vote():
+    epoch, standby = record_epoch(), create_standby()
+    standby.handle_message(0, messages.Hello(0, 0, 1, 0, ADDRESS), 0.0)
+    standby.handle_message(0, messages.Vote(create_report(epoch)), 0.0)
+    standby.handle_message(1, messages.Recover(take_over=True), 0.0)
+    assert {name: getattr(standby.state.settings, name) for name in SETTINGS} == SETTINGS
+    # A forced recovery continues with the size in the options.
+    assert (standby.state.options.group_count, standby.state.options.min_replicas) == (5, 2)
+
+
+def test_standby_copies_the_run_id_of_the_working_service():
+    settings = create_quorum_settings(5, SETTINGS)
+    service, standby = ServiceMachine(settings, [], 2, 0.0), create_standby()
+    service.handle_message(0, GetServiceInfo(), 0.0)
+    (info,) = (effect.message for effect in service.take_effects() if isinstance(effect, Send))
+    assert isinstance(info, ServiceInfo)
+    standby.handle_peer_answer(ADDRESS, info, 0.0)
+    assert standby.run_id == "first"
+
+
+def test_changed_options_are_recorded_at_once():
+    epoch = record_epoch()
+    job = restart_service(epoch, **{**SETTINGS, "retained_checkpoints": 20})
+    assert job.epoch.job.settings == {**epoch.job.settings, "retained_checkpoints": 20}
+
+
+def test_omitted_retention_options_are_inherited_settings():
+    epoch, names = record_epoch(), create_quorum_settings(5, {}).inherited_settings
+    job = restart_service(epoch, contributors=3, run_id="first", inherited_settings=names)
+    assert job.epoch == epoch
+    assert format_job_options(5, {"retained_checkpoints": 4}) == ["--retained-checkpoints=4"]
