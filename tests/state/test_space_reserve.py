@@ -107,6 +107,18 @@ def test_crash_during_the_checkpoint_keeps_the_reserve(disk, tmp_path):
     write_checkpoint(store, fill_disk(store, step + 1))
 
 
+def test_checkpoint_that_a_crashed_process_has_finished_needs_no_space(disk):
+    disk.capacity_bytes = 4 * SHARD_BYTES
+    store = disk.create_store("rank-0")
+    write_checkpoint(store, step := fill_disk(store))
+    store.close()
+    store = disk.open_store("rank-0")
+    with pytest.raises(OSError, match="No space"):
+        write_checkpoint(store, step)
+    write_checkpoint(store, step)
+    store.write_update(create_update(step + 1), WHOLE_SHARD)
+
+
 def test_updates_are_refused_until_the_reserve_fits_again(disk):
     disk.capacity_bytes = 3 * SHARD_BYTES
     store = disk.create_store("rank-0")

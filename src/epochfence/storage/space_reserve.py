@@ -69,7 +69,9 @@ class SpaceReserve:
         """Yield the file to overwrite and rename, if any. A success releases the updates' part."""
         with self._lock:
             yield self._checkpoint_path if self._checkpoint_path.exists() else None
-            self._update_path.unlink(missing_ok=True)
+            # A restarted process may have allocated the released space to the other part.
+            path = self._update_path if self._update_path.exists() else self._checkpoint_path
+            path.unlink(missing_ok=True)
 
     def release_space(self) -> None:
         with self._lock:

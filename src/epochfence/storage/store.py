@@ -324,6 +324,7 @@ class DiskStore:
             if is_disk_full:
                 self._wait_for_deletions()
                 with self._full_disk_lock, self._reserve.use_checkpoint_space() as reserve_path:
+                    self._verify_stored_stripe(pin, step)
                     self._write_checkpoint_file(pin, step, reserve_path)
             else:
                 self._write_checkpoint_file(pin, step)
@@ -332,6 +333,13 @@ class DiskStore:
             raise
         finally:
             pin.release()
+
+    def _verify_stored_stripe(self, pin: Pin, step: int) -> None:
+        """Mark an earlier process's intact file as synced, since it may have used the reserve."""
+        for entry in self.find_stripe_files(pin.manifest.checksum):
+            is_same = (entry.step, entry.stripe) == (step, pin.stripe)
+            if is_same and not (entry.is_synced or entry.is_open):
+                entry.verify_file(self.background_gate.wait_until_open)
 
     def copy_checkpoint(self, pin: Pin, step: int) -> None:
         """Like `write_checkpoint`, for an old step, which must not take the reserved space."""
