@@ -159,10 +159,31 @@ def test_source_that_times_out_is_awaited_before_its_data_counts_as_missing(
 
     monkeypatch.setattr(download, "SLOW_SOURCE_SECONDS", 0)
     wait_until(lambda: learner.healer.get_progress().missing)
+    assert f"but {source.address} did not answer" in learner.healer.get_progress().missing
     source.server.accept = accept
     learner.wait_for_step(job.value)
     for connection in unanswered:
         connection.close()
+
+
+def test_source_that_drops_connections_is_awaited_like_a_slow_one(create_job, monkeypatch):
+    """An overloaded source closes connections whose handshake or first request has expired."""
+    monkeypatch.setattr(download, "SLOW_SOURCE_SECONDS", 600)
+    job = create_job(1)
+    job.write_checkpoint()
+    source, learner, reports = job.holders[0], job.add_member(9), []
+
+    def drop_connection(connection):
+        progress = learner.healer.get_progress()
+        reports.append(progress and progress.missing)
+        connection.close()
+
+    accept, source.server.accept = source.server.accept, drop_connection
+    learner.healer.start_heal(job.create_command())
+    wait_until(lambda: len(reports) >= 8)
+    source.server.accept = accept
+    learner.wait_for_step(job.value)
+    assert not any(reports)
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_INFO")

@@ -227,6 +227,9 @@ class Download:
                 threshold_seconds *= 1.5 if exchange.request.chunks else 1
         return overdue
 
+    def list_silent_sources(self) -> list[Address]:
+        return [each.address for each in self._sources.values() if each.first_timeout_time]
+
     def _is_answer_pending(self, source: _Source, now: float) -> bool:
         """Return whether `source` may have data that it has not offered yet."""
         if not source.is_probed or not self._waits_for_slow_sources:

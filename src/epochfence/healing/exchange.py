@@ -1,5 +1,6 @@
 """The client side of the chunk protocol: pooled connections and one interruptible request."""
 
+import errno
 import logging
 import socket
 import threading
@@ -93,6 +94,7 @@ class Exchange:
         """From the request to the response's header."""
         self.response: Response | None = None
         self.has_failed = self.has_timed_out = False
+        """A source's own timeout shows as a closed connection. A dead source refuses the next."""
         self.is_interrupted = False
         self.received_bytes = 0
         self.verified: dict[int, memoryview] = {}
@@ -141,7 +143,8 @@ class Exchange:
                 self._use_connection(pool, pool.open_connection(self.address))
             self.has_failed = False
         except (OSError, RefusedError) as error:
-            self.has_timed_out = isinstance(error, TimeoutError | BlockingIOError)
+            is_closed = isinstance(error, ConnectionError) and error.errno != errno.ECONNREFUSED
+            self.has_timed_out = is_closed or isinstance(error, TimeoutError | BlockingIOError)
             logger.debug("chunk request to %s failed: %r", self.address, error)
         finally:
             self._staging = None

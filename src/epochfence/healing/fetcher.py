@@ -157,10 +157,13 @@ class Fetcher:
         def report_missing(indexes: set[int] | None) -> None:
             if indexes == set():
                 self.missing.pop(checksum, None)
-            elif scope.is_missing_fatal:
-                raise MissingDataError(_describe_missing(description, checksum, indexes))
-            else:
-                self.missing[checksum] = _describe_missing(description, checksum, indexes)
+                return
+            text = _describe_missing(description, checksum, indexes)
+            if silent := sorted(map(str, download.list_silent_sources())):
+                text += f", but {silent[0]}{' and others' * (len(silent) > 1)} did not answer"
+            if scope.is_missing_fatal:
+                raise MissingDataError(text)
+            self.missing[checksum] = text
 
         link = self._update_link if is_update else self._state_link
         limiter = RateLimiter(self._rate_limit) if self._rate_limit and not is_update else None
