@@ -1,5 +1,7 @@
 """Exceptions of the public interface."""
 
+UNSAVED_CHANGE_PREFIX = "unsaved change: "
+
 
 class EpochfenceError(Exception):
     """Base class of the errors that epochfence raises."""
@@ -7,6 +9,11 @@ class EpochfenceError(Exception):
 
 class ConfigurationError(EpochfenceError, ValueError):
     """A setting, file or argument of the caller is invalid."""
+
+
+def create_unsaved_change_error(message: str) -> ConfigurationError:
+    """A launcher does not restart a member after this error, since it would skip the change."""
+    return ConfigurationError(UNSAVED_CHANGE_PREFIX + message)
 
 
 class ProtocolError(EpochfenceError, ConnectionError):

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from epochfence.errors import ProgramRefusedError
+from epochfence.errors import UNSAVED_CHANGE_PREFIX, ConfigurationError, ProgramRefusedError
 from epochfence.protocol.status import GroupState
 
 STACK_LOG_SECONDS = 2.0
@@ -70,6 +70,9 @@ class FailureHistory:
 
 def find_crash_loop(histories: Sequence[FailureHistory], saved_step: int) -> str | None:
     """Return why further restarts are useless."""
+    for history in histories:
+        if f"{ConfigurationError.__name__}: {UNSAVED_CHANGE_PREFIX}" in history.last_cause:
+            return f"a restart would train without a change of the program; {history.last_cause}"
     counts = [h.count_at_saved_step if h.saved_step >= saved_step else 0 for h in histories]
     cause = histories[counts.index(max(counts))].last_cause
     if min(counts) and all(f"{ProgramRefusedError.__name__}: " in h.last_cause for h in histories):

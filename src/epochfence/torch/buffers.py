@@ -11,16 +11,25 @@ import numpy as np
 import xxhash
 from torch import Tensor, nn
 
-from epochfence.errors import ConfigurationError
+from epochfence.errors import ConfigurationError, create_unsaved_change_error
+from epochfence.protocol.records import MAX_GROUP_COUNT
 from epochfence.state.memory import Array
 from epochfence.torch.parameters import MODEL_PREFIX
 from epochfence.torch.tensors import validate_tensor, view_as_array
 
+FLOAT_BUFFERS_KEY = "float_buffers"
+FLOAT_SCALE = 2.0**-200
+"""An exact factor, which keeps a buffer from counting as the largest value of the gradient."""
+INTEGER_BUFFERS_KEY = "integer_buffers"
+"""A mean of ids, indexes or bit masks has no meaning, so the update has one group's bytes."""
+MAX_PIECE_BYTES = 4096
+PRIORITY_BYTES = 4
 BUFFERS_KEY = "buffers"
+"""Before 0.5.0, it held the unscaled means of all buffers."""
 MAX_SMALL_ELEMENT_COUNT = 1 << 16
 """A larger buffer, such as an attention mask, is sent only if the first step changes it."""
 HIGH_WORDS_PREFIX = "high_words."
-"""float64 cannot hold a 64-bit integer, so its upper 32 bits travel under a key of their own."""
+"""Before 0.5.0, the upper 32 bits of 64-bit integers had a key of their own."""
 WORD_BITS = 32
 MAX_WORD_ROUNDING_ERROR = 4e-6
 
@@ -51,6 +60,10 @@ class _Buffer:
         return self.get_live_array().tobytes() != self.saved.tobytes()
 
     @property
+    def is_integer(self) -> bool:
+        return self.saved.dtype.kind in "biu"
+
+    @property
     def is_wide_integer(self) -> bool:
         return self.saved.dtype.kind in "iu" and self.saved.itemsize == 8
 
@@ -65,7 +78,8 @@ class _Buffer:
 
 
 class ModelBuffers:
-    def __init__(self, model: nn.Module) -> None:
+    def __init__(self, model: nn.Module, group: int = 0) -> None:
+        self._priority = (MAX_GROUP_COUNT - group).to_bytes(PRIORITY_BYTES, "big")
         self._buffers: list[_Buffer] = []
         self._model = model
         self._names = self._list_names()
@@ -81,7 +95,11 @@ class ModelBuffers:
                 self._buffers.append(_Buffer(name, module, attribute, tensor, live, live.copy()))
         self.arrays = {MODEL_PREFIX + buffer.name: buffer.saved for buffer in self._buffers}
         self._large = [b for b in self._buffers if b.saved.size > MAX_SMALL_ELEMENT_COUNT]
-        self._small = [b for b in self._buffers if b.saved.size <= MAX_SMALL_ELEMENT_COUNT]
+        floats = [buffer for buffer in self._buffers if not buffer.is_integer]
+        integers = [buffer for buffer in self._buffers if buffer.is_integer and buffer.saved.size]
+        self._float_entries = _assign_keys(FLOAT_BUFFERS_KEY, floats)
+        self._integer_entries = _assign_keys(INTEGER_BUFFERS_KEY, integers)
+        self._legacy_entries = _assign_keys(BUFFERS_KEY, self._buffers)
         self._sent_large_names: set[str] | None = None
 
     def load_buffers(self, values: list[Array] | None = None) -> None:
@@ -94,10 +112,10 @@ class ModelBuffers:
         for buffer in self._buffers:
             buffer.saved[...] = buffer.get_live_array()
 
-    def compute_digests(self) -> dict[str, int]:
-        return {
-            b.name: xxhash.xxh3_64_intdigest(b.get_live_array().tobytes()) for b in self._buffers
-        }
+    def compute_digests(self, *, is_saved: bool = False) -> dict[str, int]:
+        """Return the digests of the model's buffers or of the state's, by their descriptions."""
+        arrays = ((b.name, b.saved if is_saved else b.get_live_array()) for b in self._buffers)
+        return {f"buffer {name!r}": xxhash.xxh3_64_intdigest(a.tobytes()) for name, a in arrays}
 
     def _list_names(self) -> set[str]:
         """A tied buffer appears once, so untying it changes the result."""
@@ -111,7 +129,7 @@ class ModelBuffers:
 
     def check_names(self) -> None:
         if names := self._list_names() ^ self._names:
-            raise ConfigurationError(
+            raise create_unsaved_change_error(
                 f"buffer {min(names)!r} was added, removed, tied or untied after the Replica was "
                 "created; give it a tensor before that, or register a cache with persistent=False"
             )
@@ -130,24 +148,20 @@ class ModelBuffers:
                     "changed in this step, but not in the first one"
                 )
         changes = {}
-        for key, buffers in self._list_entries().items():
-            if key == BUFFERS_KEY or buffers[0].name in self._sent_large_names:
-                changes[key] = _pack_buffers(buffers)
-                if wide := [b.live.ravel() >> WORD_BITS for b in buffers if b.is_wide_integer]:
-                    saved = [b.saved.ravel() >> WORD_BITS for b in buffers if b.is_wide_integer]
-                    # As a difference, an unchanged buffer adds nothing to the sum.
-                    changes[HIGH_WORDS_PREFIX + key] = np.concatenate(
-                        wide, dtype=np.float64
-                    ) - np.concatenate(saved, dtype=np.float64)
+        for key, buffers in self._float_entries.items():
+            if key == FLOAT_BUFFERS_KEY or buffers[0].name in self._sent_large_names:
+                changes[key] = _pack_floats(buffers)
+        for key, buffers in self._integer_entries.items():
+            if key == INTEGER_BUFFERS_KEY or buffers[0].name in self._sent_large_names:
+                changes[key] = _pack_integers(buffers, self._priority)
         return changes
 
-    def _list_entries(self) -> dict[str, list[_Buffer]]:
-        entries = {f"{BUFFERS_KEY}.{buffer.name}": [buffer] for buffer in self._large}
-        return {BUFFERS_KEY: self._small, **entries} if self._small else entries
-
     def apply_changes(self, update: Mapping[str, Array]) -> None:
-        """Set each buffer to its mean over the contributors that changed it."""
-        for key, buffers in self._list_entries().items():
+        """Take a buffer from the contributors that changed it: their mean, or the lowest's."""
+        for key, buffers in self._integer_entries.items():
+            if key in update:
+                _unpack_integers(buffers, update[key])
+        for key, buffers in (self._float_entries | self._legacy_entries).items():
             if (packed := update.get(key)) is None:
                 continue
             offset, high_offset = len(buffers), 0
@@ -176,16 +190,46 @@ def _join_words(saved: Array, high_change: Array, low: Array) -> Array:
     return joined.view(saved.dtype).reshape(saved.shape)
 
 
-def _pack_buffers(buffers: list[_Buffer]) -> Array:
+def _assign_keys(key: str, buffers: list[_Buffer]) -> dict[str, list[_Buffer]]:
+    """The small buffers share `key`, and each large one has a key of its own."""
+    small = [buffer for buffer in buffers if buffer.saved.size <= MAX_SMALL_ELEMENT_COUNT]
+    large = {f"{key}.{b.name}": [b] for b in buffers if b.saved.size > MAX_SMALL_ELEMENT_COUNT}
+    return {key: small, **large} if small else large
+
+
+def _pack_floats(buffers: list[_Buffer]) -> Array:
     """Return one flag per buffer, then the values. An unchanged buffer, even -inf, is zero."""
     offset = len(buffers)
     packed = np.zeros(offset + sum(buffer.value_count for buffer in buffers))
     for index, buffer in enumerate(buffers):
         if buffer.has_changed():
             packed[index] = 1
-            values = buffer.live
-            if buffer.is_wide_integer:
-                values = values.astype(np.uint32)
-            buffer.view_values(packed, offset)[...] = values
+            buffer.view_values(packed, offset)[...] = buffer.live
         offset += buffer.value_count
+    packed *= FLOAT_SCALE  # Dividing by the flag's mean cancels it.
     return packed
+
+
+def _pack_integers(buffers: list[_Buffer], priority: bytes) -> Array:
+    """Return byte strings, of which the all-reduce keeps the largest.
+
+    Each piece of a changed buffer starts with `priority`, so one group supplies all of them.
+    """
+    piece_bytes = min(MAX_PIECE_BYTES, sum(b.saved.nbytes for b in buffers) // len(buffers))
+    pieces = []
+    for buffer in buffers:
+        data = buffer.live.tobytes() if buffer.has_changed() else b""
+        for start in range(0, buffer.saved.nbytes, piece_bytes):
+            pieces.append(data and priority + data[start : start + piece_bytes])
+    return np.array(pieces, f"S{PRIORITY_BYTES + piece_bytes}")
+
+
+def _unpack_integers(buffers: list[_Buffer], packed: Array) -> None:
+    rows = np.frombuffer(packed.tobytes(), np.uint8).reshape(len(packed), -1)
+    for buffer in buffers:
+        saved = buffer.saved
+        row_count = -(-saved.nbytes // (packed.itemsize - PRIORITY_BYTES))
+        if rows[0, :PRIORITY_BYTES].any():
+            data = rows[:row_count, PRIORITY_BYTES:].tobytes()
+            saved[...] = np.frombuffer(data, saved.dtype, saved.size).reshape(saved.shape)
+        rows = rows[row_count:]

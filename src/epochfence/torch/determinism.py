@@ -1,8 +1,9 @@
 """Seeds, and the settings under which an update gives the same bytes on every member."""
 
 import random
+import sys
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from typing import Any
 
 import numpy as np
@@ -85,21 +86,33 @@ def is_thread_invariant(optimizer: optim.Optimizer) -> bool:
     )
 
 
+def is_flushing_denormals() -> bool:
+    """Return whether `torch.set_flush_denormal(True)` is in effect on the calling thread."""
+    return sys.float_info.min / 2 == 0
+
+
 @contextmanager
-def isolate_update(step_index: int, *, is_single_threaded: bool) -> Iterator[None]:
-    """Make an update independent of the caller's generator, autocast and thread count."""
-    thread_count, generator_state = torch.get_num_threads(), torch.get_rng_state()
-    is_limited = is_single_threaded and thread_count > 1
-    try:
-        if is_limited:
+def limit_threads(*, is_single_threaded: bool) -> Iterator[None]:
+    with ExitStack() as restorations:
+        if is_single_threaded and (thread_count := torch.get_num_threads()) > 1:
+            restorations.callback(torch.set_num_threads, thread_count)
             torch.set_num_threads(1)
-        torch.default_generator.manual_seed(derive_seed("update", step_index))
-        with torch.no_grad(), torch.autocast("cpu", enabled=False):
-            yield
-    finally:
-        torch.set_rng_state(generator_state)
-        if is_limited:
-            torch.set_num_threads(thread_count)
+        yield
+
+
+@contextmanager
+def isolate_update(step_index: int, *, runs_user_code: bool) -> Iterator[None]:
+    """Make an update independent of the caller's generators and autocast."""
+    seed = derive_seed("update", step_index)
+    with ExitStack() as restorations, torch.no_grad(), torch.autocast("cpu", enabled=False):
+        restorations.callback(torch.set_rng_state, torch.get_rng_state())
+        if runs_user_code:
+            restorations.callback(random.setstate, random.getstate())
+            restorations.callback(np.random.set_state, np.random.get_state())
+            seed_generators(seed)
+        else:
+            torch.default_generator.manual_seed(seed)
+        yield
 
 
 def describe_torch_environment(optimizers: list[optim.Optimizer]) -> dict[str, str]:
@@ -108,6 +121,7 @@ def describe_torch_environment(optimizers: list[optim.Optimizer]) -> dict[str, s
         "torch_cpu_capability": torch.backends.cpu.get_cpu_capability(),
         "torch_threads": str(torch.get_num_threads()),
         "torch_matmul_precision": torch.get_float32_matmul_precision(),
+        "torch_flush_denormal": str(is_flushing_denormals()),
         "torch_mkldnn": str(torch.backends.mkldnn.enabled),
         "optimizer": ", ".join(type(optimizer).__name__ for optimizer in optimizers),
     }

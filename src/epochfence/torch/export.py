@@ -1,5 +1,6 @@
 """Loads the output of `epochfence export` into a model."""
 
+import logging
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
@@ -12,10 +13,19 @@ from epochfence.healing.export import file as export_file
 from epochfence.healing.export.file import ExportInfo
 from epochfence.healing.export.loaded import record_loaded_export
 from epochfence.protocol.inputs import describe_conflicts, find_conflicts
+from epochfence.torch.assignments import read_scalars
 from epochfence.torch.buffers import ModelBuffers
 from epochfence.torch.layout_inputs import ModelLayout, strip_wrappers
+from epochfence.torch.loaded_values import (
+    LoadedValues,
+    ReplacedScalar,
+    ScalarAddress,
+    record_loaded_values,
+    take_loaded_values,
+)
 from epochfence.torch.optimizers import OptimizerArgument, Optimizers
 from epochfence.torch.parameters import MODEL_PREFIX, ModelParameters, unwrap_model
+from epochfence.torch.requires_grad import REQUIRES_GRAD_KEY
 from epochfence.torch.resharding import (
     TensorAssembly,
     assemble_tensors,
@@ -24,6 +34,8 @@ from epochfence.torch.resharding import (
 )
 from epochfence.torch.tensors import is_distributed
 from epochfence.torch.training_state import TrainingState
+
+logger = logging.getLogger(__name__)
 
 
 def load_export(
@@ -47,9 +59,12 @@ def load_export(
     _, info = export_file.read_metadata(path, rank or 0)
     if optimizer is not None:
         export_file.require_whole_state(path, info)
+    is_sharded = any(map(is_distributed, parameters.named.values()))
     if (
         rank is None
-        and any(map(is_distributed, parameters.named.values()))
+        # Replicated ranks that continue training need their own buffers and objects.
+        and (is_sharded or (optimizer is not None and layout.is_recorded(info.inputs)))
+        and torch.distributed.is_initialized()
         and torch.distributed.get_world_size() == len(info.checksums)
         and layout.may_equal(info.inputs)
     ):
@@ -64,6 +79,7 @@ def load_export(
     else:
         training = TrainingState(model, optimizer, scheduler, objects=state)
         arrays, prefix, constructed = training.arrays, "", _describe_options(optimizer)
+        constructed_scalars = _read_scalars_by_address(training)
         owners |= {
             strip_wrappers(name): MODEL_PREFIX + strip_wrappers(owner)
             for name, owner in training.find_state_owners().items()
@@ -96,8 +112,44 @@ def load_export(
         _check_state_names(path, state, training.hyperparameters.list_saved_names())
         if layout.parameter_groups_name not in info.inputs:
             _check_group_order(path, constructed, _describe_options(optimizer))
+        _record_values(path, training, constructed_scalars, info, rank or 0)
     record_loaded_export(info, model.modules())
     return info
+
+
+def _read_scalars_by_address(training: TrainingState) -> dict[ScalarAddress, float]:
+    owners = (training.optimizers, training.hyperparameters.schedulers.saved)
+    return {path.get_address(*owners): value for path, value in read_scalars(*owners).items()}
+
+
+def _record_values(
+    path: Path | str,
+    training: TrainingState,
+    constructed: Mapping[ScalarAddress, float | None],
+    info: ExportInfo,
+    rank: int,
+) -> None:
+    """Keep for the Replica what the export has replaced, and what no object of the program holds.
+
+    The Replica also sets `requires_grad`, since it could never train a parameter frozen here.
+    """
+    earlier = take_loaded_values(training.optimizers).scalars
+    constructed = {**constructed, **{key: each.constructed for key, each in earlier.items()}}
+    scalars = {
+        address: ReplacedScalar(constructed.get(address), value)
+        for address, value in _read_scalars_by_address(training).items()
+    }
+    flags, name = training.decode_exported_flags(), f"{REQUIRES_GRAD_KEY}_rank_{rank}"
+    if flags and training.describe_inputs(rank).get(name) != info.inputs.get(name):
+        flags = {}
+        logger.warning(
+            "the job of export %s froze other parameters before it created its Replica than are "
+            "frozen in load_export, so requires_grad keeps this program's values",
+            path,
+        )
+    state = training.hyperparameters
+    values = LoadedValues(scalars, state.program_values, flags, state.metrics)
+    record_loaded_values(training.optimizers, values)
 
 
 def _check_layout(path: Path | str, inputs: dict[str, str], info: ExportInfo) -> None:

@@ -8,8 +8,8 @@ import xxhash
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
-from epochfence.errors import ConfigurationError
-from epochfence.torch.tensors import get_local_tensor, view_as_array
+from epochfence.errors import ConfigurationError, create_unsaved_change_error
+from epochfence.torch.tensors import get_storage_address, view_as_array
 
 _STATE_METHODS = ("get_extra_state", "_save_to_state_dict", "state_dict")
 
@@ -40,10 +40,6 @@ def _has_custom_state(module: nn.Module) -> bool:
     )
 
 
-def _get_storage_address(tensor: Tensor) -> int:
-    return get_local_tensor(tensor).untyped_storage().data_ptr()
-
-
 class ExtraState:
     def __init__(
         self, model: nn.Module, optimizers: list[Optimizer], untrained: dict[str, Tensor]
@@ -61,12 +57,12 @@ class ExtraState:
             for name, buffer in module.named_buffers(prefix, recurse=False):
                 if name.rpartition(".")[2] not in module._non_persistent_buffers_set:
                     tensors[name] = buffer
-        addresses = set(map(_get_storage_address, tensors.values()))
+        addresses = set(map(get_storage_address, tensors.values()))
         return {
             f"model.state_dict()[{key!r}]": value
             for key, value in self._model.state_dict().items()
             if key not in tensors
-            and not (isinstance(value, Tensor) and _get_storage_address(value) in addresses)
+            and not (isinstance(value, Tensor) and get_storage_address(value) in addresses)
         }
 
     def _list_optimizer_entries(self, optimizer: Optimizer) -> dict[str, Any]:
@@ -94,7 +90,7 @@ class ExtraState:
 
     def check_unmodified(self) -> None:
         if changed := self._compute_digests().items() ^ self.digests.items():
-            raise ConfigurationError(
+            raise create_unsaved_change_error(
                 f"{min(changed)[0]} changed, but a heal or a resume does not restore entries of "
                 "get_extra_state() or of a custom state_dict(); keep the value in a persistent "
                 "buffer, in param_groups or in a trained parameter's optimizer state"

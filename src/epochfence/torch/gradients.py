@@ -121,7 +121,8 @@ class Bucket:
             flat.tensor.copy_(values)
         else:
             torch.mul(values, scale, out=flat.tensor)
-        return flat.gradients
+        # A hook that assigns `grad.data` rebinds the view, which packing must then not reuse.
+        return (flat if is_read_only else self._create_views(flat.tensor)).gradients
 
     def release_submitted(self) -> None:
         self._submitted = None

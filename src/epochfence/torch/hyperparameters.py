@@ -4,13 +4,16 @@ A contributor steps the schedulers, proposes what they and its loop have changed
 The update has one proposal, so a replay calls neither the loop nor a schedule.
 """
 
+import copy
 import json
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from itertools import starmap
 from typing import Any
 
 import numpy as np
 
-from epochfence.errors import ConfigurationError
+from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.state.memory import Array
 from epochfence.torch.assignments import (
     ASSIGNMENTS_KEY,
@@ -19,6 +22,7 @@ from epochfence.torch.assignments import (
     write_scalars,
 )
 from epochfence.torch.json_values import (
+    OptionCodec,
     decode_value,
     encode_value,
     format_json,
@@ -33,12 +37,15 @@ BASE_CAPACITY_BYTES = 64 << 10
 GROUP_CAPACITY_BYTES = 2 << 10
 BASE_PROPOSAL_BYTES = 1 << 10
 OBJECT_PROPOSAL_BYTES = 4 << 10
-GROUP_PROPOSAL_BYTES = 64
+GROUP_PROPOSAL_BYTES = 96
 PROPOSAL_KEY = "proposal"
+OVERRIDE_PRIORITY = 1 << 24
+"""Exceeds the change count of any proposal."""
 _SUBJECT = "param_groups or the schedule"
 _LENGTH_BYTES = 4
 _PARAMETER_KEYS = ("params", "param_names")
 _IMMUTABLE_TYPES = (type(None), bool, int, float, str)
+_ABSENT = object()
 _Changes = list[tuple[int, str, Any]]
 """Group index, key and encoded value."""
 
@@ -53,9 +60,66 @@ def _check_type(name: str, previous: object, value: object) -> None:
         raise ConfigurationError(f"{name}={value!r} replaces a float; assign only numbers to it")
 
 
-def _format_object(value: Any) -> str:
-    state = value if isinstance(value, dict) else value.state_dict()
+def _format_state(state: object) -> str:
     return format_json(encode_value(state, keeps_structure=True))
+
+
+def _format_object(value: Any) -> str:
+    return _format_state(value if isinstance(value, dict) else value.state_dict())
+
+
+def _copy_object(value: Any) -> Any:
+    """A dict's copy has the same nested objects. A `state_dict` may alias what loading writes."""
+    return copy.copy(value) if isinstance(value, dict) else parse_value(_format_object(value))
+
+
+def _load_object(value: Any, state: Any) -> None:
+    if isinstance(value, dict):
+        value.clear()
+        value.update(state)
+    else:
+        value.load_state_dict(state)
+
+
+def _merge_changes(name: str, saved: Any, step: Any, block: Any) -> Any:
+    """Combine the changes of `saved` by a step and by a later block that read `saved`."""
+    saved_text, step_text, block_text = (
+        None if value is _ABSENT else _format_state(value) for value in (saved, step, block)
+    )
+    if saved_text in (step_text, block_text):
+        return step if block_text == saved_text else block
+    if not all(isinstance(value, dict) for value in (saved, step, block)):
+        raise ConfigurationError(
+            f"{name} changed in the step and then inside use_saved_state(), which shows its saved "
+            "value; move one of the two changes after the block"
+        )
+    merged = copy.copy(step)
+    for key in [*step, *block]:
+        values = (value.get(key, _ABSENT) for value in (saved, step, block))
+        merged[key] = _merge_changes(f"{name}[{key!r}]", *values)
+        if merged[key] is _ABSENT:
+            del merged[key]
+    return merged
+
+
+class _GroupOptions:
+    """A parameter group's options as an object with a `state_dict`."""
+
+    def __init__(self, codec: OptionCodec, optimizers: Optimizers, index: int) -> None:
+        self._codec, self._group, self._index = codec, optimizers.param_groups[index], index
+
+    def state_dict(self) -> dict[str, Any]:
+        encode = self._codec.encode_option
+        return {k: encode((self._index, k), v) for k, v in _get_options(self._group).items()}
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        """Keep the objects of equal options, since a new object counts as an assignment."""
+        current = self.state_dict()
+        for key in current.keys() - state.keys():
+            del self._group[key]
+        for key, value in state.items():
+            if current.get(key, _ABSENT) != value:
+                self._group[key] = self._codec.decode_option((self._index, key), value)
 
 
 def _refuse_callables(path: str, value: object) -> None:
@@ -97,12 +161,30 @@ class Hyperparameters:
         self.arrays = {"hyperparameters": self._array}
         self.requires_grad_mask: str | None = None
         self.metrics: dict[str, float] = {}
+        self.program_values: dict[str, Any] = {}
+        """The program's constructor values and initial flags, as last applied to the job."""
+        self._proposed_values: dict[str, Any] = {}
+        self._codec = OptionCodec(list(map(_get_options, optimizers.param_groups)))
+        self._groups = [_GroupOptions(self._codec, optimizers, i) for i in range(group_count)]
         self._initial_objects = self.format_objects()
         # These are stored as the update had them, since programs may differ in a rolling restart.
         self._saved_objects = dict(self._initial_objects)
         self._saved_schedule = encode_value(self.schedulers.get_state())
         self._final_changes: _Changes = []
+        self._unstepped_schedule: Any = None
+        """In an update, the schedulers' state with the loop's changes. None before 0.5.0."""
         self.store_state()
+
+    @property
+    def is_initial(self) -> bool:
+        """True in step 0, and in a state of 0.2.0."""
+        return self.requires_grad_mask is None
+
+    def propose_program_values(self, values: Mapping[str, Any]) -> bool:
+        """Add `values` to this step's changes, and return whether the state lacks one of them."""
+        changes = {k: v for k, v in sorted(values.items()) if self.program_values.get(k) != v}
+        self._proposed_values |= changes
+        return bool(changes)
 
     def format_objects(self) -> dict[str, str]:
         return {name: _format_object(value) for name, value in self._objects.items()}
@@ -114,9 +196,46 @@ class Hyperparameters:
     def format_schedule(self) -> str:
         return format_value(self.schedulers.get_state())
 
-    def format_live_state(self) -> str:
-        groups = list(map(_get_options, self._optimizers.param_groups))
-        return format_value([groups, self.format_schedule(), self.format_objects()])
+    def format_options(self) -> str:
+        return format_value(list(map(_get_options, self._optimizers.param_groups)))
+
+    def _list_saved_states(self) -> dict[str, tuple[Any, Any]]:
+        """Return each object by its description, with its state before the step in progress."""
+        _, (_, *groups), *_ = json.loads(self._loaded_encoding)
+        states: dict[str, tuple[Any, Any]] = {
+            f"param_groups[{index}]": (group, {decode_value(k): v for k, v in groups[index][1:]})
+            for index, group in enumerate(self._groups)
+        }
+        for index, pair in enumerate(self.schedulers.split_state(parse_value(self._live_schedule))):
+            states[f"scheduler {index}"] = pair
+        for name, value in self._objects.items():
+            states[f"state[{name!r}]"] = (value, parse_value(self._live_objects[name]))
+        return states
+
+    @contextmanager
+    def hide_changes(self) -> Iterator[None]:
+        """Undo the changes of the step in progress, and then merge them with the block's."""
+        hidden = [
+            (name, value, saved, changed)
+            for name, (value, saved) in self._list_saved_states().items()
+            if format_value(saved) != format_value(changed := _copy_object(value))
+        ]
+        for _, value, saved, _ in hidden:
+            _load_object(value, saved)
+        saved_texts = [_format_object(value) for _, value, _, _ in hidden]
+        try:
+            yield
+        finally:
+            # Groups may share a tensor, so all objects are read before one is loaded.
+            merged = [
+                (value, _merge_changes(name, parse_value(text), changed, _copy_object(value)))
+                for (name, value, _, changed), text in zip(hidden, saved_texts, strict=True)
+            ]
+            for value, state in merged:
+                _load_object(value, state)
+
+    def discard_changes(self) -> None:
+        self._load_encoding(self._loaded_encoding)
 
     def _format_automatic_schedule(self) -> str:
         return format_value([scheduler.state_dict() for scheduler in self.schedulers.automatic])
@@ -150,7 +269,7 @@ class Hyperparameters:
                 text = self._mutable_texts.get((index, key))
                 if previous.get(key, group) is not value or (text and text != format_value(value)):
                     _check_type(f"param_groups[{index}][{key!r}]", previous.get(key), value)
-                    changes.append((index, key, encode_value(value)))
+                    changes.append((index, key, self._codec.encode_option((index, key), value)))
         if changes:
             self._record_options()
         return sorted(changes)
@@ -163,7 +282,7 @@ class Hyperparameters:
         assigned = {p: v for p, v in read_scalars(*owners).items() if p in self._arguments}
         write_scalars(*owners, self._arguments)
         if self._format_automatic_schedule() != self._automatic_schedule:
-            raise ConfigurationError(
+            raise create_unsaved_change_error(
                 "the scheduler changed outside the update; do not call scheduler.step(), since "
                 "submit_gradients() does. To step it in the loop, put it in state= instead"
             )
@@ -173,12 +292,17 @@ class Hyperparameters:
         """Return the changes of the loop and of the schedulers' next step, and undo them."""
         self._check_automatic_schedulers()
         assigned, saved = self._take_changes(), self._loaded_encoding
-        change_count = len(assigned) + (self.format_schedule() != self._live_schedule)
+        program_values, self._proposed_values = self._proposed_values, {}
+        # An override changes param_groups and a scheduler of state= together, so it wins in both.
+        priority = bool(program_values) * OVERRIDE_PRIORITY
+        change_count = priority + len(assigned) + (self.format_schedule() != self._live_schedule)
         for index, key, _ in assigned:
             if key == "initial_lr":
                 self.schedulers.set_base_lr(self._optimizers.param_groups[index])
+        unstepped_schedule = encode_value(self.schedulers.get_state())
         self.schedulers.step_automatic()
         proposal = [assigned, self._take_changes(), encode_value(self.schedulers.get_state())]
+        proposal += [unstepped_schedule, program_values]
         pack = self.proposals.pack_proposal
         arrays = {PROPOSAL_KEY: pack(_SUBJECT, proposal, change_count, saved, self._proposal_bytes)}
         for name, text in self.format_objects().items():
@@ -186,7 +310,7 @@ class Hyperparameters:
             arrays[f"{PROPOSAL_KEY}.{name}"] = pack(
                 f"state[{name!r}]",
                 text if is_changed else None,
-                is_changed,
+                is_changed and 1 + priority,
                 saved,
                 OBJECT_PROPOSAL_BYTES,
             )
@@ -197,7 +321,7 @@ class Hyperparameters:
     def _write_changes(self, changes: _Changes) -> None:
         groups = self._optimizers.param_groups
         for index, key, value in changes:
-            groups[index][key] = decode_value(value)
+            groups[index][key] = self._codec.decode_option((index, key), value)
 
     def begin_update(self, update: Mapping[str, Any]) -> None:
         """Make the loop's changes, which the optimizers read."""
@@ -215,10 +339,13 @@ class Hyperparameters:
         if PROPOSAL_KEY not in update:
             return
         unpack, saved = self.proposals.unpack_proposal, self._loaded_encoding
-        assigned, self._final_changes, self._saved_schedule = unpack(
+        assigned, self._final_changes, self._saved_schedule, *optional = unpack(
             _SUBJECT, update[PROPOSAL_KEY], saved
         )
+        self._unstepped_schedule, program_values = optional or (None, {})
+        self.program_values |= program_values
         self._write_changes(assigned)
+        self._record_options()
         for key in (key for key in update if key.startswith(f"{PROPOSAL_KEY}.")):
             name = key.partition(".")[2]
             if text := unpack(f"state[{name!r}]", update[key], saved):
@@ -233,20 +360,35 @@ class Hyperparameters:
         live = self.format_objects().items()
         self._saved_objects |= {n: text for n, text in live if text != self._live_objects[n]}
         self._load_objects()
+        # An update that was logged before 0.4.0 has no proposal.
         if PROPOSAL_KEY in update:
-            self.schedulers.load_state(decode_value(self._saved_schedule))
-            self._write_changes(self._final_changes)
-        else:  # An update that was logged before 0.4.0 replays through the scheduler.
-            self.schedulers.step_automatic()
-            self._saved_schedule = encode_value(self.schedulers.get_state())
+            if self._unstepped_schedule is None or self._is_proposed_schedule_valid():
+                self.schedulers.load_state(decode_value(self._saved_schedule))
+                self._write_changes(self._final_changes)
+                return
+            self.schedulers.load_state(decode_value(self._unstepped_schedule))
+        self.schedulers.step_automatic()
+        self._saved_schedule = encode_value(self.schedulers.get_state())
+
+    def _is_proposed_schedule_valid(self) -> bool:
+        """Return False if an optimizer or a hook has changed an input of the schedulers' step."""
+        if self.format_schedule() != self._live_schedule:
+            raise ConfigurationError(
+                "a step hook changed a scheduler of the argument scheduler=; put it in state="
+            )
+        scheduled_keys = {"lr", *(key for _, key, _ in self._final_changes)}
+        changed_keys = {key for _, key, _ in self._take_changes()}
+        return not (scheduled_keys & changed_keys and self.schedulers.may_read_options())
 
     def store_state(self) -> None:
-        groups = encode_value(list(map(_get_options, self._optimizers.param_groups)))
+        options = enumerate(map(_get_options, self._optimizers.param_groups))
+        groups = ["list", *starmap(self._codec.encode_group, options)]
         entries = ["list", groups, self._saved_schedule]
-        if self._saved_objects or self.metrics:
+        if self._saved_objects or self.metrics or self.program_values:
             entries += [
                 self.requires_grad_mask,
                 *map(encode_value, (self._saved_objects, self.metrics)),
+                *([encode_value(self.program_values)] if self.program_values else []),
             ]
         elif self.requires_grad_mask is not None:
             entries.append(self.requires_grad_mask)
@@ -270,21 +412,19 @@ class Hyperparameters:
 
     def _load_objects(self) -> None:
         for name, value in self._objects.items():
-            state = parse_value(self._saved_objects.get(name, self._initial_objects[name]))
-            if isinstance(value, dict):
-                value.clear()
-                value.update(state)
-            else:
-                value.load_state_dict(state)
+            text = self._saved_objects.get(name, self._initial_objects[name])
+            _load_object(value, parse_value(text))
         self._live_objects = self.format_objects()
 
     def _load_encoding(self, encoding: bytes) -> None:
         _, groups, self._saved_schedule, *optional = json.loads(encoding)
-        values: list[Any] = [*map(decode_value, optional), *(None, {}, {})[len(optional) :]]
-        self.requires_grad_mask, self._saved_objects, self.metrics = values
+        values: list[Any] = [*map(decode_value, optional), *(None, {}, {}, {})[len(optional) :]]
+        self.requires_grad_mask, self._saved_objects, self.metrics, self.program_values = values
+        self._proposed_values = {}
         self.schedulers.load_state(decode_value(self._saved_schedule))
         self._load_objects()
-        for group, options in zip(self._optimizers.param_groups, decode_value(groups), strict=True):
+        decoded_groups = starmap(self._codec.decode_group, enumerate(groups[1:]))
+        for group, options in zip(self._optimizers.param_groups, decoded_groups, strict=True):
             for key in _get_options(group).keys() - options.keys():
                 del group[key]
             group.update(options)

@@ -11,6 +11,8 @@ import torch
 from epochfence.errors import ConfigurationError
 
 _SEQUENCE_TYPES: dict[str, Any] = {"list": list, "tuple": tuple}
+_Path = tuple[object, ...]
+"""The index of a parameter group, the key of an option, and indexes into that option."""
 
 
 def encode_value(value: Any, *, keeps_structure: bool = False) -> Any:
@@ -62,6 +64,58 @@ def decode_value(value: Any) -> Any:
         case [kind, *items]:
             return _SEQUENCE_TYPES[kind](map(decode_value, items))
     return value
+
+
+class OptionCodec:
+    """Encodes options, and keeps the identity of their original tensors, which a loop may fill.
+
+    The encoding marks an original tensor, since the loop may also assign another in its place.
+    """
+
+    def __init__(self, groups: list[dict[str, Any]]) -> None:
+        self._originals: dict[_Path, torch.Tensor] = {}
+        for index, group in enumerate(groups):
+            for key, value in group.items():
+                self._record_originals((index, key), value)
+
+    def _record_originals(self, path: _Path, value: object) -> None:
+        if isinstance(value, torch.Tensor):
+            self._originals[path] = value
+        for index, item in enumerate(value) if isinstance(value, list | tuple) else ():
+            self._record_originals((*path, index), item)
+
+    def encode_option(self, path: _Path, value: object) -> Any:
+        if isinstance(value, torch.Tensor) and value is self._originals.get(path):
+            return ["original", encode_value(value)]
+        if isinstance(value, list | tuple):
+            items = (self.encode_option((*path, index), item) for index, item in enumerate(value))
+            return ["list" if isinstance(value, list) else "tuple", *items]
+        return encode_value(value)
+
+    def decode_option(self, path: _Path, value: Any) -> Any:
+        match value:
+            case ["original", encoded]:
+                tensor = decode_value(encoded)
+                original = self._originals.get(path, tensor)
+                if (original.dtype, original.shape) != (tensor.dtype, tensor.shape):
+                    original = tensor  # Another program saved the option.
+                original.detach().copy_(tensor)
+                self._originals[path] = original
+                return original
+            case ["list" | "tuple" as kind, *items]:
+                values = (self.decode_option((*path, i), item) for i, item in enumerate(items))
+                return _SEQUENCE_TYPES[kind](values)
+        return decode_value(value)
+
+    def encode_group(self, index: int, options: dict[str, Any]) -> Any:
+        """Without original tensors, the result is that of `encode_value`."""
+        keys = sorted(options, key=repr)
+        items = ([encode_value(k), self.encode_option((index, k), options[k])] for k in keys)
+        return ["dict", *items]
+
+    def decode_group(self, index: int, encoded: Any) -> dict[str, Any]:
+        items = ((decode_value(key), value) for key, value in encoded[1:])
+        return {key: self.decode_option((index, key), value) for key, value in items}
 
 
 format_json = json.JSONEncoder(separators=(",", ":")).encode

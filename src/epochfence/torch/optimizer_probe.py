@@ -10,6 +10,7 @@ import torch
 from torch import Tensor
 from torch.optim import Optimizer
 from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils._pytree import tree_map_only
 
 from epochfence.errors import ConfigurationError
 from epochfence.torch.determinism import is_elementwise
@@ -83,6 +84,7 @@ def _run_trial_step(
         if name != "step"  # A scheduler's wrapper, which is bound to `optimizer`.
     }
     options = {key: value for key, value in group.items() if key != "params"}
+    options = tree_map_only(Tensor, Tensor.clone, options)  # The step may write them in place.
     attributes["param_groups"] = [{**options, "params": [trial_parameter]}]
     attributes["state"] = defaultdict(dict, {trial_parameter: copy.deepcopy(existing)})
     vars(probe).update(attributes)

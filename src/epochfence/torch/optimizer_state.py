@@ -15,13 +15,15 @@ import numpy as np
 from torch import Tensor
 from torch.optim import Optimizer
 
-from epochfence.errors import ConfigurationError
+from epochfence.errors import create_unsaved_change_error
 from epochfence.state.memory import Array
 from epochfence.torch.heap import trim_heap
 from epochfence.torch.optimizer_probe import create_refusal, probe_state
 from epochfence.torch.tensors import (
+    TensorBindings,
     allocate_zeros,
     get_local_tensor,
+    get_storage_address,
     is_distributed,
     validate_tensor,
     view_as_array,
@@ -116,6 +118,8 @@ class OptimizerState:
         self._kinds = self.arrays[f"optimizer_state_kinds{suffix}"] = np.zeros(slot_count, np.uint8)
         self._scalars = self.arrays[f"optimizer_state_scalars{suffix}"] = np.zeros(slot_count)
         self._parameter_ids = list(map(id, parameters.values()))
+        all_slots = (slot for *_, slots in self._slots for slot in slots.values())
+        self.bindings = TensorBindings(s.tensor for s in all_slots if s.tensor is not None)
         self._store_entries()
 
     def _encode_entries(self) -> bytes:
@@ -138,6 +142,24 @@ class OptimizerState:
         if self._untrimmed_bytes >= TRIM_INTERVAL_BYTES:
             self._untrimmed_bytes = 0
             trim_heap()
+
+    def isolate_values(self) -> None:
+        """Copy each entry that is in another key's slot, before storing that key overwrites it."""
+        self.bindings.isolate_values()
+        if self._entries.has_same_objects(self._read_entries()):
+            return
+        addresses = self.bindings.find_addresses()
+        for _, parameter, slots in self._slots:
+            state = self._optimizer.state.get(parameter, {})
+            for key, slot in slots.items():
+                value = state.get(key)
+                if (
+                    value is not slot.tensor
+                    and isinstance(value, Tensor)
+                    and not value.is_sparse
+                    and get_storage_address(value) in addresses
+                ):
+                    state[key] = value.detach().clone()
 
     def store_state(self) -> None:
         """Record which entries exist, and move new tensors into their slots."""
@@ -185,12 +207,12 @@ class OptimizerState:
         self._versions = self._list_versions()
 
     def _list_versions(self) -> list[int]:
-        return [tensor._version for tensor in self._tensors]
+        return [self.bindings.are_intact(), *(tensor._version for tensor in self._tensors)]
 
     def check_unmodified(self) -> None:
         has_same_values = self._entries.has_same_values(self._read_entries())
         if not has_same_values or self._list_versions() != self._versions:
-            raise ConfigurationError(
+            raise create_unsaved_change_error(
                 "optimizer.state was modified outside the update, which a heal cannot replay; "
                 "modify it in optimizer.register_step_post_hook"
             )

@@ -7,7 +7,14 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from epochfence.state.memory import Array
-from epochfence.torch.determinism import is_thread_invariant, isolate_update, use_exact_square_roots
+from epochfence.torch.determinism import (
+    has_original_step,
+    is_elementwise,
+    is_thread_invariant,
+    isolate_update,
+    limit_threads,
+    use_exact_square_roots,
+)
 from epochfence.torch.optimizer_probe import validate_optimizer
 from epochfence.torch.optimizer_state import OptimizerState
 from epochfence.torch.parameters import MODEL_PREFIX
@@ -39,9 +46,14 @@ class OptimizerStep:
             changed |= dict.fromkeys([MODEL_PREFIX + name, *state_names], rows[name])
         return changed
 
+    def runs_user_code(self) -> bool:
+        """A program may register hooks between the Replica's creation and the loop."""
+        return not (is_elementwise(self._optimizer) and has_original_step(self._optimizer))
+
     def run_step(self, step_index: int, *, is_current_format: bool) -> None:
         with (
-            isolate_update(step_index, is_single_threaded=self._is_single_threaded),
+            limit_threads(is_single_threaded=self._is_single_threaded),
+            isolate_update(step_index, runs_user_code=self.runs_user_code()),
             use_exact_square_roots(self._optimizer) if is_current_format else nullcontext(),
             self._unsaved_state.check_step() if is_current_format else nullcontext(),
         ):

@@ -4,8 +4,13 @@ import sys
 
 from torch import nn
 
-from epochfence.errors import ConfigurationError
-from epochfence.torch.tensors import get_local_tensor, validate_tensor, view_as_array
+from epochfence.errors import ConfigurationError, create_unsaved_change_error
+from epochfence.torch.tensors import (
+    TensorBindings,
+    get_local_tensor,
+    validate_tensor,
+    view_as_array,
+)
 
 MODEL_PREFIX = "model."
 
@@ -46,6 +51,7 @@ class ModelParameters:
             validate_tensor(name, parameter)
         self.arrays = {MODEL_PREFIX + name: view_as_array(p) for name, p in self.named.items()}
         self._addresses = self._get_addresses()
+        self.bindings = TensorBindings(self.named.values())
         self.record_versions()
 
     def reshard_modules(self) -> None:
@@ -73,7 +79,7 @@ class ModelParameters:
         named = (*self._model.named_parameters(), *self.named.items())
         changed_ids = live_ids ^ expected_ids
         name = next(name for name, parameter in named if id(parameter) in changed_ids)
-        raise ConfigurationError(
+        raise create_unsaved_change_error(
             f"parameter {name!r} was added, removed or replaced after the Replica was created, "
             "so the model differs from the saved state; change the model before creating it"
         )
@@ -91,7 +97,7 @@ class ModelParameters:
             if (versions[index], addresses[index])
             != (self._versions[index], self._addresses[index])
         )
-        raise ConfigurationError(
+        raise create_unsaved_change_error(
             f"parameter {name!r} was modified or reallocated outside the update, which a heal "
             "cannot replay; modify it in place in optimizer.register_step_post_hook. Pass a "
             "second optimizer to the Replica in a list"

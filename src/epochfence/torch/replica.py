@@ -13,19 +13,25 @@ from torch.optim.lr_scheduler import LRScheduler
 from torch.optim.optimizer import register_optimizer_step_post_hook
 from torch.utils.data import DataLoader
 
-from epochfence.errors import ConfigurationError
+from epochfence.errors import ConfigurationError, StepRefusedError, create_unsaved_change_error
 from epochfence.healing.export.loaded import add_destinations
 from epochfence.member.replica import Replica as CoreReplica
 from epochfence.member.settings import SettingKeywords, load_settings
 from epochfence.protocol.steps import JobRollback, SavedStep, Step
 from epochfence.state.memory import Array
 from epochfence.state.metrics import Metrics, validate_weight
-from epochfence.torch.assignments import ConstructorValues
+from epochfence.torch.constructor_values import ConstructorValues
 from epochfence.torch.data_parallel import find_data_partition
-from epochfence.torch.determinism import derive_seed, describe_torch_environment, seed_generators
+from epochfence.torch.determinism import (
+    derive_seed,
+    describe_torch_environment,
+    is_flushing_denormals,
+    seed_generators,
+)
 from epochfence.torch.gradients import PRESENCE_KEY
 from epochfence.torch.heap import disable_heap_trimming
 from epochfence.torch.layout_inputs import ModelLayout
+from epochfence.torch.loaded_values import take_loaded_values
 from epochfence.torch.loader import BatchLoader
 from epochfence.torch.loader_inputs import LoaderInputs
 from epochfence.torch.loader_options import find_sequential_source, is_stream, read_data_loader
@@ -41,6 +47,7 @@ from epochfence.torch.sampling import SampleOrder
 from epochfence.torch.sequential_source import compute_order_digest
 from epochfence.torch.streaming import GradientStream
 from epochfence.torch.training_state import TrainingState
+from epochfence.torch.unsaved_schedulers import SchedulerGuard
 from epochfence.torch.unsaved_state import StepCallGuard
 
 if TYPE_CHECKING:
@@ -94,11 +101,18 @@ class Replica:
         )
         optimizers = self._optimizers = training.optimizers.members
         validate_parallelism(model, stage_size, max_grad_norm)
+        hyperparameters, loaded = training.hyperparameters, take_loaded_values(training.optimizers)
+        hyperparameters.metrics, self._exported_flags = loaded.metrics, loaded.flags
+        hyperparameters.store_state()
         self._constructor_values = ConstructorValues(
-            training.optimizers,
-            training.hyperparameters.schedulers.members,
-            override_hyperparameters,
+            training.optimizers, hyperparameters, override_hyperparameters, loaded
         )
+        self._scheduler_guard = SchedulerGuard(
+            training.optimizers, [*hyperparameters.schedulers.members, *(state or {}).values()]
+        )
+        self._is_flushing_denormals: bool | None = None
+        """As of the first iteration, and None before it."""
+        self._is_step_unsubmitted = self._has_loop_ended = False
         self._expected_values = training.describe_assignable(includes_flags=False)
         """What must not change until the next step begins. Empty inside a step."""
         self._submitted_index = self._step_index = 0
@@ -152,7 +166,8 @@ class Replica:
     def __enter__(self) -> Self:
         self._core.__enter__()
         self._resources.enter_context(disable_heap_trimming())
-        self._resources.callback(self._state.load_objects)
+        self._resources.callback(lambda: self._state.load_final_objects(self._expected_values))
+        self._resources.enter_context(self._scheduler_guard.observe_steps())
         for optimizer in self._optimizers:
             self._resources.enter_context(
                 optimizer.register_step_pre_hook(self._optimizer_guard.check_caller)
@@ -192,6 +207,7 @@ class Replica:
         proposals = self._state.hyperparameters.proposals
         proposals.begin_update(is_contributed=step_index == self._submitted_index)
         result = self._state.apply_update(arrays, update, step_index, self._core.update_metrics)
+        self._scheduler_guard.check_schedulers()
         differences = (
             f"{s} differs from group {g}'s, which is used" for s, g in proposals.overruled.items()
         )
@@ -201,28 +217,31 @@ class Replica:
     @contextmanager
     def _expose_state(self) -> Iterator[None]:
         """Let user code run the model on the state, with no effect on the step in progress."""
-        buffers = self._state.buffers.copy_buffers()
-        self._state.load_objects()
         guard = self._optimizer_guard
         loop_thread, guard.loop_thread = guard.loop_thread, None
+        may_have_changes = self._is_step_unsubmitted or self._has_loop_ended
         try:
-            with torch.random.fork_rng(devices=[]):
+            with (
+                self._state.expose_saved_values(may_have_changes=may_have_changes),
+                torch.random.fork_rng(devices=[]),
+            ):
                 yield
         finally:
             guard.loop_thread = loop_thread
-            self._state.parameters.reshard_modules()
-            self._state.buffers.load_buffers(buffers)
+
+    def _run_callback(self, name: str, callback: Callable[[Any], object], argument: object) -> None:
+        with self._expose_state():
+            expected = self._state.describe_small_state()
+            callback(argument)
+            if self._state.describe_small_state() != expected:
+                raise create_unsaved_change_error(
+                    f"{name} changed param_groups, a scheduler, state= or requires_grad, which no "
+                    "update records; change it in the next step, which can read replica.metrics"
+                )
 
     def _announce_saved_step(self, saved: SavedStep) -> None:
         assert self._on_saved is not None
-        with self._expose_state():
-            expected = self._state.hyperparameters.format_live_state()
-            self._on_saved(saved)
-            if self._state.hyperparameters.format_live_state() != expected:
-                raise ConfigurationError(
-                    "on_saved changed param_groups, a scheduler or state=, which no update "
-                    "records; change it in the next step, which can read replica.metrics"
-                )
+        self._run_callback("on_saved", self._on_saved, saved)
 
     @property
     def job_id(self) -> str | None:
@@ -232,27 +251,61 @@ class Replica:
     def _announce_rollback(self, rollback: JobRollback) -> None:
         self._constructor_values.repeat_overrides()
         if self._on_rollback:
-            with self._expose_state():
-                self._on_rollback(rollback)
+            self._run_callback("on_rollback", self._on_rollback, rollback)
+
+    def _record_expected_values(self) -> None:
+        """Before the first iteration, a program may still freeze parameters and add options."""
+        has_iterated = self._is_flushing_denormals is not None
+        self._expected_values = self._state.describe_assignable(includes_flags=has_iterated)
 
     def _check_expected_values(self) -> None:
-        expected, self._expected_values = self._expected_values, {}
+        expected = self._expected_values
         actual = self._state.describe_assignable(includes_flags=True) if expected else {}
         for key, value in expected.items():
             if actual.get(key) != value:
                 name = self._state.describe_change(key, value)
-                raise ConfigurationError(
-                    f"{name} changed before the loop or after submit_gradients(), so no update "
+                raise create_unsaved_change_error(
+                    f"{name} changed before a loop or after submit_gradients(), so no update "
                     "records it; change it inside a step before submit_gradients(), and evaluate "
                     "the model in eval mode or inside use_saved_state()"
                 )
+        self._expected_values = {}
+
+    def _check_program(self) -> None:
+        """Raise if the program has changed something that a restarted member would not repeat."""
+        self._optimizer_guard.check_hooks()
+        self._scheduler_guard.check_schedulers()
+        self._check_expected_values()
+        if self._is_flushing_denormals not in (None, is_flushing_denormals()):
+            raise create_unsaved_change_error(
+                "torch.set_flush_denormal() changed after the loop began, so a restarted member "
+                "would replay updates with other results; call it before the loop"
+            )
+
+    @contextmanager
+    def _guard_refusal(self) -> Iterator[None]:
+        """A handler of StepRefusedError runs between steps."""
+        try:
+            yield
+        except StepRefusedError:
+            self._record_expected_values()
+            raise
 
     def _begin_step(self, steps: Iterator[Step]) -> Step | None:
         self._contribution = self._weight = None
         self._stream.begin_step()
-        self._check_expected_values()
-        self._optimizer_guard.check_hooks()
-        step = next(steps, None)
+        self._check_program()
+        if self._is_flushing_denormals is None:
+            self._is_flushing_denormals = is_flushing_denormals()
+            self._state.record_initial_flags(self._exported_flags)
+            self._scheduler_guard.find_custom_schedulers()
+        if self._has_loop_ended:
+            self._state.check_unmodified()
+        if self._is_step_unsubmitted:  # A new iterator yields the abandoned step again.
+            self._state.hyperparameters.discard_changes()
+        self._is_step_unsubmitted = self._has_loop_ended = False
+        with self._guard_refusal():
+            step = next(steps, None)
         self._optimizer_guard.loop_thread = None if step is None else threading.current_thread()
         if step is None:
             self._state.check_unmodified()
@@ -261,7 +314,11 @@ class Replica:
         self._constructor_values.report_differences()
         self._state.clear_gradients()
         self._state.gradients.release_submitted()
-        if step is not None:
+        if step is None:
+            self._has_loop_ended = True
+            self._record_expected_values()
+        else:
+            self._is_step_unsubmitted = True
             if not step.is_warmup:
                 self._constructor_values.assign_overrides(step.index)
             self._loaders.current_batch_index = step.batch_index
@@ -357,6 +414,7 @@ class Replica:
                 "create_loader"
             )
         self._loaders.record_iteration(loader)
+        loader.begin_iteration()
 
         def load_batch(step: Step) -> tuple[Step, Any]:
             forecast = self.predict_batch_indexes(step.index + 1, loader.prefetch_count)
@@ -381,7 +439,7 @@ class Replica:
         `weight` is the gradient's share in the mean. With `backward`, pass it there.
         After a StepRefusedError, call this again or go on iterating.
         """
-        self._optimizer_guard.check_hooks()
+        self._check_program()
         if self._contribution is None:
             self._stream.check_unmodified()
             self._unsharded.check_gradients()
@@ -395,31 +453,44 @@ class Replica:
             if contribution.get(OVERFLOW_KEY):
                 self._stream.withdraw_parts()
             self._contribution = self._stream.select_remainder(contribution)
-            self._submitted_index = self._step_index
+            self._submitted_index, self._is_step_unsubmitted = self._step_index, False
         is_empty = not self._contribution[PRESENCE_KEY].any()
-        self._core.submit_gradients(
-            self._contribution, metrics=metrics, weight=weight, is_empty=is_empty
-        )
+        with self._guard_refusal():
+            self._core.submit_gradients(
+                self._contribution, metrics=metrics, weight=weight, is_empty=is_empty
+            )
         self._contribution = None
         self._state.load_objects()
-        self._expected_values = self._state.describe_assignable(includes_flags=True)
+        self._record_expected_values()
+
+    def wait_for_saved_step(self) -> int:
+        """Wait until the last submitted step is saved or aborted, and return the saved index."""
+        is_between_steps = bool(self._expected_values) and not self._has_loop_ended
+        if is_between_steps:
+            self._check_expected_values()
+        try:
+            with self._core.use_saved_state() as step_index:
+                if is_between_steps:  # The wait may have rolled back or repeated the update.
+                    self._state.load_objects()
+                return step_index
+        finally:
+            if is_between_steps:
+                self._record_expected_values()
 
     @contextmanager
     def use_saved_state(self, timeout: float = 600.0) -> Iterator[int]:
         """Wait until the model equals a saved step, yield its index and extend the deadline.
 
-        Changes to buffers and to torch's random generator inside the block are undone.
+        Changes to buffers, gradients and torch's random generator inside the block are undone.
         """
-        is_between_steps = bool(self._expected_values)
-        names = self._expected_values.keys()
-        self._check_expected_values()
+        step_index = self.wait_for_saved_step()
+        # A nested block must not compare the buffers, which this block may change.
+        expected, self._expected_values = self._expected_values, {}
         try:
-            with self._core.use_saved_state(timeout) as step_index, self._expose_state():
+            with self._core.extend_deadline(timeout), self._expose_state():
                 yield step_index
         finally:
-            if is_between_steps:  # The wait may have rolled back or repeated the update.
-                values = self._state.describe_assignable(includes_flags=True)
-                self._expected_values = {name: values.get(name) for name in names}
+            self._expected_values = expected
 
 
 def _refuse_loading(*_: object) -> None:

@@ -1,12 +1,15 @@
 """`requires_grad` as state, so that a healed group trains the parameters that the others do."""
 
 import logging
+from collections.abc import Mapping
+from itertools import repeat
 
 import numpy as np
 from torch import Tensor
 
 from epochfence.errors import ConfigurationError
 from epochfence.state.memory import Array
+from epochfence.torch.loaded_values import ExportedFlag
 
 logger = logging.getLogger(__name__)
 REQUIRES_GRAD_KEY = "requires_grad"
@@ -17,7 +20,9 @@ class RequiresGradFlags:
 
     def __init__(self, parameters: dict[str, Tensor]) -> None:
         self._parameters = parameters
-        self._has_loaded = False
+        self._initial_flags = self.read_flags()
+        """Those of step 0, whose state has no mask."""
+        self._unreported_flags: list[bool] = []
 
     def read_flags(self) -> list[bool]:
         return [parameter.requires_grad for parameter in self._parameters.values()]
@@ -38,13 +43,26 @@ class RequiresGradFlags:
         for parameter, flag in zip(self._parameters.values(), flags, strict=True):
             parameter.requires_grad = flag
 
+    def record_initial_flags(self, exported: Mapping[int, ExportedFlag]) -> None:
+        """An export's flag wins, unless this program starts with another than the exported one."""
+        self._unreported_flags = self.read_flags()
+        self._initial_flags = [
+            flag.final
+            if (flag := exported.get(id(parameter))) and flag.initial == parameter.requires_grad
+            else parameter.requires_grad
+            for parameter in self._parameters.values()
+        ]
+
+    def decode_exported_flags(self, initial: str | None, final: str) -> dict[int, ExportedFlag]:
+        """The mask `initial` is None if the exported job's program began with no frozen one."""
+        initial_flags = self._decode_mask(initial).tolist() if initial else repeat(True)
+        flags = map(ExportedFlag, initial_flags, self._decode_mask(final).tolist())
+        return dict(zip(map(id, self._parameters.values()), flags, strict=True))
+
     def load_mask(self, mask: str | None) -> None:
-        previous = (
-            {} if self._has_loaded else dict(zip(self._parameters, self.read_flags(), strict=True))
-        )
-        self._has_loaded = True
-        if mask is not None:
-            self._write_flags(self._decode_mask(mask).tolist())
+        previous = dict(zip(self._parameters, self._unreported_flags, strict=False))
+        self._unreported_flags = []
+        self._write_flags(self._initial_flags if mask is None else self._decode_mask(mask).tolist())
         if names := [n for n in previous if self._parameters[n].requires_grad != previous[n]]:
             logger.warning(
                 "requires_grad of %r is %s in the saved state and %s in this program (%d such "

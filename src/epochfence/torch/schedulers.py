@@ -1,12 +1,12 @@
 """The Replica's schedulers, as one object with a `state_dict`."""
 
-import gc
+import copy
 import inspect
 from collections.abc import Collection, Sequence
 from typing import Any
 
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import LRScheduler
+from torch.optim.lr_scheduler import ChainedScheduler, LambdaLR, LRScheduler, SequentialLR
 
 from epochfence.errors import ConfigurationError
 from epochfence.torch.scheduler_arguments import list_schedulers
@@ -21,30 +21,12 @@ def _validate_scheduler(scheduler: object, optimizers: Sequence[Optimizer]) -> N
         raise ConfigurationError(f"scheduler {name} belongs to another optimizer")
 
 
-def _needs_argument(scheduler: Any) -> bool:
+def needs_argument(scheduler: Any) -> bool:
     try:
         inspect.signature(scheduler.step).bind()
     except TypeError:
         return True
     return False
-
-
-def _find_unsaved_schedulers(
-    optimizers: Sequence[Optimizer], schedulers: list[Any], objects: Collection[object]
-) -> list[LRScheduler]:
-    """An optimizer has no reference to its schedulers, but each of them sets `initial_lr`."""
-    has_wrapper = not all(isinstance(scheduler, LRScheduler) for scheduler in schedulers)
-    if has_wrapper or not any("initial_lr" in each.param_groups[0] for each in optimizers):
-        return []
-    saved = list_schedulers([*schedulers, *(o for o in objects if isinstance(o, LRScheduler))])
-    saved_ids = {id(value) for child in saved for value in (child, *vars(child).values())}
-    return [
-        value
-        for value in gc.get_objects()
-        if issubclass(type(value), LRScheduler)
-        and getattr(value, "optimizer", None) in optimizers
-        and id(value) not in saved_ids
-    ]
 
 
 class Schedulers:
@@ -57,24 +39,16 @@ class Schedulers:
         for member in self.members:
             _validate_scheduler(member, optimizers)
         self._optimizers = optimizers
-        self.automatic = [member for member in self.members if not _needs_argument(member)]
+        self.automatic = [member for member in self.members if not needs_argument(member)]
         """The loop steps the others, which read a metric."""
-        self._unsaved = [
-            (other, getattr(other, "last_epoch", None))
-            for other in _find_unsaved_schedulers(optimizers, self.members, objects)
-        ]
+        self.saved = [*self.members, *(each for each in objects if isinstance(each, LRScheduler))]
 
     def get_state(self) -> Any:
-        for other, last_epoch in self._unsaved:
-            if getattr(other, "last_epoch", None) != last_epoch:
-                raise ConfigurationError(
-                    f"scheduler {type(other).__name__} stepped, but is not saved; pass the "
-                    "scheduler to Replica and do not call scheduler.step(), or put it in state="
-                )
         states = [member.state_dict() for member in self.members]
         return states if states[1:] else next(iter(states), None)
 
-    def load_state(self, state: Any) -> None:
+    def split_state(self, state: Any) -> list[tuple[Any, Any]]:
+        """Return each member with its part of a result of `get_state`."""
         states = state if isinstance(state, list) else [] if state is None else [state]
         if len(states) != len(self.members):
             count = {0: "no scheduler", 1: "a scheduler"}.get(
@@ -83,19 +57,38 @@ class Schedulers:
             raise ConfigurationError(
                 f"the saved state has {count}, but scheduler={self.members or None!r}"
             )
-        for member, member_state in zip(self.members, states, strict=True):
+        return list(zip(self.members, states, strict=True))
+
+    def load_state(self, state: Any) -> None:
+        for member, member_state in self.split_state(state):
             member.load_state_dict(member_state)
 
-    def set_base_lr(self, group: dict[str, Any]) -> None:
+    def _get_optimizer(self, scheduler: object) -> Optimizer:
+        return getattr(scheduler, "optimizer", self._optimizers[0])
+
+    def list_scheduled_groups(self) -> list[int]:
+        """Return the indexes of the parameter groups whose optimizer has a scheduler."""
+        ids = {id(group) for each in self.saved for group in self._get_optimizer(each).param_groups}
+        groups = (group for optimizer in self._optimizers for group in optimizer.param_groups)
+        return [index for index, group in enumerate(groups) if id(group) in ids]
+
+    def may_read_options(self) -> bool:
+        """Return False if the automatic schedulers are known to ignore the previous rate."""
+        return not all(
+            type(child) in (LambdaLR, SequentialLR, ChainedScheduler)
+            for child in list_schedulers(self.automatic)
+        )
+
+    def set_base_lr(self, group: dict[str, Any], *, includes_automatic: bool = True) -> None:
         """A scheduler copies `initial_lr` only when it is created."""
-        for child in list_schedulers(self.members):
-            optimizer = getattr(child, "optimizer", self._optimizers[0])
-            for index, other in enumerate(optimizer.param_groups):
+        selected = [s for s in self.saved if includes_automatic or s not in self.automatic]
+        for child in list_schedulers(selected):
+            for index, other in enumerate(self._get_optimizer(child).param_groups):
                 if other is group and (base_lrs := getattr(child, "base_lrs", None)):
-                    base_lrs[index] = group["initial_lr"]
+                    base_lrs[index] = copy.deepcopy(group["initial_lr"])
 
     def step_automatic(self) -> None:
         for member in self.automatic:
             # Without this, torch warns of a scheduler that steps before its optimizer.
-            vars(getattr(member, "optimizer", self._optimizers[0]))["_opt_called"] = True
+            vars(self._get_optimizer(member))["_opt_called"] = True
             member.step()

@@ -3,6 +3,7 @@
 import math
 import mmap
 import sys
+from collections.abc import Iterable
 from contextlib import suppress
 from functools import cache
 from typing import TYPE_CHECKING, Any, TypeGuard
@@ -30,6 +31,44 @@ def is_distributed(tensor: Tensor) -> TypeGuard["DTensor"]:
 def get_local_tensor(tensor: Tensor) -> Tensor:
     """Return this rank's shard of a DTensor, or a plain tensor itself."""
     return tensor._local_tensor if is_distributed(tensor) else tensor
+
+
+class TensorBindings:
+    """The memory of tensors. Assigning `data` replaces it without a new object or version."""
+
+    def __init__(self, tensors: Iterable[Tensor]) -> None:
+        self._tensors = list(map(get_local_tensor, tensors))
+        self._aliases = [tensor.detach() for tensor in self._tensors]
+
+    def are_intact(self) -> bool:
+        return all(map(Tensor.is_set_to, self._tensors, self._aliases))
+
+    def find_addresses(self) -> set[int]:
+        """Return the addresses of the original and the current storages."""
+        return set(map(get_storage_address, self._tensors + self._aliases))
+
+    def _list_rebound(self) -> list[tuple[Tensor, Tensor]]:
+        pairs = () if self.are_intact() else zip(self._tensors, self._aliases, strict=True)
+        return [(tensor, alias) for tensor, alias in pairs if not tensor.is_set_to(alias)]
+
+    def isolate_values(self) -> None:
+        """Copy each rebound tensor, whose value may be in the original memory of another."""
+        for tensor, _ in self._list_rebound():
+            tensor.data = tensor.data.clone()
+
+    def restore_memory(self) -> None:
+        """Move each rebound tensor back into its memory. Call `isolate_values` first."""
+        for tensor, alias in self._list_rebound():
+            if (tensor.dtype, tensor.shape) != (alias.dtype, alias.shape):
+                raise ConfigurationError(
+                    f"the update assigned {tensor.dtype}{list(tensor.shape)} to the data of a "
+                    f"parameter or of optimizer state, expected {alias.dtype}{list(alias.shape)}"
+                )
+            tensor.data = alias.copy_(tensor.data)
+
+
+def get_storage_address(tensor: Tensor) -> int:
+    return get_local_tensor(tensor).untyped_storage().data_ptr()
 
 
 def count_shards(tensor: Tensor) -> int:

@@ -1,12 +1,14 @@
 """A model, its optimizers and its schedulers as the core's state and `apply_update`."""
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, nullcontext
 from typing import Any
 
+import numpy as np
 from torch import Tensor, nn
 
-from epochfence.errors import ConfigurationError
+from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.state.gradients import Gradients
 from epochfence.state.memory import Array
 from epochfence.state.sparse import ChangedRows
@@ -15,11 +17,14 @@ from epochfence.torch.assignments import read_scalars
 from epochfence.torch.buffers import ModelBuffers
 from epochfence.torch.determinism import (
     has_step_hooks,
+    is_flushing_denormals,
     keeps_gradients_unmodified,
+    limit_threads,
 )
 from epochfence.torch.extra_state import ExtraState, compute_value_digest
 from epochfence.torch.gradients import GradientBuckets
 from epochfence.torch.hyperparameters import Hyperparameters
+from epochfence.torch.loaded_values import ExportedFlag
 from epochfence.torch.loss_scaling import OVERFLOW_KEY, OVERFLOW_SUMMAND, LossScaling
 from epochfence.torch.optimizer_step import OptimizerStep
 from epochfence.torch.optimizers import OptimizerArgument, Optimizers
@@ -28,6 +33,8 @@ from epochfence.torch.requires_grad import REQUIRES_GRAD_KEY, RequiresGradFlags
 
 CLIPPING_EPSILON = 1e-6
 """As in torch.nn.utils.clip_grad_norm_."""
+FORMAT_KEY = "format.5"
+"""An update without it was logged before 0.5.0, and must replay to that version's checksum."""
 
 
 class TrainingState:
@@ -47,7 +54,7 @@ class TrainingState:
         self.optimizers, objects = Optimizers(optimizer), {} if objects is None else objects
         model, self._max_grad_norm = unwrap_model(model), max_grad_norm
         self.parameters = ModelParameters(model)
-        self.buffers = ModelBuffers(model)
+        self.buffers = ModelBuffers(model, group)
         shares = self.optimizers.assign_parameters(self.parameters.named)
         optimized: dict[str, Tensor] = {
             n: p for n, p in self.parameters.named.items() if any(n in s for s in shares)
@@ -80,6 +87,7 @@ class TrainingState:
             n: p for n, p in self.parameters.named.items() if n not in optimized
         }
         self._flags = RequiresGradFlags(trainable)
+        self._initial_mask: str | None = None
         self._extra_state = ExtraState(model, self.optimizers.members, self._unowned | self._frozen)
         self.is_updating = False
         self.gradient_norm: float | None = None
@@ -92,13 +100,35 @@ class TrainingState:
             step.state.load_state()
         self.hyperparameters.load_state()
 
+    def load_final_objects(self, expected: Mapping[str, object]) -> None:
+        """Like `load_objects`, but keep the buffers if the state still equals `expected`.
+
+        `expected` is a result of `describe_assignable`. Later changes follow the last step.
+        """
+        is_current = self.buffers.compute_digests(is_saved=True).items() <= expected.items()
+        buffers = self.buffers.copy_buffers() if is_current else None
+        self.load_objects()
+        self.buffers.load_buffers(buffers)
+
     def find_state_owners(self) -> dict[str, str]:
         """Return the parameter of each optimizer tensor that has a parameter's shape."""
         owned = (item for step in self._steps for item in step.state.row_array_names.items())
         return {name: owner for owner, names in owned for name in names}
 
+    def record_initial_flags(self, exported: Mapping[int, ExportedFlag]) -> None:
+        """Call this before joining the job, since a replay changes `requires_grad`."""
+        self._initial_mask = None if all(self._flags.read_flags()) else self._flags.encode_mask()
+        self._flags.record_initial_flags(exported)
+
+    def decode_exported_flags(self) -> dict[int, ExportedFlag]:
+        initial_mask = self.hyperparameters.program_values.get(REQUIRES_GRAD_KEY)
+        mask = self.hyperparameters.requires_grad_mask
+        return self._flags.decode_exported_flags(initial_mask, mask) if mask else {}
+
     def load_requires_grad(self) -> None:
         self._flags.load_mask(self.hyperparameters.requires_grad_mask)
+        if self.hyperparameters.is_initial:
+            self.hyperparameters.propose_program_values({REQUIRES_GRAD_KEY: self._initial_mask})
 
     def clear_gradients(self) -> None:
         """Like `optimizer.zero_grad`, so that a second optimizer's step has a detectable effect."""
@@ -114,7 +144,7 @@ class TrainingState:
         """Return the values that a loop may change inside a step only, by their descriptions."""
         has_gradient = any(p.grad is not None for p in self._optimized.values())
         return {
-            **{f"buffer {name!r}": value for name, value in self.buffers.compute_digests().items()},
+            **self.buffers.compute_digests(),
             **{
                 str(path): repr(value)
                 for path, value in read_scalars(
@@ -123,9 +153,31 @@ class TrainingState:
             },
             "the scheduler": self.hyperparameters.format_schedule(),
             **{f"state[{n!r}]": text for n, text in self.hyperparameters.format_objects().items()},
+            **({"param_groups": self.hyperparameters.format_options()} if includes_flags else {}),
             **({REQUIRES_GRAD_KEY: self._flags.read_flags()} if includes_flags else {}),
             **({"a parameter's grad": has_gradient} if includes_flags else {}),
         }
+
+    def describe_small_state(self) -> object:
+        state = self.hyperparameters
+        texts = state.format_options(), state.format_schedule(), state.format_objects()
+        return texts, self._flags.read_flags()
+
+    @contextmanager
+    def expose_saved_values(self, *, may_have_changes: bool) -> Iterator[None]:
+        """Hide the step in progress, and undo the block's changes to buffers and gradients."""
+        buffers = self.buffers.copy_buffers()
+        self.load_objects()
+        gradients = [parameter.grad for parameter in self._optimized.values()]
+        self.clear_gradients()
+        try:
+            with self.hyperparameters.hide_changes() if may_have_changes else nullcontext():
+                yield
+        finally:
+            self.parameters.reshard_modules()
+            self.buffers.load_buffers(buffers)
+            for parameter, gradient in zip(self._optimized.values(), gradients, strict=True):
+                parameter.grad = gradient
 
     def describe_change(self, key: str, expected: Any) -> str:
         """Return what differs from `expected` in entry `key` of `describe_assignable`."""
@@ -142,7 +194,7 @@ class TrainingState:
             step.state.check_unmodified()
         self._extra_state.check_unmodified()
         if self.optimizers.list_parameter_ids() != self._optimized_ids:
-            raise ConfigurationError(
+            raise create_unsaved_change_error(
                 "the optimizer's parameters changed after the Replica was created; to train a "
                 "parameter later, add it first, create the Replica and then freeze it"
             )
@@ -173,6 +225,7 @@ class TrainingState:
             )
         contribution |= self.gradients.collect_gradients() | self.buffers.collect_changes()
         contribution[REQUIRES_GRAD_KEY] = self._flags.pack_flags()
+        contribution[FORMAT_KEY] = np.zeros(1, np.float32)
         self.clear_gradients()
         return contribution
 
@@ -217,6 +270,20 @@ class TrainingState:
             self.clear_gradients()
         return ChangedRows(changed)
 
+    def _store_tensors(self, *, restores_memory: bool) -> None:
+        """Move what the optimizers and hooks have allocated or rebound into `arrays`."""
+        states = [step.state for step in self._steps]
+        if restores_memory:
+            self.parameters.bindings.isolate_values()
+            for state in states:
+                state.isolate_values()
+            for state in states:
+                state.bindings.restore_memory()
+        for state in states:
+            state.store_state()
+        if restores_memory:  # Last, since an entry may hold a parameter's previous memory.
+            self.parameters.bindings.restore_memory()
+
     def apply_update(
         self,
         _: object,
@@ -234,16 +301,20 @@ class TrainingState:
             self.buffers.load_buffers()
             self._flags.apply_changes(update[REQUIRES_GRAD_KEY], hyperparameters.requires_grad_mask)
         scale = self._find_gradient_scale(update)
-        changed_rows = (
-            ChangedRows({}) if scale is None else self._step_optimizers(update, scale, step_index)
+        changed_rows = ChangedRows({})
+        # Flushing denormals is a flag of the calling thread, which torch's other threads may lack.
+        is_single_threaded = FORMAT_KEY in update and (
+            is_flushing_denormals() or any(step.runs_user_code() for step in self._steps)
         )
+        if scale is not None:
+            with limit_threads(is_single_threaded=is_single_threaded):
+                changed_rows = self._step_optimizers(update, scale, step_index)
         hyperparameters.finish_update(update)
         if is_current_format:
             self._extra_state.check_unmodified()
             self.buffers.store_buffers()
             hyperparameters.requires_grad_mask = self._flags.encode_mask()
-        for step in self._steps:
-            step.state.store_state()
+        self._store_tensors(restores_memory=FORMAT_KEY in update)
         hyperparameters.metrics = dict(metrics or {})
         hyperparameters.store_state()
         self.parameters.record_versions()

@@ -12,7 +12,7 @@ from torch.optim import Optimizer
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
-from epochfence.errors import ConfigurationError
+from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.torch.tensors import get_local_tensor
 
 _MODULE_ATTRIBUTES = frozenset(vars(nn.Module()))
@@ -203,7 +203,7 @@ class StepCallGuard:
             for key in (*optimizer._optimizer_step_pre_hooks, *optimizer._optimizer_step_post_hooks)
         ]
         if self._hook_ids not in (None, hook_ids):
-            raise ConfigurationError(
+            raise create_unsaved_change_error(
                 "a step hook was registered or removed after the loop began, so a restarted member "
                 "would run other hooks; register it before the loop, and switch it with a buffer"
             )
@@ -229,7 +229,7 @@ class StepCallGuard:
             for p in group["params"]
         )
         if not is_wrapped:
-            raise ConfigurationError(
+            raise create_unsaved_change_error(
                 f"a second optimizer, {type(other).__name__}, stepped in the loop, but only the "
                 "Replica's optimizers have averaged gradients and saved state; pass all of them "
                 "in a list. Train a probe inside use_saved_state()"

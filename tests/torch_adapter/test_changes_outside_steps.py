@@ -1,0 +1,220 @@
+"""Changes that no update records are refused, and callbacks see only saved values."""
+
+import math
+from contextlib import nullcontext
+
+import pytest
+import torch
+from torch import optim
+from torch.optim import lr_scheduler as schedulers
+from torch_adapter.test_differential import Program
+from torch_adapter.test_replica import cluster  # noqa: F401
+
+from epochfence import ConfigurationError
+from epochfence.protocol.steps import JobRollback
+from epochfence.torch import Replica
+
+pytestmark = [
+    pytest.mark.usefixtures("cluster"),
+    pytest.mark.filterwarnings("ignore:Detected call of"),
+]
+
+
+class StatefulProgram(Program):
+    def configure_objects(self):
+        self.plateau = schedulers.ReduceLROnPlateau(self.optimizer, factor=0.5, patience=0)
+        self.progress = {"step_count": 0, "evaluation_count": 0}
+
+    def create_replica(self, **options):
+        options.setdefault("state", {"progress": self.progress})
+        self.replica = Replica(self.model, self.optimizer, self.plateau, **options)
+        return self.replica
+
+    def run_loop(self, final_step):
+        for step in self.replica.iter_steps(final_step):
+            self.run_step(step.index, self.replica.submit_gradients)
+
+
+class OptimizerWrapper(optim.Optimizer):
+    def __init__(self, optimizer):
+        self.optimizer = optimizer
+
+    @property
+    def param_groups(self):
+        return self.optimizer.param_groups
+
+
+class WarmupSchedule:
+    def __init__(self, optimizer):
+        self.optimizer, self.step_count = optimizer, 0
+
+    def step(self):
+        self.step_count += 1
+        self.optimizer.param_groups[0]["lr"] = self.step_count / 100
+
+
+class IndexedSchedule(WarmupSchedule):
+    def step(self, step_index):
+        self.step_count = step_index - 1
+        super().step()
+
+
+class SchedulerHolder:
+    def __init__(self, scheduler):
+        self.parts = {"scheduler": scheduler}
+        self.state_dict, self.load_state_dict = scheduler.state_dict, scheduler.load_state_dict
+
+
+@pytest.mark.parametrize("is_created_late", [False, True])
+@pytest.mark.parametrize(
+    ("create_scheduler", "arguments"),
+    [
+        (schedulers.ReduceLROnPlateau, [1.0]),
+        (lambda optimizer: schedulers.CosineAnnealingWarmRestarts(optimizer, 5), []),
+        (lambda optimizer: schedulers.StepLR(OptimizerWrapper(optimizer), 5), []),
+        (WarmupSchedule, []),
+    ],
+    ids=["plateau", "cosine", "wrapped_optimizer", "custom"],
+)
+def test_undeclared_scheduler_is_refused(create_scheduler, arguments, is_created_late):
+    program, saved_steps = StatefulProgram(), []
+    scheduler = None if is_created_late else create_scheduler(program.optimizer)
+    program.begin_step = lambda _: scheduler.step(*arguments)
+    with (
+        pytest.raises(ConfigurationError, match="stepped, but is not saved"),
+        program.create_replica(on_saved=saved_steps.append),
+    ):
+        scheduler = scheduler or create_scheduler(program.optimizer)
+        program.run_loop(3)
+    assert not any(step.index for step in saved_steps)
+
+
+def test_scheduler_inside_a_saved_object_and_a_stateless_one_are_accepted():
+    def create_program():
+        program = StatefulProgram()
+        decay = program.decay = schedulers.ExponentialLR(program.optimizer, 0.5)
+        schedule = IndexedSchedule(program.optimizer)
+        program.begin_step = lambda index: (schedule.step(index), decay.step())
+        return program
+
+    program = create_program()
+    with program.create_replica(state={"holder": SchedulerHolder(program.decay)}):
+        program.run_loop(3)
+    assert "__setattr__" not in vars(schedulers.LRScheduler)
+    torch.testing.assert_close(program.model.state_dict(), create_program().run_plain(3))
+
+
+CHANGES = {
+    "the scheduler": lambda program: program.plateau.step(1.0),
+    "state": lambda program: program.progress.update(evaluation_count=1),
+    "requires_grad": lambda program: program.model[0].requires_grad_(False),
+    "param_groups": lambda program: program.optimizer.param_groups[0].update(stage="second"),
+}
+
+
+@pytest.mark.parametrize("subject", [*CHANGES, "buffer"])
+def test_change_between_loops_is_refused(subject):
+    program = StatefulProgram()
+    with pytest.raises(ConfigurationError, match=f"change: {subject}"), program.create_replica():
+        program.run_loop(2)
+        CHANGES.get(subject, lambda _: program.model.offset.add_(1))(program)
+        with program.replica.use_saved_state():
+            pass
+        program.run_loop(4)
+
+
+@pytest.mark.parametrize("subject", CHANGES)
+def test_change_in_an_evaluation_between_steps_is_refused(subject):
+    def evaluate_model(_):
+        with program.replica.use_saved_state():
+            CHANGES[subject](program)
+
+    program = StatefulProgram()
+    program.end_step = evaluate_model
+    with pytest.raises(ConfigurationError, match=f"change: {subject}"), program.create_replica():
+        program.run_loop(1)
+
+
+def test_change_in_on_rollback_is_refused():
+    program = StatefulProgram()
+    replica = program.create_replica(on_rollback=lambda _: CHANGES["state"](program))
+    with pytest.raises(ConfigurationError, match="on_rollback changed"), replica:
+        replica._announce_rollback(JobRollback(0, "job-r2", "job"))
+
+
+@pytest.mark.parametrize("is_left_by_break", [False, True])
+def test_changes_after_the_last_loop_are_kept(is_left_by_break):
+    program = StatefulProgram()
+    with program.create_replica() as replica:
+        for step in replica.iter_steps(2):
+            program.run_step(step.index, replica.submit_gradients)
+            if is_left_by_break:
+                break
+        with replica.use_saved_state():
+            CHANGES["state"](program)
+        program.model.offset.fill_(7)
+    assert (program.model.offset.tolist(), program.progress["evaluation_count"]) == ([7, 7], 1)
+
+
+def test_changes_of_an_abandoned_step_are_not_repeated():
+    program = StatefulProgram()
+
+    def count_step(_):
+        program.progress["step_count"] += 1
+
+    program.begin_step = count_step
+    with program.create_replica() as replica:
+        count_step(next(replica.iter_steps(3)))
+        program.run_loop(3)
+    assert program.progress["step_count"] == 3
+
+
+class EvaluatingProgram(StatefulProgram):
+    """Changes its small state before and inside an evaluation in each step."""
+
+    replica = None
+
+    def check_saved_values(self, step_index):
+        assert self.progress == {"step_count": step_index, "evaluation_count": step_index}
+        assert self.optimizer.param_groups[0]["momentum"] == 0.5 ** (step_index + 1)
+        assert self.model[0].bias.grad is None
+
+    def begin_step(self, index):
+        self.progress["step_count"] += 1
+        self.optimizer.param_groups[0]["momentum"] /= 2
+        self.model(torch.ones(3)).sum().backward()
+        with self.replica.use_saved_state() if self.replica else nullcontext() as step_index:
+            if self.replica:
+                self.check_saved_values(step_index)
+                self.model(torch.full((3,), math.nan)).sum().backward()
+            self.plateau.step(1.0)
+            self.progress["evaluation_count"] += 1
+
+
+def test_evaluation_in_a_step_sees_saved_values_and_its_changes_are_merged():
+    program, plain = EvaluatingProgram(), EvaluatingProgram()
+    with program.create_replica(on_saved=lambda saved: program.check_saved_values(saved.index)):
+        program.run_loop(4)
+    torch.testing.assert_close(program.model.state_dict(), plain.run_plain(4), rtol=0, atol=0)
+    assert program.progress == plain.progress
+    assert program.plateau.state_dict() == plain.plateau.state_dict()
+
+
+def test_change_of_one_value_before_and_inside_an_evaluation_is_refused():
+    program = StatefulProgram()
+    message = r"state\['progress'\]\['step_count'\] changed in the step and then inside"
+    with pytest.raises(ConfigurationError, match=message), program.create_replica() as replica:
+        next(replica.iter_steps(1))
+        program.progress["step_count"] += 1
+        with replica.use_saved_state():
+            program.progress["step_count"] += 1
+
+
+def test_flushing_denormals_after_the_loop_began_is_refused():
+    program = StatefulProgram()
+    program.begin_step = lambda _: torch.set_flush_denormal(True)
+    try:
+        with pytest.raises(ConfigurationError, match="flush_denormal"), program.create_replica():
+            program.run_loop(1)
+    finally:
+        torch.set_flush_denormal(False)
