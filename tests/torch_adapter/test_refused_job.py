@@ -22,5 +22,5 @@ with Replica(model, optimizer) as replica:
 
 def test_launcher_ends_a_job_after_a_refused_change_between_steps(workspace):
     arguments = ("--groups=1", "--data-dir=data", "--", sys.executable, "-c", PROGRAM)
-    launcher = workspace.start_command("run", *arguments)
-    assert launcher.process.wait(180) == 8
+    launcher = workspace.run_command("run", *arguments, exit_code=8)
+    assert "a restart would train without a change" in launcher.stderr
