@@ -184,13 +184,8 @@ def test_launcher_in_the_rendezvous_of_a_finished_job_exits_after_a_service_rest
     assert [launcher.wait_for_exit() for launcher in launchers] == [0, 0]
     kill_command(service)
     workspace.start_service(1, f"--listen={quorum}")
-    script = (
-        "import runpy, epochfence.launcher.job\n"
-        "epochfence.launcher.job.RELAUNCH_SECONDS = 1\n"
-        "runpy.run_module('epochfence', run_name='__main__')"
-    )
-    launcher = workspace.start_program(sys.executable, "-c", script, *commands[1])
-    assert launcher.wait_for_exit() == 0 and "since the job has finished" in launcher.stderr
+    launcher = workspace.start_command("run", "--connect-timeout=3", *commands[1][1:])
+    assert launcher.wait_for_exit() == 7 and "the job's last run has ended" in launcher.stderr
 
 
 def test_connect_timeout_excludes_empty_disk_and_running_members(workspace):

@@ -90,9 +90,12 @@ def test_launcher_of_a_higher_rank_drains_its_group_with_rank_scope(workspace, i
     if is_member_signalled:
         time.sleep(4 * OWN_DRAIN_SECONDS)
         (workspace.directory / "pause-0").unlink()
-    assert [launcher.wait_for_exit() for launcher in launchers[2:]] == [0, 143]
+    assert launchers[3].wait_for_exit() == 143
     service.wait_for_matches("group 1 was drained")
     assert "--drain-timeout" not in launchers[3].stderr
+    wait_for_steps(quorum, 0)
+    start_launcher(workspace, quorum, 3, "--restart-scope=rank")
+    wait_for_steps(quorum, 0, 1)
 
 
 def test_torchrun_starts_one_launcher_per_member(workspace):

@@ -2,15 +2,18 @@
 
 import sys
 import time
+from contextlib import closing
 
 import pytest
 from member.test_stopping import StoppingTrainer
+
+from epochfence.system.run_file import RunFile
 
 RERUN_SECONDS = 3
 SERVICE_PROGRAM = f"""
 import runpy
 from epochfence.quorum import orphans
-orphans.RERUN_SECONDS = orphans.STOPPED_RERUN_SECONDS = {RERUN_SECONDS}
+orphans.RERUN_SECONDS = {RERUN_SECONDS}
 runpy.run_module("epochfence", run_name="__main__")
 """
 
@@ -41,12 +44,32 @@ def test_late_member_of_a_stopped_job_exits_and_a_new_run_continues(
     saved_step = stop_without_group_2(job)
     if restarts_service:
         job.restart(*job.services)
-    job.start(node := job.get_members(2)[rank])
-    job.wait_for_success([node])
-    assert f"arrived after the job had finished at saved step {saved_step}" in node.read_log()
+    nodes = job.get_members(2)[: rank + 1]
+    with closing(RunFile()) as run_file:  # As from the launcher that restarts the group.
+        run_file.write_run_number(0)
+        nodes[0].environment["EPOCHFENCE_RUN_FILE"] = str(run_file.path)
+        job.start(*nodes)
+        job.wait_for_success(nodes)
+    text = f"arrived after the job had finished at saved step {saved_step}"
+    assert text in nodes[0].read_log()
     job.services[0].command = default_command
     job.restart(*job.services)
     job.start_all()
+    assert job.wait_for_groups(job.all_groups).saved_step > saved_step
+
+
+@pytest.mark.parametrize("restarts_service", [False, True])
+def test_member_that_missed_a_stop_and_knows_no_run_waits_for_the_next(start_job, restarts_service):
+    job = start_job(StoppingTrainer)
+    restart_with_short_timeouts(job)
+    job.wait_for_groups(job.all_groups)
+    saved_step = stop_without_group_2(job)
+    if restarts_service:
+        job.restart(*job.services)
+    job.start(*job.get_members(2))
+    job.wait_until(lambda status: not status.is_finished)
+    time.sleep(2 * RERUN_SECONDS)
+    job.start(*job.get_members(0, 1))
     assert job.wait_for_groups(job.all_groups).saved_step > saved_step
 
 

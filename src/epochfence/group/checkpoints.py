@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from epochfence.group.context import Gather, GroupContext
 from epochfence.protocol import rank_messages as ranks
-from epochfence.protocol.records import RestorePoints, find_stripe
+from epochfence.protocol.records import RestorePoints, Snapshot, find_stripe
 from epochfence.protocol.service_messages import (
     CheckpointWritten,
     CopyCheckpoint,
@@ -21,6 +21,7 @@ class GroupCheckpoints:
         self._write: tuple[int | None, int, Gather[CheckpointWritten]] | None = None
         """The session of the request, its id there, and the ranks' replies."""
         self._copy: tuple[int | None, int, Gather[StripeCopied]] | None = None
+        self._own_write: Gather[CheckpointWritten] | None = None
 
     def handle_request(self, message: WriteCheckpoint | CopyCheckpoint | RestorePoints) -> None:
         context = self._context
@@ -45,6 +46,21 @@ class GroupCheckpoints:
             sources = {group: addresses[rank] for group, addresses in message.sources.items()}
             copy = ranks.CopyStripe(self._copy[2].request_id, message.snapshot, stripe, sources)
             context.send_command(rank, copy)
+
+    def store_own_stripe(self, snapshot: Snapshot) -> bool | None:
+        """Write the epoch's stripe without a request. Return the success, or None until it ends."""
+        context, epoch = self._context, self._context.membership.epoch
+        if self._own_write is None:
+            if not (epoch and (stripe := find_stripe(epoch.holders, context.group))):
+                return False
+            self._own_write = context.create_gather()
+            self._write = (None, 0, self._own_write)
+            write = ranks.WriteStripe(self._own_write.request_id, snapshot, stripe)
+            context.broadcast_command(write)
+        is_running = self._write is not None and self._write[2] is self._own_write
+        return (
+            None if is_running and not self._own_write.is_complete else self._own_write.is_complete
+        )
 
     def cancel_write(self) -> None:
         self._write = None

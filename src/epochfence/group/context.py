@@ -131,7 +131,8 @@ class GroupContext:
         """End the ranks' iteration if their state, saved step `step`, is far enough."""
         if self.finished_step < self.final_step <= step:
             self.finished_step = step
-            self.broadcast_command(Finish(step, self.stop.step == step))
+            is_stopped = self.stop.step is not None and self.stop.step <= step
+            self.broadcast_command(Finish(step, is_stopped))
 
     def record_computation(self, replies: list[Computed]) -> None:
         self.has_computed = True

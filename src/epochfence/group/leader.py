@@ -36,6 +36,7 @@ from epochfence.protocol.service_messages import (
     RequestVote,
     Vote,
 )
+from epochfence.system.run_file import read_run_number
 from epochfence.transport.connection import Connection
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.packing import unpack_proposal
@@ -83,6 +84,7 @@ class Leader:
         self._ranks: dict[int, Connection[RankReply]] = {}
         self._is_executing = self._is_closed = False
         self._reconnect_at = 0.0
+        self._run_file_path = settings.run_file_path
 
     @property
     def service_address(self) -> Address | None:
@@ -282,6 +284,8 @@ class Leader:
         )
         self._sessions[session] = (connection, address)
         await connection.attach_socket(connected)
+        if self._run_file_path and self._context.stop.run_number is None:
+            machine.service.adopt_launcher_run(read_run_number(self._run_file_path))
         hello = machine.service.create_hello()
         if self._history:
             self._history.write_event("sent", hello)

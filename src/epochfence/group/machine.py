@@ -26,6 +26,7 @@ from epochfence.protocol import service_messages as messages
 from epochfence.protocol.discovery import ServiceInfo
 from epochfence.protocol.inputs import Declaration, InputsAccepted, ReplacementNotice
 from epochfence.protocol.records import (
+    LAST_CHECKPOINT_TIMEOUT_SECONDS,
     NO_STEP,
     EpochRecord,
     HardState,
@@ -130,14 +131,20 @@ class GroupMachine:
 
     def _update_ranks(self) -> None:
         self.context.joined_ranks = self.ranks.get_ranks()
-        final_step, stop_step = self.ranks.get_final_step(), self.context.stop.step
-        self.context.final_step = final_step if stop_step is None else min(final_step, stop_step)
+        context = self.context
+        final_step, stop_step = self.ranks.get_final_step(), context.stop.step
+        context.final_step = final_step if stop_step is None else min(final_step, stop_step)
+        if context.final_step > context.finished_step:
+            context.finished_step = NO_STEP  # After a rollback, this iteration may end below it.
 
     def _handle_stop(self, stop: messages.Stop) -> None:
-        context = self.context
-        if context.stop.is_requested and stop.step in (None, context.stop.step):
+        context, known = self.context, self.context.stop
+        if known.is_requested and stop.step in (None, known.step):
+            context.stop = replace(known, run_number=stop.run_number)
             return
         context.stop = stop
+        if stop.step is not None and stop.step < context.finished_step:
+            context.finished_step = NO_STEP  # A rollback has abandoned that step.
         self._update_ranks()
         if stop.step == context.finished_step:  # The ranks may start another iteration.
             context.broadcast_command(ranks.Finish(context.finished_step, is_stopped=True))
@@ -228,7 +235,7 @@ class GroupMachine:
             self.role.repeat_outcome()
         elif self.role:
             self.role.repeat_position()
-        if context.stop != messages.Stop():
+        if context.stop.is_requested:
             context.send_message(context.stop)
         if self._leave:
             context.send_when_durable(self._leave)
@@ -336,7 +343,7 @@ class GroupMachine:
                 if heartbeat := self._create_heartbeat():
                     context.send_when_durable(heartbeat)
             case messages.Stop() if not context.stop.is_requested:
-                context.stop = reply
+                context.stop = replace(reply, run_number=context.stop.run_number)
                 context.send_message(reply)
             case messages.GradientMismatch():
                 context.send_message(reply)
@@ -381,7 +388,13 @@ class GroupMachine:
 
     def _handle_leave(self, leave: Leave) -> None:
         if self._leave is None or (self._leave.can_step and not leave.can_step):
+            is_drain = leave.can_step or self._leave is not None
+            leave = replace(leave, is_drain=is_drain, was_member=self.service.was_member)
             self._leave = leave
+            if self.context.is_finished:  # The checkpoint's timeout excludes earlier outages.
+                self._synchronized_at = max(
+                    self._synchronized_at, self._now - LEAVE_WITHOUT_SERVICE_SECONDS
+                )
             self.context.persist_record(self.context.progress)
             if self.context.is_synchronized:
                 self.context.send_when_durable(leave)
@@ -391,6 +404,8 @@ class GroupMachine:
         progress, commit = self.context.progress, release.commit
         if commit and progress.commit and commit.value == progress.commit.value:
             progress = replace(progress, commit=commit)
+        if release.left_run_number is not None:
+            progress = replace(progress, left_run_number=release.left_run_number)
         self.context.persist_record(progress)
         self.context.broadcast_command(release)
 
@@ -431,6 +446,7 @@ class GroupMachine:
             summary.is_gil_held,
             summary.is_receiving,
             warning=summary.warning,
+            has_finished_iteration=context.is_finished,
         )
 
     def _send_heartbeat(self) -> None:
@@ -464,4 +480,19 @@ class GroupMachine:
             is_needed = self.context.is_finished and self.ranks.is_complete
             timeout = LEAVE_WITHOUT_SERVICE_SECONDS if is_needed else DRAIN_WITHOUT_SERVICE_SECONDS
             if now - self._synchronized_at > timeout:
-                self._release_group(messages.Release(f"left the job while stalled: {reason}"))
+                overdue_seconds = now - self._synchronized_at - timeout
+                self._leave_without_service(self._leave, reason, overdue_seconds)
+
+    def _leave_without_service(
+        self, leave: Leave, reason: str | None, overdue_seconds: float
+    ) -> None:
+        """A group that has finished first writes its stripe of the last checkpoint."""
+        context, commit = self.context, self.context.progress.commit
+        if commit and context.is_finished and context.finished_step == commit.value.step:
+            is_written = self._checkpoints.store_own_stripe(commit.value.snapshot)
+            if is_written is None and overdue_seconds < LAST_CHECKPOINT_TIMEOUT_SECONDS:
+                return
+            commit = replace(commit, has_head_checkpoint=bool(is_written))
+        left_run_number = None if leave.is_drain else context.stop.run_number
+        text = f"left the job while stalled: {reason}"
+        self._release_group(messages.Release(text, commit, left_run_number))

@@ -59,10 +59,9 @@ class ServiceSession:
         self.welcome: messages.Welcome | None = None
         self._standby_reason: str | None = None
         self._is_working = True
-        self._was_member = False
+        self.was_member = False
         self._last_commit: tuple[int, float] | None = None
-        commit = context.progress.commit
-        self._previous_run_step = commit.value.step if commit and commit.is_final else None
+        self._left_run_number = context.progress.left_run_number
         self._now = self._heard_at = now
         self._is_reported = self._is_layout_reported = False
         self._are_records_dirty = False
@@ -74,7 +73,13 @@ class ServiceSession:
         self._heard_at = self._now
 
     def record_admission(self) -> None:
-        self._was_member = True
+        self.was_member = True
+
+    def adopt_launcher_run(self, number: int | None) -> None:
+        """Join the launcher's run, unless an earlier Replica of this group has ended it."""
+        left_number = self._left_run_number
+        if number is not None and (left_number is None or left_number < number):
+            self._context.stop = replace(self._context.stop, run_number=number)
 
     def record_commit(self, step: int) -> None:
         self._last_commit = (step, self._now)
@@ -94,7 +99,7 @@ class ServiceSession:
 
     @property
     def has_current_disk(self) -> bool:
-        return self._was_member or self._identity.has_current_disk
+        return self.was_member or self._identity.has_current_disk
 
     def get_job_id(self) -> str | None:
         membership = self._context.membership
@@ -115,7 +120,8 @@ class ServiceSession:
             self.is_responsive,
             identity.launcher_id,
             identity.batch_position,
-            previous_run_step=self._previous_run_step,
+            run_number=self._context.stop.run_number,
+            left_run_number=self._left_run_number,
             requests_relay=self._now - self._heard_at > RELAY_DELAY_SECONDS,
         )
 
@@ -209,13 +215,14 @@ class ServiceSession:
             context.final_step,
             role.attempt if isinstance(role, StepDriver) and not is_broken else None,
             transfer,
-            was_member=self._was_member,
             has_current_disk=self.has_current_disk,
             has_exclusive_service=(
                 self._identity.has_exclusive_service and not membership.has_known_standby
             ),
+            was_member=self.was_member,
             last_commit_age=commit and (commit[0], self._now - commit[1]),
             stored_group=self._identity.stored_group,
+            stop=context.stop,
             knows_saved_step=context.knows_saved_step,
             rank_epoch_number=max(join.description.epoch_number for join in joins),
             has_empty_rank=any(join.description.job_id is None for join in joins),

@@ -1,6 +1,6 @@
 """Checks that the directories of a stopped job hold what a cold start needs."""
 
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from epochfence.errors import ConfigurationError, StorageError
@@ -41,3 +41,11 @@ def check_resumable(directory: Path, saved_step: int) -> None:
         raise StorageError(
             f"the job cannot resume at saved step {saved_step} from {directory}: {error}"
         ) from error
+
+
+def find_stored_step(directory: Path) -> tuple[str, int] | None:
+    """Return the full id and the last saved step of the job in `directory`. Raises StorageError."""
+    with suppress(ConfigurationError), ExitStack() as stack:
+        job = open_stopped_job([directory], stack)
+        return job.epoch.job.full_id, job.value.step
+    return None

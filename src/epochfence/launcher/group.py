@@ -57,9 +57,11 @@ class GroupSupervisor:
         launcher_id: str,
         *,
         has_leader: bool,
+        has_remote_ranks: bool,
     ) -> None:
         """`has_leader` tells whether this launcher runs rank 0 of the group."""
         self._launcher_id, self._has_leader = launcher_id, has_leader
+        self._has_remote_ranks, self._has_left = has_remote_ranks, False
         self._settings, self._assignment = settings, assignment
         self._environment, self._watcher = environment, watcher
         self.group = assignment.group
@@ -101,7 +103,7 @@ class GroupSupervisor:
             self._log_event(logging.WARNING, "another launcher or process already runs this group")
         while not self._is_stopping:
             started_at = time.monotonic()
-            if (cause := await self._run_ranks()) is None:
+            if (cause := await self._run_ranks() or await self._find_eviction()) is None:
                 return Outcome.SUCCEEDED
             if self._is_stopping:
                 break
@@ -117,6 +119,17 @@ class GroupSupervisor:
             await asyncio.sleep(backoff)
         return Outcome.STOPPED
 
+    async def _find_eviction(self) -> str | None:
+        """Return why ranks that exited with code 0 must wait for another launcher's replacement."""
+        watcher = self._watcher
+        if self._is_stopping or not (self._has_remote_ranks and self.health.has_connected):
+            return None
+        await watcher.refresh_status()
+        has_left = self._has_left or watcher.has_group_left(self.group)
+        if has_left or watcher.is_job_finished or watcher.is_surplus(self.group):
+            return None
+        return "its ranks left an unfinished run with those of another launcher"
+
     def _describe_exception(self) -> str:
         """Return a suffix for the cause of the last failure, whose output must be flushed."""
         if self._raising_rank is None:
@@ -126,7 +139,7 @@ class GroupSupervisor:
 
     def _find_final_outcome(self, cause: str) -> Outcome | None:
         watcher, max_restarts = self._watcher, self._settings.max_restarts
-        if watcher.is_job_finished and watcher.was_unfinished:
+        if watcher.is_job_finished:
             self._log_event(logging.WARNING, f"{cause}; not restarting, since the job has finished")
             has_left = watcher.get_group_state(self.group) == "finished"
             return Outcome.FAILED_AFTER_LEAVING if has_left else Outcome.STOPPED
@@ -144,7 +157,7 @@ class GroupSupervisor:
     async def _run_ranks(self) -> str | None:
         """Run the ranks once. Return the cause of the failure, or None."""
         self.health = HealthMonitor(self._settings.silence_timeout)
-        self._raising_rank = None
+        self._raising_rank, self._has_left = None, False
         async with AsyncExitStack() as stack:
             master = await self._agree_on_master(stack)
             try:
@@ -213,7 +226,7 @@ class GroupSupervisor:
             running = [p.exited for p in self._processes.values() if not p.exited.done()]
             round_end = self.rendezvous.round_end if self.rendezvous else None
             # A rank that fails after the group has left must not interrupt its siblings' output.
-            is_finished = watcher.was_unfinished and watcher.is_job_finished
+            is_finished = watcher.is_job_finished
             if not (running and is_finished and watcher.get_group_state(self.group) == "finished"):
                 for rank, process in self._processes.items():
                     if process.exited.done() and (exit_code := process.exited.result()):
@@ -228,6 +241,8 @@ class GroupSupervisor:
                 state = watcher.get_group_state(self.group)
                 if fault := self.health.find_fault(state, watcher.requested_at):
                     return fault
+                if self.health.has_connected and state == "finished":
+                    self._has_left = watcher.has_group_left(self.group)
             has_exited_rank = len(running) < len(self._processes)
             if not has_exited_rank or watcher.get_group_state(self.group) != "starting":
                 complete_at = time.monotonic()

@@ -7,9 +7,11 @@ import secrets
 import signal
 import time
 from collections.abc import Callable, Coroutine, Iterable
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
 from typing import Any
+
+from msgspec.structs import replace
 
 from epochfence.errors import ConfigurationError, StorageError
 from epochfence.group.dialer import create_connect_error
@@ -37,14 +39,15 @@ from epochfence.launcher.watcher import StatusWatcher
 from epochfence.protocol.discovery import CONNECT_TIMEOUT_SECONDS
 from epochfence.protocol.records import Address
 from epochfence.protocol.status import LauncherStatus
+from epochfence.system.run_file import RunFile
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.sockets import raise_file_limit
 
 logger = logging.getLogger(__name__)
 LATE_GROUP_SECONDS = 3.0
-"""After the job has finished, a group that is outside it and makes no progress is killed."""
+"""A group that has not opened its Replica is killed this long after all others have exited."""
 RELAUNCH_SECONDS = 60.0
-"""The same limit if the job was finished from the start, since the members may extend it."""
+"""The same limit while the programs of other launchers may start another run."""
 IDLE_SERVICE_SECONDS = 60.0
 HANDOVER_DELAY_SECONDS = 2.0
 """Lets the standbys of other released machines end first."""
@@ -82,7 +85,9 @@ class Launcher:
         self._background: list[asyncio.Task[Any]] = []
         self._signals: list[int] = []
         self._departure_times: dict[int, float] = {}
-        self._progress: dict[int, tuple[object, float]] = {}
+        self._busy_at = time.monotonic()
+        """The last check at which a group could still take part in a run."""
+        self._run_file = self._watcher.run_file = RunFile()
 
     async def run_job(self) -> int:
         """Return the exit code. Raises CommandError and the errors of `epochfence.errors`."""
@@ -99,8 +104,9 @@ class Launcher:
             await self._end_signalled_run()
             return 128 + self._signals[0]
         finally:
-            await self._stop_groups()
-            await _cancel_tasks(self._background)
+            with closing(self._run_file):
+                await self._stop_groups()
+                await _cancel_tasks(self._background)
         return ExitCode.SUCCESS
 
     async def _end_signalled_run(self) -> None:
@@ -110,8 +116,8 @@ class Launcher:
         await self._watcher.refresh_status()
         await wait_for_drains(self._watcher.get_all_states, lambda: len(self._signals) > 1)
         await _cancel_tasks(self._background)
-        settings, saved_step = self._settings, self._watcher.saved_step
-        if not saved_step:
+        settings, status = self._settings, self._find_final_status()
+        if status is None or not (saved_step := status.saved_step):
             return
         if settings.data_directory and settings.position.count == 1 and not settings.groups:
             from epochfence.healing.resumability import check_resumable  # It imports numpy.
@@ -121,7 +127,7 @@ class Launcher:
             except StorageError as error:
                 logger.error("%s", error)
                 return
-            export = self._start_task(export_final_step(settings, self._get_status()))
+            export = self._start_task(export_final_step(settings, status))
             with suppress(_SignalReceivedError):
                 await self._wait_until(export.done, handled_signal_count=1)
         logger.info(
@@ -129,6 +135,17 @@ class Launcher:
             saved_step,
             settings.data_directory,
         )
+
+    def _find_final_status(self) -> LauncherStatus | None:
+        """Return the last status. If the service has restarted since, the disks have its step."""
+        status, directory = self._watcher.status, self._settings.data_directory
+        is_incomplete = status is not None and status.saved_step is None
+        if status and is_incomplete and directory and self._selection.is_whole_job:
+            from epochfence.healing.resumability import find_stored_step  # It imports numpy.
+
+            if stored := find_stored_step(directory):
+                return replace(status, job_id=stored[0], saved_step=stored[1])
+        return status
 
     def _start_task(self, coroutine: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
         self._background.append(asyncio.create_task(coroutine))
@@ -190,11 +207,14 @@ class Launcher:
             await self._wait_until(serving.done)
         await _cancel_tasks([exporter] if exporter else [])
         self._check_outcomes()
+        final_status = self._find_final_status()
+        if final_status is None or final_status.saved_step is None:
+            return
         if watcher.is_job_finished:
-            logger.info("the job finished at saved step %d", watcher.saved_step)
-            if is_whole_job:
-                export = export_final_step(settings, self._get_status())
-                await self._wait_until(self._start_task(export).done)
+            logger.info("the job finished at saved step %d", final_status.saved_step)
+        if is_whole_job:
+            export = export_final_step(settings, final_status)
+            await self._wait_until(self._start_task(export).done)
 
     async def _wait_for_service(self) -> None:
         """Only a stored job can have finished, so a new one waits without a timeout."""
@@ -223,6 +243,7 @@ class Launcher:
         # Added groups get the same thread count, on which the result of an update may depend.
         member_count = sum(len(assignment.ranks) for assignment in assignments)
         environment = create_job_environment(self._settings, member_count or 1)
+        environment["EPOCHFENCE_RUN_FILE"] = str(self._run_file.path)
         self._start_groups(assignments, environment)
         job_id = self._get_status().job_id
 
@@ -254,6 +275,7 @@ class Launcher:
 
     def _start_groups(self, assignments: list[Assignment], environment: dict[str, str]) -> None:
         settings = self._settings
+        split_groups = {each.group for each in assignments if len(each.ranks) < settings.group_size}
         if settings.restart_scope is RestartScope.RANK:
             assignments = [
                 Assignment(whole.group, range(rank, rank + 1), whole.first_local_index + offset)
@@ -269,6 +291,7 @@ class Launcher:
                 self._watcher,
                 self._launcher_id,
                 has_leader=assignment.group in led_groups,
+                has_remote_ranks=assignment.group in split_groups,
             )
             self._groups[group] = asyncio.create_task(group.supervise_ranks())
             if group.rendezvous:
@@ -291,14 +314,9 @@ class Launcher:
             return True
         spare_count = status.group_count - status.min_replicas
         if watcher.is_job_finished:
-            timeout = LATE_GROUP_SECONDS if watcher.was_unfinished else RELAUNCH_SECONDS
-            self._cancel_late_groups(active, timeout)
-            if watcher.was_unfinished:
-                return False
-        elif status.has_run_ended and not any(group.is_running for group in active):
-            self._cancel_late_groups(active, RELAUNCH_SECONDS)  # They wait in a rendezvous.
-        else:
-            self._progress.clear()
+            self._cancel_late_groups(active)
+            return False
+        self._check_rendezvous(active)
         self._cancel_incomplete_groups(active)
         if reason := find_crash_loop([group.failures for group in active], watcher.saved_step):
             raise CommandError(f"giving up: {reason}", ExitCode.MEMBERS_FAILED)
@@ -320,25 +338,52 @@ class Launcher:
                 logger.info("group %d: stopping, since another of its ranks has left", group.group)
                 self._groups[group].cancel()
 
-    def _cancel_late_groups(self, active: list[GroupSupervisor], timeout: float) -> None:
-        watcher, now = self._watcher, time.monotonic()
-        status = self._get_status()
-        for group in active:
-            state = watcher.get_group_state(group.group)
-            # A group is also absent if it has lost the machine of its rank 0.
-            has_left = state == "absent" and group.health.has_connected
-            was_drained = has_left and group.group in status.drained_groups
-            if group.is_running and (
-                was_drained or state in ("training", "spare", "draining", "ready", "finished")
-            ):
-                continue  # It may evaluate or save its model for any length of time.
-            progress = (state, status.heal_progress.get(group.group))
-            if group.group not in self._progress or self._progress[group.group][0] != progress:
-                self._progress[group.group] = (progress, now)
-            task = self._groups[group]
-            if now - self._progress[group.group][1] > timeout and not task.cancelling():
-                logger.info("group %d: stopping, since the job has finished", group.group)
-                task.cancel()
+    def _cancel_late_groups(self, active: list[GroupSupervisor]) -> None:
+        """Stop the programs that have not opened a Replica by the end of the run.
+
+        All others may evaluate or save a model for any length of time, or get a release.
+        """
+        now = time.monotonic()
+        if any(
+            group.is_running
+            and (
+                group.health.has_connected or self._watcher.get_group_state(group.group) != "absent"
+            )
+            for group in active
+        ):
+            self._busy_at = now
+        is_waiting = not any(group.is_running for group in active)
+        is_last = self._selection.is_whole_job or is_waiting
+        if now - self._busy_at > (LATE_GROUP_SECONDS if is_last else RELAUNCH_SECONDS):
+            for group in active:
+                if not self._groups[group].cancelling():
+                    logger.warning(
+                        "group %d: stopping, since the job has finished before it connected",
+                        group.group,
+                    )
+                    self._groups[group].cancel()
+
+    def _check_rendezvous(self, active: list[GroupSupervisor]) -> None:
+        """Raise CommandError if every group waits for launchers that have exited."""
+        watcher, status, now = self._watcher, self._get_status(), time.monotonic()
+        timeout = self._settings.connect_timeout or RELAUNCH_SECONDS
+        has_failed_start = not status.has_epoch and all(g.failures.total_count for g in active)
+        if any(group.is_running for group in active) or not (
+            status.has_run_ended or has_failed_start
+        ):
+            self._busy_at = now
+        elif status.has_run_ended and now - self._busy_at > timeout:
+            raise CommandError(
+                f"the job's last run has ended, and the other launchers of group {active[0].group} "
+                f"did not start a new one within --connect-timeout={timeout:g} s",
+                ExitCode.TIMEOUT,
+            )
+        elif has_failed_start and now - max(self._busy_at, watcher.requested_at) > timeout:
+            raise CommandError(
+                f"giving up: no step was saved, and no quorum service answered within "
+                f"--connect-timeout={timeout:g} s; {active[0].failures.last_cause}",
+                ExitCode.MEMBERS_FAILED,
+            )
 
     def _create_abandonment_error(self, group: GroupSupervisor) -> CommandError:
         return CommandError(

@@ -10,9 +10,11 @@ from contextlib import closing, suppress
 
 from epochfence.errors import RefusedError, WrongPortError
 from epochfence.launcher.locator import ServiceLocator
+from epochfence.launcher.runs import RunTracker
 from epochfence.protocol.records import Address, get_lineage_id, parse_address
 from epochfence.protocol.service_messages import FromService, ToService
 from epochfence.protocol.status import GroupState, LauncherStatus, Subscribe, get_refresh_seconds
+from epochfence.system.run_file import RunFile
 from epochfence.transport.connection import Connection, request_answer
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import Channel
@@ -34,8 +36,8 @@ class StatusWatcher:
         self._connection: Connection[FromService] | None = None
         self._refusal = ""
         self._standby_status: LauncherStatus | None = None
-        self.was_unfinished = False
-        """The job was seen unfinished, so a finished status is not left by an earlier launch."""
+        self.run = RunTracker()
+        self.run_file: RunFile | None = None
 
     @property
     def quorum(self) -> tuple[Address, ...]:
@@ -52,9 +54,13 @@ class StatusWatcher:
 
     @property
     def is_job_finished(self) -> bool:
-        """A program may iterate again after its final step, so a group must also have left."""
-        status = self.status
-        return status is not None and status.is_finished and "finished" in status.all_states
+        """Whether the end of this launcher's run is recorded."""
+        return self.run.has_ended
+
+    def has_group_left(self, group: int) -> bool:
+        """Return whether `group` has closed its Replica, or was drained but not by a launcher."""
+        is_evicted = self.status is not None and group in self.status.stopping_groups
+        return self.get_group_state(group) in ("draining", "finished") and not is_evicted
 
     def is_surplus(self, group: int) -> bool:
         """Return whether `group` is outside the recorded and the requested configuration."""
@@ -123,7 +129,9 @@ class StatusWatcher:
             self.status, self.requested_at = answer, requested_at
             if answer.job_id and answer.has_epoch:
                 self.credentials.learn_job_id(get_lineage_id(answer.job_id))
-            self.was_unfinished |= not self.is_job_finished
+            self.run.record_status(answer)
+            if self.run_file and self.run.run_number is not None:
+                self.run_file.write_run_number(self.run.run_number)
 
     async def wait_for_status(self) -> LauncherStatus:
         warn_at = time.monotonic() + REQUEST_TIMEOUT_SECONDS

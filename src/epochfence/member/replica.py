@@ -19,7 +19,7 @@ from epochfence.member.settings import SettingKeywords, load_settings
 from epochfence.member.signals import handle_sigterm
 from epochfence.monitoring.logs import configure_member_logging
 from epochfence.protocol.rank_messages import Compute, Finish, SetFinalStep
-from epochfence.protocol.records import NO_STEP
+from epochfence.protocol.records import LAST_CHECKPOINT_TIMEOUT_SECONDS, NO_STEP
 from epochfence.protocol.schedule import get_batch_index
 from epochfence.protocol.service_messages import COMPRESSION_KEY, Leave, Stop
 from epochfence.protocol.steps import JobRollback, SavedStep, Step
@@ -44,7 +44,8 @@ __all__ = ["GROUP_SUM_KEY", "JobRollback", "Replica", "SavedStep", "SparseGradie
 logger = logging.getLogger(__name__)
 MAX_WARNING_LENGTH = 200
 LAST_COMMIT_TIMEOUT_SECONDS = 10.0
-RELEASE_TIMEOUT_SECONDS = 90.0
+RELEASE_WARNING_SECONDS = 30.0
+RELEASE_TIMEOUT_SECONDS = LAST_CHECKPOINT_TIMEOUT_SECONDS + 60
 MAX_STEP = 1 << 62
 
 
@@ -142,6 +143,7 @@ class Replica:
     def __enter__(self) -> Self:
         if self._runtime is not None:
             raise RuntimeError("the Replica is already open")
+        self._finished_step, self._unsubmitted, self._refused_gradients = NO_STEP, None, None
         with ExitStack() as resources:
             resources.callback(configure_member_logging(self._get_log_fields))
             runtime = MemberRuntime(self.settings, self._state, self._callbacks, self._environment)
@@ -185,7 +187,12 @@ class Replica:
             while executor.trainer.queue.has_unsaved_step and not executor.released.is_set():
                 executor.trainer.run_next_task(LAST_COMMIT_TIMEOUT_SECONDS)
         runtime.send_reply(Leave(can_step=False))
-        executor.released.wait(RELEASE_TIMEOUT_SECONDS)
+        if not executor.released.wait(RELEASE_WARNING_SECONDS):
+            logger.warning(
+                "closing the Replica waits up to %g s for the last checkpoint, heals and exports",
+                RELEASE_TIMEOUT_SECONDS,
+            )
+            executor.released.wait(RELEASE_TIMEOUT_SECONDS)
 
     def _get_runtime(self) -> MemberRuntime:
         if self._runtime is None:

@@ -130,5 +130,6 @@ def load_settings(**keywords: Unpack[SettingKeywords]) -> MemberSettings:
         connect_timeout=read_setting("connect_timeout", _parse_positive) or CONNECT_TIMEOUT_SECONDS,
         record_digests_path=read_setting("record_digests", Path),
         has_exclusive_service=read_setting("exclusive_quorum", parse_addresses) == quorum,
+        run_file_path=read_setting("run_file", Path),
         gradient_compression=read_setting("gradient_compression", _parse_compression),
     )

@@ -12,6 +12,8 @@ import msgspec
 from epochfence.errors import ConfigurationError
 
 Checksums = tuple[str, ...]
+LAST_CHECKPOINT_TIMEOUT_SECONDS = 1800.0
+"""How long a leaving group waits for a checkpoint whose writes neither end nor fail."""
 NO_STEP = -1
 MAX_GROUP_COUNT = 65536
 STRIPE_COPY_COUNT = 3
@@ -174,9 +176,13 @@ class CommitRecord(Message, frozen=True):
     attempt: int
     checkpoint: Snapshot
     is_final: bool = False
-    """A run has finished on this step."""
+    """Run `run_number` has ended on this step."""
     is_stopped: bool = False
     """A stop ended that run, so its programs may have a later final step."""
+    run_number: int = 0
+    """The job's current run. It increases when a program continues a job whose run has ended."""
+    has_head_checkpoint: bool = False
+    """This step has a checkpoint with too few confirmed copies to replace `checkpoint`."""
 
 
 class Acknowledgement(Record, frozen=True):
@@ -402,6 +408,8 @@ class ProgressRecord(Message, frozen=True, tag="ProgressMemory"):
     acknowledgement: Acknowledgement | None = None
     first_compute_seconds: float = 0.0
     """The longest so far. It bounds a hang when the service and all members have restarted."""
+    left_run_number: int | None = None
+    """The run that the group's program has ended. The next acknowledgement clears it."""
 
 
 class HealProgress(Record, frozen=True):

@@ -50,13 +50,28 @@ class Hello(Message, frozen=True):
     launcher_id: str | None = None
     batch_position: BatchPosition | None = None
     """The batches that earlier jobs have consumed. It is read only until step 0 is saved."""
-    previous_run_step: int | None = None
-    """Of rank 0: the step on which a run had ended, by its disk at the start of the process."""
+    run_number: int | None = None
+    """Of rank 0: its run, if the service or its launcher has named one."""
+    left_run_number: int | None = None
+    """Of rank 0: that of its ProgressRecord when the Replica was opened."""
+    epoch_number: int = 0
+    """Of another rank: the last epoch that it has entered."""
     final_step: int = NO_STEP
     """Of another rank, like `is_leaving`."""
     is_leaving: bool = False
     requests_relay: bool = False
     """A standby that reaches the active service forwards this connection to it."""
+
+
+class Stop(Message, frozen=True):
+    """What the sender knows about the end of its run. Ranks, leaders and service send it."""
+
+    is_requested: bool = False
+    step: int | None = None
+    """The saved step on which every loop ends, once the service has chosen it."""
+    ended_groups: frozenset[int] = frozenset()
+    """Until a stop is requested: the groups whose programs have closed their Replicas."""
+    run_number: int | None = None
 
 
 class Report(Message, frozen=True):
@@ -96,6 +111,7 @@ class Report(Message, frozen=True):
     """The last step whose commit this process received, and the seconds since then."""
     has_empty_rank: bool = False
     """A rank knew no job when it joined this leader."""
+    stop: Stop = Stop()
 
 
 class Vote(Message, frozen=True):
@@ -131,6 +147,8 @@ class Heartbeat(Message, frozen=True):
     """The all-reduce has recently received data on every rank on which it runs."""
     warning: str = ""
     """A text of the program for the status."""
+    has_finished_iteration: bool = False
+    """The ranks hold the final step, so the program may work for any time without a step."""
 
 
 class KeepAlive(Message, frozen=True):
@@ -272,16 +290,10 @@ class Leave(Message, frozen=True):
     """A request for Release. With `can_step`, the group keeps stepping until a boundary."""
 
     can_step: bool
-
-
-class Stop(Message, frozen=True):
-    """What the sender knows about an early end of the run. Ranks, leaders and service send it."""
-
-    is_requested: bool = False
-    step: int | None = None
-    """The saved step on which every loop ends, once the service has chosen it."""
-    ended_groups: frozenset[int] = frozenset()
-    """Until a stop is requested: the groups that left because their loops ended."""
+    is_drain: bool = False
+    """From a leader: a drain was requested before the program closed its Replica."""
+    was_member: bool = False
+    """From a leader: its process has been in an epoch."""
 
 
 class GroupBroken(Message, frozen=True):
@@ -479,6 +491,8 @@ class Release(Message, frozen=True):
     reason: str
     commit: CommitRecord | None = None
     """The last commit, which may name a newer checkpoint than when it was announced."""
+    left_run_number: int | None = None
+    """The run that the group's program has ended. Its next Replica belongs to a later one."""
 
 
 # Operator commands. Each is the first message of its connection.

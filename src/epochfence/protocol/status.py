@@ -38,6 +38,8 @@ class GroupStatus(Record, frozen=True):
     sync_seconds: float
     warning: str = ""
     """From the program, such as a hyperparameter in which this group is overruled."""
+    is_launcher_stopping: bool = False
+    """One of its launchers has requested its drain, so the others wait for a replacement."""
 
 
 class TransferStatus(Record, frozen=True):
@@ -82,6 +84,7 @@ class Status(Message, frozen=True, omit_defaults=False):
     stall_reason: str | None
     stall_kind: StallKind | None
     is_finished: bool
+    """The run has ended, and no group of a later run is connected."""
     group_count: int
     group_size: int
     min_replicas: int
@@ -124,6 +127,11 @@ class Status(Message, frozen=True, omit_defaults=False):
     """The contributors of a step while no group is down."""
     inputs: dict[str, str] = field(default_factory=dict)
     """The job's inputs, without those that describe the layout."""
+    run_number: int = 0
+    """The job's current or last run, counted from 0."""
+    ended_run_count: int = 0
+    first_run_number: int | None = None
+    """The first run that had not ended before this term. None until a saved step is known."""
     refusals: tuple[RefusalStatus, ...] = ()
     incidents: IncidentSummary = field(default_factory=IncidentSummary)
 
@@ -135,10 +143,10 @@ class Subscribe(Message, frozen=True):
 
 
 class LauncherStatus(Message, frozen=True, rename={
-    "job_id": "j", "has_epoch": "e", "saved_step": "s", "stall_kind": "k", "is_finished": "f",
+    "job_id": "j", "has_epoch": "e", "saved_step": "s", "stall_kind": "k", "ended_run_count": "f",
     "group_count": "n", "group_size": "z", "min_replicas": "m", "all_states": "a",
-    "group_states": "g", "heal_progress": "h", "standbys": "b", "drained_groups": "d",
-    "has_run_ended": "o",
+    "group_states": "g", "standbys": "b", "stopping_groups": "d",
+    "has_run_ended": "o", "run_number": "r", "first_run_number": "i",
     "exporting_group": "x", "group_limit": "l", "waiting_group_limit": "w",
 }):  # fmt: skip
     """The part of a Status that concerns one launcher. Thousands get it, so its keys are short."""
@@ -151,11 +159,13 @@ class LauncherStatus(Message, frozen=True, rename={
     min_replicas: int
     all_states: frozenset[GroupState]
     group_states: dict[int, GroupState]
-    heal_progress: dict[int, HealProgress] = field(default_factory=dict)
     stall_kind: StallKind | None = None
-    is_finished: bool = False
     standbys: tuple[str, ...] = ()
-    drained_groups: tuple[int, ...] = ()
+    stopping_groups: tuple[int, ...] = ()
+    """The groups with `is_launcher_stopping`."""
+    run_number: int = 0
+    ended_run_count: int = 0
+    first_run_number: int | None = None
     has_run_ended: bool = False
     exporting_group: int | None = None
     group_limit: int = 0

@@ -233,6 +233,10 @@ def select_snapshot(state: JobState, learner: Group) -> Snapshot:
     newest = state.checkpoints.newest
     if newest is None or state.checkpoints.complete is None:
         return state.head.snapshot
+    # The previous run's updates cannot be replayed if `apply_update` has changed since.
+    has_head_checkpoint = state.commit is not None and state.commit.has_head_checkpoint
+    if has_head_checkpoint and learner.heal.failed_snapshot != state.head.snapshot:
+        return state.head.snapshot
     # Silent members are not removed if too few groups would remain.
     responsive_count = sum(map(state.is_responsive, state.get_members()))
     is_stalled = state.change.causes or responsive_count < state.settings.min_replicas

@@ -101,7 +101,9 @@ def _commit_step(state: JobState, value: StepValue) -> None:
     if state.checkpoints.complete is None:
         # The acknowledgement of step 0 covers its checkpoint.
         state.checkpoints.adopt_checkpoint(checkpoint, needs_repair=False)
-    record = CommitRecord(value, state.epoch.number, state.attempt.number, checkpoint)
+    record = CommitRecord(
+        value, state.epoch.number, state.attempt.number, checkpoint, run_number=state.run_end.number
+    )
     state.history.save_step(record, state.now)
     state.append_record(record)
     state.count_events(Counter.COMMITS)

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from epochfence.protocol.records import STRIPE_COPY_COUNT
+from epochfence.protocol.records import LAST_CHECKPOINT_TIMEOUT_SECONDS, STRIPE_COPY_COUNT
 from epochfence.protocol.service_messages import (
     CommandResult,
     Drain,
@@ -12,27 +12,31 @@ from epochfence.protocol.service_messages import (
 )
 from epochfence.protocol.status import DRAIN_CAUSE
 from epochfence.quorum import checkpoints, transfers
-from epochfence.quorum.membership import get_required_holder_count
 from epochfence.quorum.removal import remove_member
 from epochfence.quorum.state import Group, JobState
 
 LINGER_SECONDS = 60.0
+"""How long a leaving group serves learners and exports."""
 DRAIN_SILENCE_SECONDS = 5.0
+
+
+def remove_at_head(state: JobState, group: Group, cause: str) -> None:
+    """Take `group` out of the epoch. Its saved copy serves learners and the last checkpoint."""
+    holds_head = group.is_member and group.has_reported
+    remove_member(state, group, cause, is_failure=False)
+    if holds_head and state.head:
+        group.record_position(Position(state.head.step, state.head.checksums, True))
+    if state.is_at_head(group):
+        transfers.complete_transfer(state, group)
+        state.send_message([group], PrepareSource())
 
 
 def start_leaving(state: JobState, group: Group, cause: str) -> None:
     if group.departure.has_started:
         return
     group.departure.start_leaving(state.now)
-    was_member = group.is_member
-    remove_member(state, group, cause, is_failure=False)
+    remove_at_head(state, group, cause)
     group.record_cause(cause)
-    if was_member and state.head:
-        # Its saved copy stays available to learners and to the last checkpoint.
-        group.record_position(Position(state.head.step, state.head.checksums, True))
-    if state.is_at_head(group):
-        transfers.complete_transfer(state, group)
-        state.send_message([group], PrepareSource())
     transfers.end_heal(state, group, f"the learner {cause}")
     state.request_advance()
 
@@ -40,6 +44,8 @@ def start_leaving(state: JobState, group: Group, cause: str) -> None:
 def handle_drain(state: JobState, connection: int, command: Drain) -> None:
     group = state.groups[command.group] if 0 <= command.group < len(state.groups) else None
     remaining = [g for g in state.get_members() if g is not group and not g.departure.is_drain]
+    if group:
+        group.run.record_drain_command(is_from_launcher=command.launcher_id is not None)
     if group is None:
         failure = f"group {command.group} is outside 0..{state.settings.group_count - 1}"
     elif not group.has_reported:
@@ -80,65 +86,45 @@ def release_group(state: JobState, group: Group) -> None:
     commit = state.history.logged_commit
     position = f"at saved step {commit.value.step}" if commit else "before step 0"
     text = f"group {group.id} {group.removal_cause} {position}"
-    state.send_message([group], Release(text, commit))
+    has_left_run = group.run.has_closed or state.run_end.has_run_ended(group.run.number)
+    number = min(group.run.number or 0, state.run_end.number) if has_left_run else None
+    state.send_message([group], Release(text, commit, number))
     answer_drains(state, group, CommandResult(True, text))
 
 
 def store_head(state: JobState) -> bool:
     """Checkpoint the last saved step, so that an export or a resume replays no update.
 
-    Returns False while the write is running.
+    A checkpoint with fewer copies than the epoch's updates does not replace the older one. Returns
+    False while the write is running.
     """
     if state.commit is None or state.history.rollback:
         return True
-    head = state.commit.value.snapshot
-    if state.checkpoints.write is None and state.checkpoints.complete != head:
-        # No epoch may follow, so the holders of the smallest possible one are enough.
-        has_enough_writers = _count_writers(state) >= get_required_holder_count(state)
-        if has_enough_writers or state.checkpoints.newest != head:
-            _start_last_checkpoint(state, is_intact=has_enough_writers)
-    if state.checkpoints.complete == head != state.commit.checkpoint:
-        state.history.amend_commit(replace(state.commit, checkpoint=head))
-        state.append_record(state.commit)
-    return state.checkpoints.write is None
-
-
-def back_up_head(state: JobState) -> bool:
-    """Like `store_head`, for a run that continues, whose commits must keep their copy count.
-
-    No commit names a checkpoint of fewer writers. A heal tries it if the named one fails.
-    """
-    assert state.commit is not None and state.epoch is not None
-    writer_count, table = _count_writers(state), state.checkpoints
-    copy_count = min(STRIPE_COPY_COUNT, len(state.epoch.holders))
-    if not get_required_holder_count(state) <= writer_count < copy_count:
-        return store_head(state)
-    if table.write is None and table.last_written != state.commit.value.snapshot:
-        checkpoints.start_checkpoint(state)
+    assert state.epoch is not None
+    head, table = state.commit.value.snapshot, state.checkpoints
+    if table.write is None and table.complete != head:
+        writers = checkpoints.list_possible_writers(state)
+        writer_count = sum(state.now >= group.disk.retry_at for group in writers)
+        has_all_copies = writer_count >= min(STRIPE_COPY_COUNT, len(state.epoch.holders))
+        if has_all_copies or table.newest != head or (writer_count and table.last_written != head):
+            checkpoints.start_checkpoint(state)
+            if has_all_copies and (write := state.checkpoints.write):
+                write.accept_holders()
+    commit = state.commit
+    if table.complete == head:
+        commit = replace(commit, checkpoint=head, has_head_checkpoint=False)
+    elif table.last_written == head:
+        commit = replace(commit, has_head_checkpoint=True)
+    if commit != state.commit:
+        state.history.amend_commit(commit)
+        state.append_record(commit)
     return table.write is None
-
-
-def _count_writers(state: JobState) -> int:
-    return sum(state.now >= g.disk.retry_at for g in checkpoints.list_possible_writers(state))
-
-
-def _start_last_checkpoint(state: JobState, *, is_intact: bool) -> None:
-    checkpoints.start_checkpoint(state)
-    if state.checkpoints.write and is_intact:
-        state.checkpoints.write.accept_holders()
 
 
 def is_boundary_unreachable(state: JobState) -> bool:
     """Return whether the job is stalled, so that nothing should wait for its next commit."""
     is_short_of_groups = bool(state.change.causes) and transfers.is_below_minimum(state)
     return is_short_of_groups or state.attempt.stall is not None
-
-
-def _mark_final_commit(state: JobState) -> None:
-    if state.commit and not (state.commit.is_final or state.history.rollback):
-        is_stopped = state.run_end.stop.is_requested
-        state.history.amend_commit(replace(state.commit, is_final=True, is_stopped=is_stopped))
-        state.append_record(state.commit)
 
 
 def _is_blocked_by_silence(state: JobState) -> bool:
@@ -150,7 +136,9 @@ def _is_blocked_by_silence(state: JobState) -> bool:
 def has_readers(state: JobState) -> bool:
     """Return whether an export or a learner still needs chunks."""
     return bool(state.readers.leases) or any(
-        g.is_learner and state.is_responsive(g) and not (g.is_hung or state.is_at_head(g))
+        g.is_learner
+        and state.is_responsive(g)
+        and not (g.is_hung or g.run.has_reached_end or state.is_at_head(g))
         for g in state.configured_groups
     )
 
@@ -173,11 +161,9 @@ def advance_departures(state: JobState) -> None:
     is_stored = can_continue or not any(map(state.is_at_head, leaving)) or store_head(state)
     is_serving = not can_continue and has_readers(state)
     for group in leaving:
+        timeout = LINGER_SECONDS if is_stored else LAST_CHECKPOINT_TIMEOUT_SECONDS
         is_needed = state.is_at_head(group) and (
             not is_stored or (is_serving and not group.departure.is_drain)
         )
-        if not is_needed or state.has_reached(group.departure.leaving_since + LINGER_SECONDS):
-            has_finished = not can_continue and 0 <= group.session.final_step <= state.saved_step
-            if has_finished and not group.departure.is_drain:
-                _mark_final_commit(state)
+        if not is_needed or state.has_reached(group.departure.leaving_since + timeout):
             release_group(state, group)

@@ -154,6 +154,8 @@ class QuorumMachine:
         state.start_advance(max(tick_seconds, min(steady_seconds, MAX_STEADY_TICK_SECONDS)))
         if not state.is_recovered and recovery.try_recover(state):
             detector.start_grace_period(state, is_takeover=state.recovery.is_automatic)
+            if state.commit:
+                state.run_end.recover_run(state.commit)
             for group in state.groups:
                 if group.has_reported:
                     sessions.synchronize_group(state, group)
@@ -176,6 +178,10 @@ class QuorumMachine:
             checkpoints.advance_checkpoints(state)
             restore_points.advance_repairs(state)
             transfers.advance_transfers(state)
+            if state.history.rollback and state.run_end.is_stop_pending and state.operation:
+                operations.fail_operation(state, operations.RUN_ENDED_REASON)
+                self._raise_term(state.term)  # The recovery returns to the parent's last step.
+                return
             departures.advance_departures(state)
         self._orphans.release_orphans(state, self._parked)
         if now - self._ping[0] >= PING_SECONDS:
@@ -319,13 +325,11 @@ class QuorumMachine:
                 self._handle_storage_failure(state, group, message)
             case messages.TransferFailed():
                 self._handle_transfer_failure(state, group, message)
-            case messages.Leave(can_step=True):
-                group.departure.request_drain()
-                state.request_advance()
             case messages.Leave():
-                stopping.handle_loop_end(state, group)
+                stopping.handle_leave(state, group, message)
             case messages.Stop():
-                stopping.handle_stop(state, group, message)
+                group.run.record_stop_request()
+                state.request_advance()
             case messages.GroupBroken():
                 assert group.session.connection is not None
                 state.count_events(Counter.CHECKSUM_MISMATCHES, message.is_checksum_mismatch)
@@ -343,7 +347,6 @@ class QuorumMachine:
             state.recovery.evidence.add_late_report(report)
             self._raise_term(state.term)
         else:
-            stopping.handle_arrival(state, group)
             sessions.handle_report(state, group, report)
 
     @staticmethod
@@ -354,6 +357,8 @@ class QuorumMachine:
         if heartbeat.final_step != group.session.final_step:
             group.session.set_final_step(heartbeat.final_step)
             state.request_advance()
+        if heartbeat.has_finished_iteration:
+            stopping.record_iteration_end(state, group)
         if heartbeat.heal_progress:
             group.heal.record_progress(
                 heartbeat.heal_progress, state.now, is_at_head=state.is_at_head(group)
@@ -388,7 +393,7 @@ class QuorumMachine:
         ):
             operations.fail_operation(state, f"its checkpoint cannot be loaded: {message.reason}")
             self._raise_term(state.term)  # The recovery returns to the parent's last step.
-        elif 0 <= group.session.final_step <= state.saved_step and not checkpoints.get_head_holders(
+        elif state.run_end.has_run_ended(group.run.number) and not checkpoints.get_head_holders(
             state
         ):
             departures.start_leaving(state, group, "arrived after the job had finished")

@@ -47,6 +47,7 @@ def is_admissible(state: JobState, group: Group) -> bool:
         and group.position is not None
         and group.position.is_ready
         and group.session.final_step > state.saved_step
+        and state.run_end.may_step(group.run.number)
         and not group.departure.is_drain
         and state.declarations.is_answered(group.id)
     )

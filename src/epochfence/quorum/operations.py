@@ -3,11 +3,13 @@
 Before its epoch, an operation exists only in this term's memory, so a new term cancels it.
 """
 
+from msgspec.structs import replace
+
 from epochfence.protocol.records import MAX_GROUP_COUNT, RestorePoint
 from epochfence.protocol.schedule import MAX_BATCH_COUNT
 from epochfence.protocol.service_messages import CommandResult, Resize, RollBackJob
 from epochfence.protocol.status import RESIZE_CAUSE, SURPLUS_CAUSE
-from epochfence.quorum import departures, transfers
+from epochfence.quorum import departures, runs, transfers
 from epochfence.quorum.effects import Close
 from epochfence.quorum.quorums import find_missing_confirmation
 from epochfence.quorum.removal import send_exclusion
@@ -17,6 +19,7 @@ from epochfence.quorum.state import JobState
 from epochfence.quorum.state.group import Role
 from epochfence.quorum.state.operation import JobOperation, OperationPhase
 
+RUN_ENDED_REASON = "the run has ended or is ending; start the job with a later final step first"
 QUORUM_TIMEOUT_SECONDS = 10.0
 SYNC_TIMEOUT_SECONDS = 3.0
 """The members save no step while a resize's proposal waits for its syncs."""
@@ -37,15 +40,10 @@ def _is_in_effect(state: JobState, command: Resize | RollBackJob) -> bool:
     return command == RollBackJob(job.parent_id, job.fork.step, job.fork.skipped_batches)
 
 
-def _is_run_ending(state: JobState) -> bool:
-    final_steps = [g.session.final_step for g in state.configured_groups if g.session.hello]
-    return state.run_end.stop.is_requested or 0 <= max(final_steps, default=-1) <= state.saved_step
-
-
 def _find_error(state: JobState, command: Resize | RollBackJob) -> str | None:
     assert state.epoch is not None
-    if _is_run_ending(state):
-        return "the run has ended or is ending; start the job with a later final step first"
+    if state.run_end.stop.is_requested:
+        return RUN_ENDED_REASON
     if isinstance(command, Resize):
         if 1 <= command.min_replicas <= command.group_count <= MAX_GROUP_COUNT:
             return None
@@ -131,12 +129,14 @@ def _start_rollback(state: JobState, operation: JobOperation, command: RollBackJ
         if state.has_reached(operation.quorum_seen_at + QUORUM_TIMEOUT_SECONDS):
             fail_operation(state, f"its epoch could not start: {missing}")
         return
+    if not runs.has_steps_left(state, runs.list_open_groups(state)):
+        operation.record_quorum(state.now)
+        return  # The programs either call `iter_steps` again, or end the run.
     if (cause := str(command)) not in state.change.causes:
         state.change.add_cause(cause)
     state.change.drop_proposal()
-    # If the checkpoint cannot be loaded, the job returns to the head from the disks alone.
-    is_at_risk = state.checkpoints.needs_repair or state.checkpoints.write
-    if is_at_risk and not departures.back_up_head(state):
+    # If the load fails or the run ends during it, the head is left on the disks alone.
+    if not departures.store_head(state):
         state.change.delay_until(state.now + 1)
         return
     point = _find_point(state, command.step)
@@ -154,6 +154,7 @@ def _start_rollback(state: JobState, operation: JobOperation, command: RollBackJ
     state.attempt.start_step()
     state.change.discard_step()
     state.history.begin_rollback(point, command.skipped_batches)
+    state.history.amend_commit(replace(point.commit, run_number=state.run_end.number))
     state.checkpoints.adopt_checkpoint(point.commit.checkpoint, needs_repair=True)
     operation.enter_phase(OperationPhase.LOADING)
     for group in state.groups:
@@ -169,7 +170,7 @@ def _confirm_operation(state: JobState, command: Resize | RollBackJob) -> None:
     if state.commit.epoch >= first_epoch and not state.history.unresolved_proposals:
         text = f"the {command} is complete: job {job.full_id} has saved step {step}"
         _end_operation(state, CommandResult(True, text))
-    elif _is_run_ending(state) and not state.get_members():
+    elif state.run_end.has_ended:
         text = f"the run ended before a saved step confirmed the {command}"
         _end_operation(state, CommandResult(False, text))
 
@@ -179,7 +180,6 @@ def _release_surplus_groups(state: JobState) -> None:
     transfers.abort_transfers(state, surplus, "the group is outside the job's configuration")
     if not surplus:
         return
-    has_ended = _is_run_ending(state) and not state.get_members()
     is_needed = is_surplus_needed(state)
     if is_needed and departures.has_readers(state):
         return
@@ -189,7 +189,9 @@ def _release_surplus_groups(state: JobState) -> None:
             group.removal_cause == RESIZE_CAUSE
             or group.id >= state.waiting_group_limit
             or state.recovery.reports[group.id].was_member
+            or state.recovery.reports[group.id].membership.has_participated
         )
+        has_ended = state.run_end.has_run_ended(group.run.number)
         if (has_ended and departures.store_head(state)) or (is_removed and not is_needed):
             group.departure.request_drain()
             departures.start_leaving(state, group, SURPLUS_CAUSE if is_needed else RESIZE_CAUSE)

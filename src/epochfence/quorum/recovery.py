@@ -75,7 +75,16 @@ def find_newest_commit(state: JobState, epoch: EpochRecord) -> CommitRecord | No
         if commit and _is_in_history(commit, known, epoch)
     ]
     return max(
-        commits, key=lambda c: (c.value.step, c.epoch, c.checkpoint.step, c.is_final), default=None
+        commits,
+        key=lambda c: (
+            c.value.step,
+            c.epoch,
+            c.run_number,
+            c.is_final,
+            c.checkpoint.step,
+            c.has_head_checkpoint,
+        ),
+        default=None,
     )
 
 

@@ -101,6 +101,7 @@ def open_session(state: JobState, group: Group, connection: int, hello: Hello) -
         close_session(state, group)
     if group.session.hello is not None and group.session.hello.process_id != hello.process_id:
         end_incarnation(state, group, "was restarted")
+        group.reset_run()
     epochs = [state.epoch, *(() if state.is_recovered else state.recovery.evidence.epochs.values())]
     known = max(filter(None, epochs), key=lambda e: e.order, default=None)
     group.session.open(connection, hello, known, state.now)

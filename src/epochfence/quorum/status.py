@@ -26,6 +26,7 @@ from epochfence.quorum.initial_state import find_awaited_groups
 from epochfence.quorum.quarantine import describe_blocking_batch
 from epochfence.quorum.quorums import find_missing_confirmation
 from epochfence.quorum.resizing import find_missing_resize_quorum
+from epochfence.quorum.runs import get_run_number, is_waiting
 from epochfence.quorum.state import Group, JobState, format_groups
 from epochfence.quorum.state.group import Role
 
@@ -34,12 +35,12 @@ OVERDUE_STEP_COUNT = 3
 
 
 def _is_finished(state: JobState) -> bool:
-    final_steps = [
-        g.session.final_step
-        for g in state.configured_groups
-        if g.has_reported or g.departure.has_ended
-    ]
-    return state.commit is not None and 0 <= max(final_steps, default=-1) <= state.saved_step
+    """Return whether the run has ended, and no connected group waits for a later one."""
+    if state.commit is None or not state.commit.is_final:
+        return False
+    number = state.commit.run_number
+    run_numbers = (get_run_number(group) for group in state.groups if is_waiting(group))
+    return all(each is not None and each <= number for each in run_numbers)
 
 
 def _has_run_ended(state: JobState) -> bool:
@@ -107,15 +108,19 @@ def _get_known_saved_step(state: JobState) -> int | None:
     return commit.value.step if commit and state.is_recovered and not is_uncertain else None
 
 
+def _is_past_final_step(state: JobState, group: Group) -> bool:
+    return state.is_responsive(group) and 0 <= group.session.final_step <= state.saved_step
+
+
 def find_stall(state: JobState) -> tuple[StallKind, str] | None:
     """Return why no step can be saved, or None if the job can progress or has finished."""
     if not state.is_recovered:
         return "recovering", f"recovering: {state.recovery.reason}"
-    if _is_finished(state):
+    members = state.get_members()
+    if _is_finished(state) or (members and all(_is_past_final_step(state, g) for g in members)):
         return None
     if state.epoch and (text := describe_blocking_batch(state.schedule, state.saved_step + 1)):
         return "bad_batches", text
-    members = state.get_members()
     healthy = {g.id for g in members if state.is_responsive(g)}
     healthy.update(group.id for group in membership.get_ready_learners(state))
     is_loading = state.history.rollback and not state.change.proposal
@@ -151,11 +156,13 @@ def find_stall(state: JobState) -> tuple[StallKind, str] | None:
 def _get_group_state(state: JobState, group: Group, contributors: set[int]) -> GroupState:
     conditions: tuple[tuple[object, GroupState], ...] = (
         (group.departure.has_started and not group.departure.is_drain, "finished"),
+        (group.run.has_reached_end and not group.has_reported, "finished"),
         (group.session.connection is None and not group.is_member, "absent"),
         (not group.has_reported and not group.is_member, "starting"),
         (not state.is_responsive(group), "silent"),
         (group.departure.is_drain, "draining"),
         (group.id >= state.group_limit, "surplus"),
+        (group.run.has_reached_end, "ready"),
         (group.is_member and group.id in contributors, "training"),
         (group.is_member, "spare"),
         (group.role is Role.LATE, "late"),
@@ -205,7 +212,7 @@ def _create_checkpoint_status(point: RestorePoint) -> CheckpointStatus:
 
 
 def create_status(state: JobState) -> Status:
-    epoch = state.epoch
+    epoch, commit = state.epoch, state.commit
     stall = find_stall(state)
     step_seconds = state.history.get_step_seconds()
     next_step = max(1, state.saved_step + 1)
@@ -224,6 +231,9 @@ def create_status(state: JobState) -> Status:
         stall_kind=stall[0] if stall else None,
         is_finished=_is_finished(state),
         has_run_ended=_has_run_ended(state),
+        run_number=commit.run_number if commit else 0,
+        ended_run_count=commit.run_number + commit.is_final if commit else 0,
+        first_run_number=state.run_end.first_number if commit and state.is_recovered else None,
         group_count=state.settings.group_count,
         group_size=len(job.layouts) if job else 0,
         min_replicas=state.settings.min_replicas,
@@ -246,6 +256,7 @@ def create_status(state: JobState) -> Status:
                 group.steps.slowest_rank,
                 group.steps.sync_seconds,
                 warning=group.session.heartbeat.warning,
+                is_launcher_stopping=group.run.is_launcher_stopping,
             )
             for group in state.groups
             if group.id < state.group_limit or group.session.connection is not None

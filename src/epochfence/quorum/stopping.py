@@ -1,14 +1,13 @@
-"""Ends a run before its final step: on request, or once too many loops have ended.
+"""Ends a run: on request, or once its programs have closed their Replicas.
 
-A stop lowers every group's final step to one saved step. The leaders keep a copy of its state in
-memory and repeat it in each session, so it outlives the service but not the run.
+The end is a mark on the last commit record, and lowers the final step of the run's groups to that
+step. The end of an `iter_steps` call ends nothing, since the program may call it again.
 """
 
 from msgspec.structs import replace
 
-from epochfence.protocol.service_messages import Stop
-from epochfence.quorum import departures
-from epochfence.quorum.removal import remove_member
+from epochfence.protocol.service_messages import Leave, Stop
+from epochfence.quorum import departures, runs, transfers
 from epochfence.quorum.state import Group, JobState, format_groups
 
 
@@ -18,79 +17,131 @@ def _request_stop(state: JobState, cause: str) -> None:
         state.add_notice(f"stopping the job: {cause}")
 
 
-def handle_stop(state: JobState, group: Group, message: Stop) -> None:
-    """Merge a request, or what a leader remembers from an earlier session."""
-    end = state.run_end
-    if message.is_requested:
-        _request_stop(state, f"group {group.id} requested it")
-        if end.stop.step is None and message.step == state.saved_step:
-            _fix_final_step(state)
-    elif not end.stop.is_requested:
-        absent = {g.id for g in state.groups if g.session.hello is None}
-        ended = end.stop.ended_groups | (message.ended_groups & absent)
-        end.set_stop(Stop(ended_groups=ended))
+def _is_repeating_earlier_run(state: JobState, group: Group, message: Leave) -> bool:
+    """Return whether a restarted program has closed a Replica that the job had already passed."""
+    final_step = group.session.final_step
+    return (
+        not message.was_member
+        and final_step <= state.saved_step
+        and any(other.session.final_step > final_step for other in runs.list_open_groups(state))
+    )
+
+
+def _record_close(state: JobState, group: Group, message: Leave) -> None:
+    end, is_complete = state.run_end, 0 <= group.session.final_step <= state.saved_step
+    if is_complete and end.has_ended and runs.is_in_later_run(state, group):
+        runs.start_next_run(state)  # It has no step to compute.
+    if group.run.number == end.number:
+        if _is_repeating_earlier_run(state, group, message):
+            return
+        end.set_ended_groups(end.stop.ended_groups | {group.id})
+        if is_complete:
+            end.record_completion(state.saved_step)
+    group.run.record_close()
+
+
+def handle_leave(state: JobState, group: Group, message: Leave) -> None:
+    if group.departure.has_started and not message.can_step:
+        return
+    if group.run.known_stop is None:
+        runs.assign_runs(state)
+    if message.can_step or message.is_drain:
+        group.departure.request_drain()
+    if not message.can_step:
+        if not group.departure.is_drain:
+            _record_close(state, group, message)
+        departures.start_leaving(state, group, "left the job")
     state.request_advance()
 
 
-def handle_loop_end(state: JobState, group: Group) -> None:
-    end = state.run_end
-    if not group.departure.has_started and not (group.departure.is_drain or end.stop.is_requested):
-        end.set_stop(Stop(ended_groups=end.stop.ended_groups | {group.id}))
-    departures.start_leaving(state, group, "left the job")
+def _find_stop_cause(state: JobState) -> str | None:
+    end, min_replicas = state.run_end, state.settings.min_replicas
+    for group in state.groups:
+        if group.run.has_requested_stop and group.run.number == end.number:
+            return f"group {group.id} requested it"
+    if not (ended := end.stop.ended_groups):
+        return None
+    if sum(group.id not in ended for group in state.configured_groups) < min_replicas:
+        return f"{format_groups(ended)} left, and min_replicas={min_replicas}"
+    if end.completed_step == state.saved_step:
+        groups = runs.list_open_groups(state)
+        if not (runs.has_steps_left(state, groups) or any(group.is_member for group in groups)):
+            return f"{format_groups(ended)} left after the final step"
+    return None
 
 
-def handle_arrival(state: JobState, group: Group) -> None:
-    """Count a reporting group as present again. The first group of a new run clears the stop."""
-    end = state.run_end
-    assert group.session.hello is not None
-    end.set_stop(replace(end.stop, ended_groups=end.stop.ended_groups - {group.id}))
-    if (
-        end.stop.is_requested
-        and end.participant_ids.isdisjoint(
-            (group.session.hello.launcher_id, group.session.hello.process_id)
-        )
-        and not any(
-            g.has_reported and not g.departure.has_ended for g in state.groups if g is not group
-        )
-    ):
-        state.start_run()
+def _can_end_run(state: JobState) -> bool:
+    if state.commit is None or state.change.proposal or state.history.rollback:
+        return False
+    # An earlier term may have chosen this step, and lost its record.
+    chosen = Stop(is_requested=True, step=state.saved_step, run_number=state.run_end.number)
+    if any(group.run.known_stop == chosen for group in state.groups):
+        return True
+    is_held = state.change.hold is not None and not (state.change.causes or state.adopted)
+    # An earlier term may have saved an adopted step that has claims.
+    is_last_step_known = not state.is_adopted_step_claimed
+    return is_held or (is_last_step_known and departures.is_boundary_unreachable(state))
 
 
-def _fix_final_step(state: JobState) -> None:
-    state.run_end.set_stop(Stop(is_requested=True, step=state.saved_step))
-    state.add_notice(f"the job stops at saved step {state.saved_step}")
-    _announce_stop(state)
+def _end_run(state: JobState) -> None:
+    assert state.commit is not None
+    end, step = state.run_end, state.saved_step
+    end.set_stop(Stop(is_requested=True, step=step))
+    commit = replace(state.commit, is_final=True, is_stopped=end.completed_step != step)
+    state.history.amend_commit(commit)
+    state.append_record(commit)
+    state.add_notice(f"the job stops at saved step {step}")
     departures.store_head(state)
-    if state.change.causes or state.change.hold is None:
-        # Members may have started the next step. The exclusion rolls it back.
-        for group in state.get_members():
-            remove_member(state, group, "was stopped", is_failure=False)
 
 
 def _announce_stop(state: JobState) -> None:
-    end = state.run_end
-    if end.is_idle:
-        return
-    receivers = []
+    end, receivers = state.run_end, []
+    # Until step 0 is saved, this job may yield to a stored one, which has other run numbers.
+    if state.commit and end.stop.run_number is None:
+        end.set_stop(replace(end.stop, run_number=end.number))
     for group in state.groups:
-        if end.stop.step is not None:
-            group.session.set_final_step(min(group.session.final_step, end.stop.step))
-        if group.has_reported and group.session.hello and end.stop.is_requested:
-            end.add_participant(group.session.hello.launcher_id or group.session.hello.process_id)
-        if group.has_reported and end.mark_informed(group.session.connection):
-            receivers.append(group)
+        run, known = group.run, group.run.known_stop
+        if known is end.stop or known is None or not group.has_reported:
+            continue
+        if run.number == end.number:
+            receivers += [group] if known != end.stop else []
+            run.record_known_stop(end.stop)
+        elif end.has_run_ended(run.number) and known.step is None and state.commit:
+            run.record_known_stop(stop := Stop(True, state.saved_step, run_number=run.number))
+            state.send_message([group], stop)
     state.send_message(receivers, end.stop)
 
 
+def _remove_members(state: JobState) -> None:
+    """Members may have started the next step. The exclusion rolls it back."""
+    for group in state.get_members():
+        if state.is_responsive(group) and state.run_end.has_run_ended(group.run.number):
+            group.run.record_end()
+        departures.remove_at_head(state, group, "was stopped")
+
+
+def record_iteration_end(state: JobState, group: Group) -> None:
+    """Handle a heartbeat with `has_finished_iteration`."""
+    if state.run_end.has_run_ended(group.run.number) and not group.run.has_reached_end:
+        is_at_head = state.is_at_head(group)
+        if is_at_head:
+            transfers.complete_transfer(state, group)
+        # A program that works after its loop reports no position in a new session.
+        known = group.run.known_stop
+        if is_at_head or (known and known.step == group.session.final_step):
+            group.run.record_end()
+
+
 def advance_stop(state: JobState) -> None:
-    ended, min_replicas = state.run_end.stop.ended_groups, state.settings.min_replicas
-    if ended and sum(group.id not in ended for group in state.configured_groups) < min_replicas:
-        _request_stop(state, f"{format_groups(ended)} left, and min_replicas={min_replicas}")
-    is_changing = state.change.proposal or state.history.rollback
-    if state.run_end.is_stop_pending and state.commit and not is_changing:
-        is_held = state.change.hold is not None and not (state.change.causes or state.adopted)
-        # An earlier term may have saved an adopted step that has claims.
-        is_last_step_known = not (state.adopted and state.adopted.claims)
-        if is_held or (is_last_step_known and departures.is_boundary_unreachable(state)):
-            _fix_final_step(state)
+    end = state.run_end
+    runs.assign_runs(state)
+    if not end.stop.is_requested and (cause := _find_stop_cause(state)):
+        _request_stop(state, cause)
+        end.set_later_run_admission(False)
+    if end.is_stop_pending and _can_end_run(state):
+        _end_run(state)
     _announce_stop(state)
+    if end.has_ended:
+        _remove_members(state)
+    if runs.is_next_run_due(state):
+        runs.start_next_run(state)

@@ -3,14 +3,7 @@
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from epochfence.protocol.status import (
-    DRAIN_CAUSE,
-    RESIZE_CAUSE,
-    SURPLUS_CAUSE,
-    LauncherStatus,
-    Status,
-    get_refresh_seconds,
-)
+from epochfence.protocol.status import LauncherStatus, Status, get_refresh_seconds
 
 CHECK_SECONDS = 0.25
 MAX_UNSETTLED_REFRESH_SECONDS = 2.0
@@ -37,14 +30,17 @@ class Subscriptions:
             return
         self._status = status
         self._states = {group.group: group.state for group in status.group_details}
-        causes = (DRAIN_CAUSE, RESIZE_CAUSE, SURPLUS_CAUSE)
-        self._drained = {group.group for group in status.group_details if group.detail in causes}
+        self._stopping = {g.group for g in status.group_details if g.is_launcher_stopping}
         self._all_states = frozenset(self._states.values())
-        self._progress = {transfer.group: transfer.progress for transfer in status.transfers}
         self._job_key = (
             *(status.job_id, status.epoch > 0, bool(status.saved_step), status.standbys),
             *(status.group_count, status.group_limit, status.min_replicas),
-            *(status.is_finished, "finished" in self._all_states, status.stall_kind == "standby"),
+            *(
+                status.run_number,
+                status.ended_run_count,
+                status.first_run_number,
+                status.stall_kind == "standby",
+            ),
         )
 
     def _get_key(self, groups: tuple[int, ...]) -> object:
@@ -71,11 +67,12 @@ class Subscriptions:
             status.min_replicas,
             self._all_states,
             states,
-            {group: self._progress[group] for group in groups if group in self._progress},
             status.stall_kind,
-            status.is_finished,
             status.standbys,
-            tuple(g for g in states if g in self._drained),
+            tuple(g for g in states if g in self._stopping),
+            run_number=status.run_number,
+            ended_run_count=status.ended_run_count,
+            first_run_number=status.first_run_number,
             has_run_ended=status.has_run_ended,
             group_limit=status.group_limit,
             waiting_group_limit=status.waiting_group_limit,

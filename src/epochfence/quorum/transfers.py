@@ -195,6 +195,8 @@ def _announce_transfer(state: JobState, group: Group) -> None:
 def _needs_transfer(state: JobState, group: Group) -> bool:
     if not (group.is_learner and group.position and state.is_responsive(group)):
         return False
+    if group.run.has_reached_end:
+        return False
     if state.is_at_head(group):
         # A learner that the job may leave behind follows the commits. One whose admission is
         # imminent does not. Only a transfer tells a learner that its final step is saved.

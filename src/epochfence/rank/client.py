@@ -286,6 +286,7 @@ class MemberClient:
             join.process_id,
             join.address,
             join.description.job_id,
+            epoch_number=join.description.epoch_number,
         )
         relay_at = time.monotonic() + RELAY_DELAY_SECONDS
         redirects: asyncio.Queue[Redirect] = asyncio.Queue()

@@ -9,6 +9,7 @@ from epochfence.protocol.records import NO_STEP, Address, CommitRecord, EpochRec
 from epochfence.protocol.service_messages import Acknowledge, Heartbeat, Hello, Position, Report
 from epochfence.quorum.state.departure import Departure, DepartureEvent
 from epochfence.quorum.state.heal import HealState
+from epochfence.quorum.state.run import GroupRun
 
 STABLE_SECONDS = 120.0
 FAILURES_WITHOUT_BACKOFF = 2
@@ -171,6 +172,7 @@ class Group:
         self.failures = FailureBackoff()
         self.heal = HealState()
         self.departure = Departure()
+        self.run = GroupRun()
 
     @property
     def has_reported(self) -> bool:
@@ -191,6 +193,7 @@ class Group:
     def record_report(self, report: Report, now: float) -> None:
         self.session.record_report(report, now)
         self.departure.handle_event(DepartureEvent.REPORT)
+        self.run.record_report()
         self.position = None  # A drain may have recorded one after the previous session ended.
 
     def close_session(self) -> None:
@@ -201,6 +204,9 @@ class Group:
     def end_incarnation(self) -> None:
         self.role = Role.OUTSIDE
         self.departure.handle_event(DepartureEvent.PROCESS_END)
+
+    def reset_run(self) -> None:
+        self.run = GroupRun()
 
     def release_processes(self) -> None:
         self.departure.handle_event(DepartureEvent.RELEASE)

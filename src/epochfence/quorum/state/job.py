@@ -162,9 +162,6 @@ class JobState:
         self.suspicion.record_unreachable_links((), self.now)
         self.change = EpochChange()
 
-    def start_run(self) -> None:
-        self.run_end = RunEnd()
-
     def set_time(self, now: float) -> None:
         self.now = now
 
@@ -280,7 +277,7 @@ class JobState:
             self.epoch_number,
             self.attempt.number,
             self.commit,
-            self.change.hold is not None or self.run_end.stop.step is not None,
+            self.change.hold is not None or self.run_end.has_ended,
             is_closing,
             revision=revision if is_pending else None,
         )

@@ -2,6 +2,9 @@
 
 import math
 
+from msgspec.structs import replace
+
+from epochfence.protocol.records import CommitRecord
 from epochfence.protocol.service_messages import Stop
 
 
@@ -25,32 +28,89 @@ class RunStart:
 
 
 class RunEnd:
-    """The state of `quorum.stopping`."""
+    """The state of `quorum.runs` and `quorum.stopping`."""
 
     def __init__(self) -> None:
-        self.stop = self._announced = Stop()
-        self.participant_ids: set[str | int] = set()
-        """The launcher id, or else the process id, of each leader of the stopped run."""
-        self._informed_connections: set[int | None] = set()
+        self.number = 0
+        """The current run."""
+        self.first_number = 0
+        """The first run that had not ended before this term."""
+        self.stop = Stop()
+        self.completed_step: int | None = None
+        """The saved step at which a program closed its Replica after its final step."""
+        self.admits_later_runs = False
+
+    @property
+    def has_ended(self) -> bool:
+        return self.stop.step is not None
 
     @property
     def is_stop_pending(self) -> bool:
         return self.stop.is_requested and self.stop.step is None
 
-    @property
-    def is_idle(self) -> bool:
-        return self.stop == self._announced == Stop()
+    def has_run_ended(self, number: int | None) -> bool:
+        return number is not None and number < self.number + self.has_ended
+
+    def may_step(self, number: int | None) -> bool:
+        """Return whether a group of run `number` may enter an epoch."""
+        if number is None or self.has_run_ended(number):
+            return False
+        return number == self.number or self.admits_later_runs
+
+    def recover_run(self, commit: CommitRecord) -> None:
+        self.number, self.first_number = commit.run_number, commit.run_number + commit.is_final
+        if commit.is_final:
+            self.stop = Stop(is_requested=True, step=commit.value.step)
+
+    def start_next_run(self) -> None:
+        self.number, self.stop, self.completed_step = self.number + 1, Stop(), None
 
     def set_stop(self, stop: Stop) -> None:
         self.stop = stop
 
-    def add_participant(self, participant_id: str | int) -> None:
-        self.participant_ids.add(participant_id)
+    def set_ended_groups(self, group_ids: frozenset[int]) -> None:
+        if not self.stop.is_requested and group_ids != self.stop.ended_groups:
+            self.stop = replace(self.stop, ended_groups=group_ids)
 
-    def mark_informed(self, connection: int | None) -> bool:
-        """Return whether `connection` has yet to get the current stop."""
-        if self.stop != self._announced:
-            self._announced, self._informed_connections = self.stop, set()
-        is_new = connection not in self._informed_connections
-        self._informed_connections.add(connection)
-        return is_new
+    def record_completion(self, step: int) -> None:
+        self.completed_step = step
+
+    def set_later_run_admission(self, is_admitted: bool) -> None:
+        self.admits_later_runs = is_admitted
+
+
+class GroupRun:
+    """The relation of one leader process to the job's runs."""
+
+    def __init__(self) -> None:
+        self.number: int | None = None
+        """None until its first report is evaluated."""
+        self.known_stop: Stop | None = None
+        """What the leader knows. None until the current session's report is evaluated."""
+        self.has_requested_stop = False
+        self.has_closed = False
+        """Its program has closed the Replica, and so takes no further part in the run."""
+        self.has_reached_end = False
+        """Its run has ended, and so has its iteration."""
+        self.is_launcher_stopping = False
+
+    def record_report(self) -> None:
+        self.known_stop, self.has_reached_end = None, False
+
+    def assign_run(self, number: int) -> None:
+        self.number = number
+
+    def record_known_stop(self, stop: Stop) -> None:
+        self.known_stop = stop
+
+    def record_stop_request(self) -> None:
+        self.has_requested_stop = True
+
+    def record_close(self) -> None:
+        self.has_closed = True
+
+    def record_end(self) -> None:
+        self.has_reached_end = True
+
+    def record_drain_command(self, *, is_from_launcher: bool) -> None:
+        self.is_launcher_stopping = is_from_launcher

@@ -1,0 +1,117 @@
+"""Assigns each leader process to a run, and starts the next run.
+
+The end of a run applies only to the processes of that run. A process learns its run from the
+service or from its launcher. One that knows none belongs to the current run, unless that has ended
+or the group's program has already closed a Replica in it.
+"""
+
+from msgspec.structs import replace
+
+from epochfence.quorum.state import Group, JobState
+
+
+def list_open_groups(state: JobState) -> list[Group]:
+    """Return the responsive groups of the current run whose Replicas are open."""
+    return [
+        group
+        for group in state.configured_groups
+        if group.run.number == state.run_end.number
+        and state.is_responsive(group)
+        and not group.departure.has_started
+    ]
+
+
+def has_steps_left(state: JobState, groups: list[Group]) -> bool:
+    return any(group.session.final_step > state.saved_step for group in groups)
+
+
+def is_in_later_run(state: JobState, group: Group) -> bool:
+    return group.run.number is not None and group.run.number > state.run_end.number
+
+
+def is_waiting(group: Group) -> bool:
+    """Return whether the group's leader is connected, and has not been released."""
+    has_ended = group.has_reported and group.departure.has_ended
+    return group.session.connection is not None and not has_ended
+
+
+def get_run_number(group: Group) -> int | None:
+    """Return the run of the group's leader, also before its report or the recovery."""
+    hello = group.session.hello
+    return hello.run_number if hello and group.run.number is None else group.run.number
+
+
+def _select_run(state: JobState, group: Group, reported_number: int | None) -> int:
+    end, hello = state.run_end, group.session.hello
+    assert hello is not None
+    if reported_number is not None:
+        return min(reported_number, end.number + 1)  # A recovery may have lost later runs.
+    if group.run.number is not None:
+        return group.run.number
+    has_left = hello.left_run_number is not None and hello.left_run_number >= end.number
+    is_over = end.has_ended or (end.stop.is_requested and not list_open_groups(state))
+    return end.number + (has_left or is_over)
+
+
+def _assign_run(state: JobState, group: Group, number: int) -> None:
+    end = state.run_end
+    group.run.assign_run(number)
+    if number == end.number:
+        end.set_ended_groups(end.stop.ended_groups - {group.id})
+
+
+def _evaluate_report(state: JobState, group: Group) -> None:
+    assert group.session.report is not None
+    end, stop = state.run_end, group.session.report.stop
+    _assign_run(state, group, _select_run(state, group, stop.run_number))
+    group.run.record_known_stop(stop)
+    if stop.is_requested:
+        group.run.record_stop_request()
+    elif stop.ended_groups and group.run.number == end.number:
+        returned = {g.id for g in state.groups if g.run.number == end.number}
+        end.set_ended_groups(end.stop.ended_groups | (stop.ended_groups - returned))
+
+
+def assign_runs(state: JobState) -> None:
+    """Evaluate new reports. A group of a later run joins the current one by saving a step in it."""
+    end, later_groups = state.run_end, []
+    for group in state.groups:
+        if group.has_reported:
+            if group.run.known_stop is None:
+                _evaluate_report(state, group)
+            if is_in_later_run(state, group):
+                later_groups.append(group)
+    if end.stop.is_requested or not later_groups:
+        # A stop waits for a step that may have been saved, and that step may need these groups.
+        needs_step = state.commit is None or state.is_adopted_step_claimed
+        end.set_later_run_admission(end.is_stop_pending and needs_step)
+        return
+    open_groups = list_open_groups(state)
+    # Programs that are past their final step must not block an epoch, and be removed as hung.
+    end.set_later_run_admission(not open_groups or has_steps_left(state, open_groups))
+    has_epoch_saved = state.commit is not None and state.commit.epoch == state.epoch_number
+    for group in later_groups:
+        if (group.is_member and has_epoch_saved) or (
+            group.run.has_requested_stop and not open_groups
+        ):
+            _assign_run(state, group, end.number)
+
+
+def start_next_run(state: JobState) -> None:
+    state.run_end.start_next_run()
+    number = state.run_end.number
+    state.add_notice(f"run {number} starts")
+    if state.commit:
+        commit = replace(state.commit, run_number=number, is_final=False, is_stopped=False)
+        state.history.amend_commit(commit)
+        if not state.history.rollback:
+            state.append_record(commit)
+    state.request_advance()
+
+
+def is_next_run_due(state: JobState) -> bool:
+    end = state.run_end
+    if not end.stop.is_requested or (end.is_stop_pending and list_open_groups(state)):
+        return False
+    later_groups = [g for g in state.groups if g.is_learner and is_in_later_run(state, g)]
+    return has_steps_left(state, later_groups)
