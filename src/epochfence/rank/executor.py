@@ -64,6 +64,8 @@ class RankExecutor:
         self.trainer = Trainer(settings.stall_timeout, lambda task: self._states.execute_task(task))
         self.final_step = NO_STEP
         self.extended_until = 0.0
+        self._running_summands: set[int] = set()
+        """The request ids for which a worker is in the program's `compute_summand`."""
         self.status_warning = ""
         self.released = threading.Event()
 
@@ -146,7 +148,7 @@ class RankExecutor:
 
     def create_heartbeat(self) -> ranks.RankHeartbeat:
         return ranks.RankHeartbeat(
-            self.trainer.is_blocked,
+            self.trainer.is_blocked and not self._running_summands,
             max(0.0, self.extended_until - time.monotonic()),
             self._collective.get_unreachable(),
             self._healer.get_progress(),
@@ -293,7 +295,11 @@ class RankExecutor:
 
     def _run_summand(self, effect: work.ComputeSummand) -> None:
         assert self._compute_summand is not None
-        summand = float(self._compute_summand(effect.update.update.gradients))
+        self._running_summands.add(effect.request_id)
+        try:
+            summand = float(self._compute_summand(effect.update.update.gradients))
+        finally:
+            self._running_summands.discard(effect.request_id)
         self._complete(work.SummandComputed(effect.request_id, summand))
 
     def _enter_epoch(self, command: ranks.EnterEpoch) -> None:
