@@ -13,6 +13,7 @@ from jobs.job import Job
 from jobs.support import wait_for_result
 from jobs.trainer import Trainer, compute_gradient, compute_next_weights
 
+from epochfence.cli.resize import resize_job
 from epochfence.member.settings import load_settings
 from epochfence.protocol.rank_messages import CopyStripe, EnterEpoch
 from epochfence.protocol.records import Address, Schedule, StepValue, Stripe
@@ -158,6 +159,24 @@ def test_checkpoint_outlasts_a_restart_of_the_surplus_groups(start_job):
     job.start(*surplus)
     job.wait_for_success(surplus)
     assert steps <= {each.step for each in job.require_status().retained_checkpoints}
+
+
+def test_shrink_is_confirmed_only_after_the_copies(start_job, monkeypatch):
+    job, step = start_job(group_count=6, min_replicas=2)
+    monkeypatch.setenv("EPOCHFENCE_TOKEN", job.token)
+    last_step = job.require_status().saved_step
+    job.wait_until(lambda status: status.retained_checkpoints[-1].step > last_step)
+    # These neighbors in the stripe order hold all copies of a chunk.
+    absent = job.get_members(1, 3, 4)
+    job.kill(*absent)
+    job.execute_command(Resize(1, 1))
+    job.wait_until(lambda status: any(each.is_incomplete for each in status.retained_checkpoints))
+    with pytest.raises(TimeoutError, match="keep their data directories"):
+        resize_job(str(job.addresses[0]), groups=1, timeout=3)
+    job.start(*absent)
+    resize_job(str(job.addresses[0]), groups=1)
+    assert Stripe(0, 1) in [entry.stripe for entry in job.list_checkpoint_files(0, step)]
+    assert not any(each.is_incomplete for each in job.require_status().retained_checkpoints)
 
 
 def test_added_group_outlasts_a_service_that_has_forgotten_the_growth(start_job):

@@ -1,13 +1,43 @@
 """`epochfence resize`: changes the group count and the minimum of a job."""
 
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from epochfence.cli import options
-from epochfence.cli.requests import execute_operation, fetch_recovered_status
+from epochfence.cli.errors import CommandError
+from epochfence.cli.requests import RETRY_SECONDS, execute_operation, fetch_recovered_status
 from epochfence.errors import ConfigurationError
 from epochfence.protocol.records import MAX_GROUP_COUNT
+
+
+def _wait_for_copies(quorum: str, token_file: Path | None, deadline: float) -> None:
+    """Return once the machines of the removed groups may be switched off."""
+    reported_steps: list[int] = []
+    while True:
+        with suppress(OSError, CommandError):  # The service may be restarting.
+            status = fetch_recovered_status(quorum, token_file)
+            if not status.is_surplus_needed:
+                return
+            if status.is_finished:
+                break
+            steps = [point.step for point in status.retained_checkpoints if point.is_incomplete]
+            if steps and steps != reported_steps:
+                reported_steps = steps
+                text = f"waiting for the absent holders of the checkpoints of steps {steps}"
+                print(text, file=sys.stderr)
+        if time.monotonic() >= deadline:
+            break
+        time.sleep(RETRY_SECONDS)
+    raise TimeoutError(
+        "the resize is in effect, but the stripes of the removed groups were not copied before "
+        "--timeout or the end of the run; keep their data directories, run them with the job, "
+        "and repeat the command"
+    )
 
 
 def resize_job(
@@ -25,7 +55,7 @@ def resize_job(
         ),
     ] = None,
     timeout: Annotated[
-        float, typer.Option(metavar="SECONDS", help="How long to wait for the first saved step.")
+        float, typer.Option(metavar="SECONDS", help="How long to wait for the completion.")
     ] = 600.0,
     token_file: options.TokenFileOption = None,
 ) -> None:
@@ -41,4 +71,9 @@ def resize_job(
     default = status.min_replicas if status.min_replicas <= groups else get_majority(groups)
     if (min_replicas := min_replicas or default) > groups:
         raise ConfigurationError(f"--min-replicas={min_replicas} exceeds the {groups} groups")
-    print(execute_operation(quorum, token_file, Resize(groups, min_replicas), timeout))
+    deadline = time.monotonic() + timeout
+    result = execute_operation(quorum, token_file, Resize(groups, min_replicas), timeout)
+    is_repeated = (groups, min_replicas) == (status.group_count, status.min_replicas)
+    if groups < status.group_count or is_repeated:
+        _wait_for_copies(quorum, token_file, deadline)
+    print(result)

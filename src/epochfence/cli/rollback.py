@@ -25,6 +25,11 @@ def _parse_batch_range(text: str) -> tuple[int, int]:
 def _format_checkpoints(status: "Status") -> str:
     lines = [
         f"step {point.step}: saved at {point.time}, batch position {point.batch_position}"
+        + (
+            ", incomplete: no connected group offers one of its chunks"
+            if point.is_incomplete
+            else ""
+        )
         for point in status.retained_checkpoints
     ]
     return "\n".join(lines) or "no checkpoint is retained"

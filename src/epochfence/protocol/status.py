@@ -68,6 +68,8 @@ class CheckpointStatus(Record, frozen=True):
     time: str
     """ISO 8601."""
     batch_position: str
+    is_incomplete: bool = False
+    """Its last repair found no source for a chunk."""
 
 
 class Status(Message, frozen=True, omit_defaults=False):
@@ -117,6 +119,8 @@ class Status(Message, frozen=True, omit_defaults=False):
     """The half-open ranges that rollbacks have left out."""
     operation: str | None = None
     """The running resize or rollback, and what it waits for."""
+    is_surplus_needed: bool = False
+    """After a shrink: a recovery or a rollback may need the disks of removed groups."""
     group_limit: int = 0
     """`group_count`, or the higher count of a requested resize."""
     waiting_group_limit: int = 0

@@ -53,3 +53,10 @@ def is_surplus_needed(state: JobState) -> bool:
         or state.checkpoints.synced_holder_limit > group_count
         or any(max(point.holders) >= group_count for point in state.restore_points.points)
     )
+
+
+def is_shrink_unfinished(state: JobState) -> bool:
+    job = state.epoch.job if state.epoch else None
+    if job is None or job.resize_epoch in (0, *(epoch for _, epoch in job.additions)):
+        return False
+    return not state.is_recovered or is_surplus_needed(state)

@@ -25,7 +25,7 @@ from epochfence.quorum.compression import suggest_compression
 from epochfence.quorum.initial_state import find_awaited_groups
 from epochfence.quorum.quarantine import describe_blocking_batch
 from epochfence.quorum.quorums import find_missing_confirmation
-from epochfence.quorum.resizing import find_missing_resize_quorum
+from epochfence.quorum.resizing import find_missing_resize_quorum, is_shrink_unfinished
 from epochfence.quorum.runs import get_run_number, is_waiting
 from epochfence.quorum.state import Group, JobState, format_groups
 from epochfence.quorum.state.group import Role
@@ -208,7 +208,7 @@ def _describe_operation(state: JobState) -> str | None:
 def _create_checkpoint_status(point: RestorePoint) -> CheckpointStatus:
     time = datetime.fromtimestamp(point.time, UTC).isoformat(timespec="seconds")
     position = find_batch_position(point.schedule, point.step + 1)
-    return CheckpointStatus(point.step, time, str(position))
+    return CheckpointStatus(point.step, time, str(position), point.is_incomplete)
 
 
 def create_status(state: JobState) -> Status:
@@ -277,6 +277,7 @@ def create_status(state: JobState) -> Status:
         },
         parent_job_id=job.parent_id if job else None,
         skipped_batches=state.schedule.skipped if epoch else (),
+        is_surplus_needed=is_shrink_unfinished(state),
         group_limit=state.group_limit,
         waiting_group_limit=state.waiting_group_limit,
         operation=_describe_operation(state),

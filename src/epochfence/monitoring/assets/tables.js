@@ -105,7 +105,7 @@ function renderIncidents({ recent, hosts, totals }, lastDay) {
 
 function renderCheckpoints(checkpoints) {
   const rows = checkpoints.toReversed().map((checkpoint) => [
-    checkpoint.step,
+    checkpoint.is_incomplete ? `${checkpoint.step} (incomplete)` : checkpoint.step,
     formatTime(checkpoint.time),
     { text: checkpoint.batch_position, isProse: true },
   ]);
