@@ -17,6 +17,10 @@ from epochfence.testing.cluster import Cluster
 MISMATCH_STEPS = (3, 5)
 """All groups undo their first attempt. Only the second step is logged, and ends an epoch."""
 FATAL_STEP, RESTART_STEP, ROLLBACK_STEP = 7, 11, 19
+PRELOADED_MODULES = [
+    *(f"epochfence.{name}" for name in programs.PROGRAMS),
+    "transformers.models.llama.modeling_llama",
+]
 
 
 class FaultyRun(programs.Run):
@@ -71,10 +75,7 @@ class FaultyJob:
     def __init__(self, directory, framework, **keywords):
         self.directory, self.framework, self.keywords = directory, framework, keywords
         self._context = multiprocessing.get_context("forkserver")  # Imports take many seconds.
-        integrations = [f"epochfence.{name}" for name in programs.PROGRAMS]
-        self._context.set_forkserver_preload(
-            [*integrations, "transformers.models.llama.modeling_llama"]
-        )
+        self._context.set_forkserver_preload(PRELOADED_MODULES)
         self._processes, self.group_keywords = ExitStack(), {}
 
     def _start_program(self, name, environment, faults=None, **keywords):

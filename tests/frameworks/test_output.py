@@ -1,10 +1,12 @@
 """Several groups write one output directory."""
 
+import errno
+import os
 from pathlib import Path
 
 import pytest
 
-from epochfence.frameworks import output
+from epochfence.frameworks import work_directory
 from epochfence.frameworks.output import OutputWriter
 
 
@@ -19,8 +21,9 @@ def test_step_is_written_once_and_only_a_rollback_replaces_a_later_one(tmp_path)
     assert write_text(path, "a", 5, 1) == "a 5 1"
     assert write_text(path, "a", 5, 0) == write_text(path, "a", 4, 2) == "a 5 1"
     assert write_text(path, "a-r7", 3, 2) == "a-r7 3 2"
-    assert not OutputWriter("a", 9, 0, True).is_foreign_file(path)
-    assert OutputWriter("b", 9, 0, True).is_foreign_file(path)
+    assert write_text(path, "a", 9, 0) == "a-r7 3 2"
+    assert OutputWriter("a", 9, 0, True).reserve_name(path)
+    assert not OutputWriter("b", 9, 0, True).reserve_name(path)
 
 
 def test_another_group_replaces_a_failed_write(tmp_path):
@@ -35,7 +38,7 @@ def test_another_group_replaces_a_failed_write(tmp_path):
 
 
 def test_paused_writer_neither_blocks_others_nor_replaces_their_later_step(tmp_path, monkeypatch):
-    monkeypatch.setattr(output, "LOCK_TIMEOUT_SECONDS", 0.1)
+    monkeypatch.setattr(work_directory, "LOCK_TIMEOUT_SECONDS", 0.1)
 
     def write_with_pause(name):
         write_text(tmp_path / "last", "a", 10, 1)
@@ -43,3 +46,87 @@ def test_paused_writer_neither_blocks_others_nor_replaces_their_later_step(tmp_p
 
     OutputWriter("a", 5, 0, True).write_path(tmp_path / "last", write_with_pause)
     assert (tmp_path / "last").read_text() == "a 10 1"
+
+
+def test_forced_recovery_replaces_a_later_step(tmp_path):
+    write_text(path := tmp_path / "last", "a", 9, 0)
+    OutputWriter("a", 5, 0, True, generation=1).write_path(path, lambda name: Path(name).touch())
+    assert write_text(path, "a", 10, 1) == ""
+
+
+def test_earlier_step_neither_removes_a_file_nor_recreates_a_removed_one(tmp_path):
+    write_text(path := tmp_path / "best", "a", 5, 0)
+    for job_id, step_index in (("a", 4), ("b", 9)):
+        OutputWriter(job_id, step_index, 1, True).remove_path(path)
+    assert path.exists()
+    OutputWriter("a", 9, 1, True).remove_path(path)
+    OutputWriter("a", 5, 2, True).write_path(path, lambda name: Path(name).touch())
+    assert not path.exists()
+
+
+def test_removed_file_is_retained_while_a_restore_point_has_it(tmp_path):
+    for step_index in (10, 20, 30, 40):
+        write_text(tmp_path / str(step_index), "a", step_index, 0)
+        writer = OutputWriter("a", step_index, 0, True, fetch_restore_points=lambda: [15])
+        writer.remove_path(tmp_path / str(step_index - 10), is_retained=True)
+    assert {path.read_text() for path in tmp_path.rglob("content")} == {"a 10 0", "a 30 0"}
+
+
+def test_name_is_reserved_before_its_file_exists(tmp_path):
+    writers = [OutputWriter(job_id, 5, group, True) for group in (0, 1) for job_id in "ab"]
+    assert [writer.reserve_name(tmp_path / "last") for writer in writers] == [True, False] * 2
+
+
+def test_two_jobs_write_into_one_directory_at_once(tmp_path):
+    def write_with_pause(name):
+        Path(name).write_text("first")
+        write_text(tmp_path / "second", "b", 5, 0)
+
+    OutputWriter("a", 5, 0, True).write_path(tmp_path / "first", write_with_pause)
+    assert [(tmp_path / name).read_text() for name in ("first", "second")] == ["first", "b 5 0"]
+
+
+def test_temporary_directory_of_a_killed_process_is_deleted(tmp_path):
+    (leftover := tmp_path / ".epochfence-writes" / "group-0-1f.partial").mkdir(parents=True)
+    (leftover / "lock").write_text("locked\n")
+    write_text(tmp_path / "last", "a", 5, 0)
+    assert not leftover.exists()
+
+
+def test_files_are_synced_before_their_rename_and_the_directory_after_it(tmp_path, monkeypatch):
+    def record_sync(descriptor):
+        synced.add((os.fstat(descriptor).st_ino, path.exists()))
+
+    def write_checkpoint(name):
+        Path(name).mkdir()
+        Path(name, "weights").touch()
+
+    synced, path = set(), tmp_path / "new" / "checkpoint"
+    monkeypatch.setattr(os, "fsync", record_sync)
+    monkeypatch.setattr(os, "fdatasync", record_sync)
+    OutputWriter("a", 5, 0, True).write_path(path, write_checkpoint)
+    expected = {path / "weights": False, path: False, path.parent: True, tmp_path: True}
+    assert {(each.stat().st_ino, exists) for each, exists in expected.items()} <= synced
+
+
+def test_existing_directory_may_be_another_file_system(tmp_path, monkeypatch):
+    def rename_within_volume(source, target):
+        if Path(source).is_relative_to(volume) != Path(target).is_relative_to(volume):
+            raise OSError(errno.EXDEV, "cross-device link")
+        os.rename(source, target)
+
+    def write_checkpoint(name):
+        Path(name).mkdir()
+        Path(name, "weights").touch()
+
+    (volume := tmp_path / "volume").mkdir()
+    monkeypatch.setattr(os, "replace", rename_within_volume)
+    OutputWriter("a", 5, 0, True).write_path(volume, write_checkpoint)
+    assert (volume / "weights").exists()
+
+
+def test_record_of_version_1_protects_its_file(tmp_path):
+    (tmp_path / ".epochfence-writes").mkdir()
+    (tmp_path / ".epochfence-writes" / "last.record").write_text("a 9 0")
+    (tmp_path / "last").write_text("old")
+    assert write_text(tmp_path / "last", "a", 5, 1) == "old"

@@ -2,9 +2,8 @@
 
 import atexit
 import math
-import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import nullcontext
+from contextlib import AbstractContextManager, nullcontext
 from functools import partial, wraps
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NoReturn
@@ -17,8 +16,10 @@ from torch import Tensor, nn
 from epochfence.accelerate.epochs import BodyPhase, EpochDriver
 from epochfence.accelerate.wrappers import PreparedLoader
 from epochfence.errors import ConfigurationError
-from epochfence.frameworks.loop import FrameworkLoop, JobOptions, open_writer
-from epochfence.frameworks.output import WORK_DIRECTORY_NAME, OutputWriter
+from epochfence.frameworks.loop import FrameworkLoop, write_output
+from epochfence.frameworks.options import JobOptions
+from epochfence.frameworks.output import OutputWriter
+from epochfence.frameworks.work_directory import WORK_DIRECTORY_NAME
 from epochfence.member.replica import MAX_STEP
 
 if TYPE_CHECKING:
@@ -46,7 +47,11 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         self._driver: EpochDriver | None = None
         self._training_loader: PreparedLoader | None = None
         self._gradient_norm = torch.tensor(math.nan)
+        self._has_evaluated = False
+        """Whether the script's latest values cover all samples of a prepared loader."""
         super().__init__(*arguments, **keywords)
+        # Each group writes what its machine lacks. With this option, only LOCAL_RANK 0 would.
+        self.project_configuration.save_on_each_node = False
         if self.split_batches:
             _refuse_call("split_batches=True", "give the DataLoader the batch size of one group")
         if self.mixed_precision not in ("no", "bf16"):
@@ -58,6 +63,21 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
     def num_processes(self) -> int:
         """The contributors that the job began with."""
         return self._options.world_size
+
+    @property
+    def process_index(self) -> int:
+        """0 in every group. A script that reads it may compute on a part of the samples."""
+        self._has_evaluated = False
+        return 0
+
+    @property
+    def is_last_process(self) -> bool:
+        return self.is_main_process
+
+    def main_process_first(self) -> AbstractContextManager[None]:
+        return self._options.lock_preparation()
+
+    local_main_process_first = main_process_first
 
     @property
     def completed_steps(self) -> int:
@@ -122,15 +142,24 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         driver = self._driver
         if driver and driver.expects_batches and loader is self._training_loader:
             for batch in driver.iter_batches():
+                if self.gradient_accumulation_steps != self._micro_batch_count:
+                    _refuse_call(
+                        f"changing gradient_accumulation_steps from {self._micro_batch_count}",
+                        "run each stage as a job of its own",
+                    )
+                self._has_evaluated = False
                 self.gradient_state._set_sync_gradients(driver.is_last_micro_batch)
                 yield batch
             return
         if driver:
             driver.confirm_step()
         with driver.loop.extend_deadline() if driver else nullcontext():
-            yield from loader.whole
+            for batch in loader.whole:
+                self._has_evaluated = True
+                yield batch
 
     def prepare_optimizer(self, optimizer: Any, device_placement: Any = None) -> Any:
+        self._check_before_loop("prepare() of an optimizer")
         prepared = super().prepare_optimizer(optimizer, device_placement)
 
         @wraps(type(prepared).step)
@@ -138,17 +167,44 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
             if closure is not None:
                 _refuse_call("optimizer.step(closure)", "compute the gradient before the call")
             driver = self._get_driver("optimizer.step()")
-            driver.step_optimizer(prepared)
+            driver.step_optimizer(prepared.optimizer)
             if not driver.is_computing and (norm := driver.loop.gradient_norm) is not None:
                 self._gradient_norm.fill_(norm)
 
-        prepared.step = step_optimizer.__get__(prepared)
+        def clear_gradients(*arguments: Any, **keywords: Any) -> None:
+            call = partial(type(prepared).zero_grad, prepared, *arguments, **keywords)
+            self._run_after_step([prepared], call)
+
+        prepared.step, prepared.zero_grad = step_optimizer.__get__(prepared), clear_gradients
         return prepared
 
     def prepare_scheduler(self, scheduler: Any) -> Any:
+        self._check_before_loop("prepare() of a scheduler")
         prepared = super().prepare_scheduler(scheduler)
-        prepared.step = partial(self._step_scheduler, prepared.scheduler)
+
+        def step_scheduler(*arguments: Any, **keywords: Any) -> None:
+            call = partial(self._step_scheduler, prepared.scheduler, *arguments, **keywords)
+            owner = getattr(prepared.scheduler, "optimizer", None)
+            self._run_after_step([o for o in self._optimizers if owner in (o, o.optimizer)], call)
+
+        prepared.step = step_scheduler
         return prepared
+
+    def _run_after_step(self, optimizers: list[Any], call: Callable[[], object]) -> None:
+        """Defer `call` if the step of one of the prepared `optimizers` is pending."""
+        pending = self._driver.pending_steps if self._driver else None
+        if pending and any(each.optimizer in pending for each in optimizers):
+            pending.deferred_calls.append(call)
+        else:
+            call()
+
+    def register_for_checkpointing(self, *objects: Any) -> None:
+        self._check_before_loop("register_for_checkpointing()")
+        super().register_for_checkpointing(*objects)
+
+    def _check_before_loop(self, call: str) -> None:
+        if self._driver and self._driver.loop.step is not None:
+            _refuse_call(f"{call} after iter_epochs()", "call it first, so that the job saves it")
 
     def _step_scheduler(self, scheduler: Any, *arguments: Any, **keywords: Any) -> None:
         """As under DDP, it advances once per process, since it is sized for the whole loader."""
@@ -179,8 +235,9 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         loop = FrameworkLoop(self._options, model, optimizers, objects)
         limit = MAX_STEP if max_steps is None else max_steps
         loop.join_job(loader.source, micro_batch_count, min(epoch_count * epoch_step_count, limit))
-        atexit.register(lambda: loop.leave_job(getattr(sys, "last_value", None)))
         self._driver = EpochDriver(loop, epoch_step_count, len(optimizers))
+        self._micro_batch_count: int = micro_batch_count
+        atexit.register(self._driver.handle_exit)
         return self._driver.iter_epochs()
 
     def backward(self, loss: Tensor, **keywords: Any) -> None:
@@ -214,24 +271,45 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         driver = self._driver
         if driver and driver.expects_batches and not self.gradient_state.in_dataloader:
             _refuse_call(f"{call} of a training batch", "read accelerator.mean_loss after the step")
+        is_evaluation = self._has_evaluated or self.gradient_state.in_dataloader
+        if self.num_processes > 1 and not is_evaluation:
+            _refuse_call(
+                f"{call} of a value that may cover only one group's samples",
+                "evaluate on a prepared DataLoader without reading process_index, or read "
+                "accelerator.mean_loss after each step",
+            )
 
     def gather(self, tensor: Any) -> Any:
         self._check_evaluation("gather()")
         return super().gather(tensor)
 
-    def reduce(self, *arguments: Any, **keywords: Any) -> Any:
+    def gather_for_metrics(self, *arguments: Any, **keywords: Any) -> Any:
+        self._check_evaluation("gather_for_metrics()")
+        return super().gather_for_metrics(*arguments, **keywords)
+
+    def reduce(self, tensor: Any, reduction: str = "sum", scale: float = 1.0) -> Any:
         self._check_evaluation("reduce()")
-        return super().reduce(*arguments, **keywords)
+        if reduction == "sum" and self.num_processes > 1:
+            _refuse_call(
+                "reduce() with reduction='sum'",
+                "each group's evaluation covers all samples, so use its total or mean as it is, "
+                "without a division by num_processes. For training, read accelerator.mean_loss",
+            )
+        return super().reduce(tensor, reduction, scale)
+
+    def set_trigger(self) -> None:
+        if self._driver:
+            self._driver.set_trigger()
+        else:
+            super().set_trigger()
 
     def check_trigger(self) -> bool:
         """Once it returns True, the job stops, which ends the loops of the other groups too."""
-        driver = self._driver
-        if not self.flag_tensor or (driver and not driver.confirm_step()):
-            return False
+        is_set = bool(self.flag_tensor)
         self.flag_tensor: Tensor | None = None
-        if driver:
-            driver.loop.stop_job()
-        return True
+        if self._driver and is_set:
+            self._driver.set_trigger()
+        return self._driver.check_trigger() if self._driver else is_set
 
     def log(self, *arguments: Any, **keywords: Any) -> None:
         driver = self._driver
@@ -242,8 +320,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
     def _write_output(self, write: Callable[[OutputWriter], None]) -> None:
         driver = self._driver
         if not driver or driver.confirm_step():
-            with open_writer(self._options, driver.loop if driver else None) as writer:
-                write(writer)
+            write_output(self._options, driver.loop if driver else None, write)
 
     def save(self, obj: Any, f: Any, safe_serialization: bool = False) -> None:
         save = partial(super().save, obj, safe_serialization=safe_serialization)
@@ -280,5 +357,6 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
             self._driver.confirm_step()
 
     def end_training(self) -> None:
-        self.wait_for_everyone()
+        if self._driver:
+            self._driver.end_training()
         super().end_training()

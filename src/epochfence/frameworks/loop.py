@@ -6,10 +6,10 @@ state precedes its epilogue, and after any discontinuity a group first repeats t
 """
 
 import copy
+import logging
 import math
-import time
 from collections import deque
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import Any, SupportsFloat
 
@@ -19,62 +19,18 @@ from torch.optim import Optimizer
 from torch.utils.data import DataLoader
 
 from epochfence.errors import ConfigurationError
+from epochfence.frameworks.options import WORLD_SIZE_INPUT, JobOptions
 from epochfence.frameworks.output import OutputWriter
-from epochfence.member.settings import SettingKeywords, load_settings
 from epochfence.protocol.steps import SavedStep, Step
-from epochfence.state.metrics import Metrics
+from epochfence.state.metrics import UNWEIGHTED_PREFIX, Metrics
 from epochfence.torch import Replica
 from epochfence.torch.determinism import derive_seed, seed_generators
-from epochfence.transport.client import fetch_status
 
-WORLD_SIZE_INPUT = "world_size"
-EVALUATION_TIMEOUT_SECONDS = 3600.0
-_RETRY_SECONDS = 0.2
-_UNIT_COUNT_NAME = "unit"
+logger = logging.getLogger(__name__)
 
 
 class StepUndoneError(Exception):
     """The job is not at the step that the framework's loop has reached."""
-
-
-class JobOptions:
-    """An integration's keywords, and what it must know of the job before it creates a Replica."""
-
-    def __init__(self, keywords: Mapping[str, Any]) -> None:
-        self.replica_keywords = dict(keywords)
-        timeout = self.replica_keywords.pop("evaluation_timeout", EVALUATION_TIMEOUT_SECONDS)
-        if not (isinstance(timeout, int | float) and timeout > 0):
-            raise ConfigurationError(f"evaluation_timeout={timeout!r} is not a positive number")
-        self.evaluation_timeout = float(timeout)
-        settings = SettingKeywords.__optional_keys__
-        known = {"seed", "on_saved", "on_rollback", "environment", "override_hyperparameters"}
-        if unknown := self.replica_keywords.keys() - known - settings:
-            raise ConfigurationError(
-                f"unknown option {min(unknown)!r}; expected a setting, evaluation_timeout, "
-                + ", ".join(sorted(known))
-            )
-        self.settings = load_settings(**{k: v for k, v in keywords.items() if k in settings})
-        if self.settings.group_size > 1:
-            raise ConfigurationError(
-                f"group_size={self.settings.group_size}, but the framework integrations need one "
-                "process per group; use more groups, or epochfence.torch.Replica to shard a model"
-            )
-        self.world_size = self._fetch_world_size()
-        """The contributors that the job began with. It fixes the steps of an epoch."""
-
-    def _fetch_world_size(self) -> int:
-        deadline = time.monotonic() + self.settings.connect_timeout
-        while True:
-            try:
-                status = fetch_status(self.settings.quorum, self.settings.token)
-                return int(status.inputs.get(WORLD_SIZE_INPUT, status.planned_contributor_count))
-            except OSError:
-                if time.monotonic() > deadline:
-                    raise
-                time.sleep(_RETRY_SECONDS)
-
-    def count_epoch_steps(self, batch_count: int, micro_batch_count: int) -> int:
-        return math.ceil(batch_count / (self.world_size * micro_batch_count))
 
 
 class FrameworkLoop:
@@ -118,6 +74,8 @@ class FrameworkLoop:
         """Whether this process has reported step `completed_index` before."""
         self._reported_keys = deque[object](maxlen=2)
         self._is_open = False
+        self.is_interrupted = False
+        """Whether an exception has closed it, so that the model may equal no saved step."""
 
     def join_job(
         self, source: DataLoader[Any], micro_batch_count: int, final_step: int, **inputs: Any
@@ -136,6 +94,7 @@ class FrameworkLoop:
     def leave_job(self, error: BaseException | None = None) -> None:
         if self._is_open:
             self._is_open, self.step = False, None
+            self.is_interrupted = error is not None
             self.replica.__exit__(type(error) if error else None, error, None)
 
     def stop_job(self) -> None:
@@ -164,7 +123,17 @@ class FrameworkLoop:
     def compute_sum(self, name: str) -> float:
         """Return the sum of a count of `submit_step` over the completed step's contributors."""
         metrics = self.replica.metrics
-        return self.count_contributors() * metrics[name] / metrics[_UNIT_COUNT_NAME]
+        if (mean := metrics.get(UNWEIGHTED_PREFIX + name)) is None:  # 0.4.0 has saved the step.
+            mean = metrics.get(name, 0) / metrics["unit"]
+        return self.count_contributors() * mean
+
+    def get_first_steps(self) -> dict[str, int]:
+        """Return the step from which this job, and each of its parents, continued."""
+        jobs: dict[str, int] = self.values.get("jobs", {})
+        if (job_id := str(self.replica.job_id)) in jobs:
+            return jobs
+        parents = {name: index for name, index in jobs.items() if index < self.completed_index}
+        return {**parents, job_id: self.completed_index}
 
     def _get_state_key(self) -> object:
         return self.replica.job_id, self.completed_index, repr(self.replica.metrics)
@@ -197,6 +166,10 @@ class FrameworkLoop:
                 f"{argument} cannot continue in a new job; rerun with the job's data directory, "
                 "which resumes by itself, or load the checkpoint's weights into the model"
             )
+
+    def begin_epoch(self) -> None:
+        """Let the loader's workers see what the epoch's start changes in the dataset."""
+        self._loader.begin_iteration()
 
     def load_batches(self) -> list[Any]:
         """Return the micro-batches of the step in progress, or after the job's end, of batch 0."""
@@ -231,10 +204,9 @@ class FrameworkLoop:
         if not step.is_warmup and not self.is_repeated:
             self._reported_keys.append(self._get_state_key())
         self.values["batch_count"] = step.consumed_batch_count
+        self.values["jobs"] = self.get_first_steps()
         metrics = {**metrics, "planned": step.contributor_count}
-        if counts:  # Only means are saved, and they are weighted.
-            counts[_UNIT_COUNT_NAME] = 1
-            metrics = {**metrics, **{n: count / float(weight or 1) for n, count in counts.items()}}
+        metrics |= {UNWEIGHTED_PREFIX + name: count for name, count in counts.items()}
         self.replica.submit_gradients(metrics=metrics, weight=weight)
         self._begin_step()
         is_next = (self.completed_index, self.replica.job_id) == (step.index, job_id)
@@ -246,9 +218,7 @@ class FrameworkLoop:
         """Call before any effect that an abort cannot undo. Raises StepUndoneError."""
         if self.step is None or self.is_warmup:
             return
-        with self.replica.use_saved_state() as step_index:
-            is_saved = step_index == self.completed_index
-        if not is_saved:
+        if self.replica.wait_for_saved_step() != self.completed_index:
             self.replica.submit_gradients(weight=0)  # The step in progress is discarded too.
             self._begin_step()
             raise StepUndoneError
@@ -260,15 +230,58 @@ class FrameworkLoop:
     def _list_param_groups(self) -> list[dict[str, Any]]:
         return [group for optimizer in self._optimizers for group in optimizer.param_groups]
 
+    def copy_saved_buffers(self) -> dict[str, Tensor]:
+        """Return the saved value of each buffer that the step in progress has changed.
+
+        Raises StepUndoneError.
+        """
+        self.wait_until_saved()
+        if self.step is None or self.is_warmup or not (current := self._copy_buffers()):
+            return {}
+        with self.replica.use_saved_state():
+            saved = self._copy_buffers()
+        return {name: value for name, value in saved.items() if not value.equal(current[name])}
+
+    def _copy_buffers(self) -> dict[str, Tensor]:
+        names = self._model.state_dict().keys()
+        buffers = self._model.named_buffers(remove_duplicate=False)
+        return {name: buffer.detach().clone() for name, buffer in buffers if name in names}
+
+    def load_buffers(self, values: Mapping[str, Tensor]) -> None:
+        for name, value in values.items():
+            if not (buffer := self._model.get_buffer(name)).equal(value):
+                buffer.detach().copy_(value)
+
+    @contextmanager
+    def use_saved_model(self) -> Iterator[None]:
+        """Wraps an evaluation, which may interrupt a step. Raises StepUndoneError."""
+        saved = self.copy_saved_buffers()
+        current = {name: self._model.get_buffer(name).detach().clone() for name in saved}
+        self.load_buffers(saved)
+        with self.extend_deadline():
+            yield
+        self.load_buffers(current)
+
     def record_state(self) -> None:
-        """Copy the small state, for `revert_changes`."""
+        """Copy what a step may change, for `revert_changes`."""
         groups = self._list_param_groups()
         options = [{k: v for k, v in group.items() if k != "params"} for group in groups]
         states = [value.state_dict() for value in self._objects.values()]
-        self._recorded_state = copy.deepcopy((options, states, self.values))
+        # A tensor in param_groups keeps its identity, since the program may hold it.
+        tensors = {id(v): v for group in options for v in group.values() if isinstance(v, Tensor)}
+        self._recorded_tensors = [(tensor, tensor.detach().clone()) for tensor in tensors.values()]
+        self._recorded_state = copy.deepcopy(options, tensors), copy.deepcopy((states, self.values))
+        self._recorded_buffers = self._copy_buffers()
+        self._recorded_flags = [(p, p.requires_grad) for p in self._model.parameters()]
 
     def revert_changes(self) -> None:
-        options, states, values = self._recorded_state
+        options, (states, values) = self._recorded_state
+        for tensor, content in self._recorded_tensors:
+            tensor.detach().copy_(content)
+        self.load_buffers(self._recorded_buffers)
+        self._recorded_buffers = {}
+        for parameter, requires_grad in self._recorded_flags:
+            parameter.requires_grad = requires_grad
         for value, state in zip(self._objects.values(), states, strict=True):
             value.load_state_dict(state)
         for group, group_options in zip(self._list_param_groups(), options, strict=True):
@@ -284,28 +297,36 @@ class FrameworkLoop:
     def undo_changes(self) -> Iterator[None]:
         """Wraps a dry run: the part of a framework's step that leads to the repeated epilogue."""
         self.record_state()
-        buffers = {name: buffer.clone() for name, buffer in self._model.named_buffers()}
         with self.extend_deadline():
             yield
-        saved_names = self._model.state_dict().keys() & buffers.keys()
-        for name, buffer in self._model.named_buffers():
-            if name in saved_names and not buffer.equal(buffers[name]):
-                buffer.detach().copy_(buffers[name])
         self.revert_changes()
 
     def create_writer(self) -> OutputWriter:
         """Raises StepUndoneError."""
         self.wait_until_saved()
-        job_id, group = str(self.replica.job_id), self._options.settings.group
-        return OutputWriter(job_id, self.completed_index, group, self._is_open)
+        job = self._options.read_stored_job()
+        return OutputWriter(
+            str(self.replica.job_id),
+            self.completed_index,
+            self._options.settings.group,
+            self._is_open,
+            job.generation if job else 0,
+            self.get_first_steps(),
+            self._options.fetch_restore_points,
+        )
 
 
-@contextmanager
-def open_writer(options: JobOptions, loop: FrameworkLoop | None) -> Iterator[OutputWriter]:
-    """Raises StepUndoneError."""
-    if loop is None:
-        yield OutputWriter("none", 0, options.settings.group, is_training=False)
+def write_output(
+    options: JobOptions, loop: FrameworkLoop | None, write: Callable[[OutputWriter], object]
+) -> None:
+    """Call `write` while the model equals a saved step. Raises StepUndoneError."""
+    if loop is None:  # A restarted process is at step 0 until it joins.
+        write(OutputWriter(options.lineage_id, 0, options.settings.group, is_training=False))
+    elif loop.is_interrupted:
+        logger.warning(
+            "skipping a write: an exception has ended training, so the model may equal no saved "
+            "step; `epochfence export` writes the last saved one"
+        )
     else:
-        writer = loop.create_writer()
-        with loop.extend_deadline():
-            yield writer
+        with loop.use_saved_model():
+            write(loop.create_writer())

@@ -1,111 +1,190 @@
 """Files that every group is ready to write, so that none is lost with its writer.
 
-The first group to lock a path writes a temporary copy and renames it, and the others skip it.
-Groups without a shared file system each write their own copy.
+The first group to lock a path writes a temporary copy, syncs it and renames it, and the others
+skip it. Groups without a shared file system each write their own copy. Each path has a record of
+its last write or removal, and a process at an earlier step leaves the path unchanged.
 """
 
-import fcntl
 import os
 import shutil
-import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
+from dataclasses import dataclass, field, replace
 from pathlib import Path
+from typing import Any
+from uuid import uuid4
 
-from epochfence.protocol.records import get_lineage_id
-
-WORK_DIRECTORY_NAME = ".epochfence-writes"
-LOCK_TIMEOUT_SECONDS = 30.0
-"""A writer may be paused, so a group then writes its own copy. Renames keep that safe."""
-_POLL_SECONDS = 0.02
-
-
-def _get_work_path(path: Path, suffix: str) -> Path:
-    directory = path.absolute().parent / WORK_DIRECTORY_NAME
-    directory.mkdir(parents=True, exist_ok=True)
-    return directory / f"{path.name}.{suffix}"
-
-
-@contextmanager
-def lock_path(path: Path) -> Iterator[None]:
-    deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
-    with _get_work_path(path, "lock").open("a") as file:
-        while time.monotonic() < deadline:
-            try:
-                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                break
-            except BlockingIOError:
-                time.sleep(_POLL_SECONDS)
-        try:
-            yield
-        finally:
-            fcntl.flock(file, fcntl.LOCK_UN)  # A forked worker may share the descriptor.
+from epochfence.frameworks.records import NO_JOB_ID, WriteRecord, load_record, store_record
+from epochfence.frameworks.work_directory import (
+    WORK_DIRECTORY_NAME,
+    create_temporary_directory,
+    get_work_path,
+    lock_path,
+    move_entries,
+    sync_parents,
+    sync_tree,
+)
+from epochfence.storage.files import sync_directory
 
 
-def _move_tree(source: Path, destination: Path) -> None:
-    """A new directory appears whole. An existing one keeps its other files."""
-    try:
-        source.replace(destination)
-    except OSError:
-        if not (source.is_dir() and destination.is_dir()):
-            raise
-        for child in source.iterdir():
-            _move_tree(child, destination / child.name)
+@dataclass(frozen=True)
+class _RetainedOutput:
+    """A removed checkpoint that is the best one of the steps `written` to `removed`."""
+
+    directory: Path
+    original_path: Path
+    written: WriteRecord
+    removed: WriteRecord
+
+
+def _list_retained_outputs(parent: Path) -> list[_RetainedOutput]:
+    outputs = []
+    for directory in (parent / WORK_DIRECTORY_NAME).glob("*.retained"):
+        written, removed = load_record(directory / "written"), load_record(directory / "removed")
+        if written and removed:
+            path = parent / removed.details["name"]
+            outputs.append(_RetainedOutput(directory, path, written, removed))
+    return outputs
+
+
+def read_record(path: Path) -> WriteRecord | None:
+    return load_record(get_work_path(path, "record"))
+
+
+def _write_record(path: Path, record: WriteRecord) -> None:
+    store_record(get_work_path(path, "record"), record)
 
 
 @dataclass(frozen=True)
 class OutputWriter:
-    """Writes files that describe one saved step."""
+    """Writes and removes files on behalf of one saved step."""
 
     job_id: str
     step_index: int
     group: int
     is_training: bool
+    generation: int = 0
+    first_steps: Mapping[str, int] = field(default_factory=dict)
+    """The step from which this job, and each that a rollback has forked it from, continued."""
+    fetch_restore_points: Callable[[], list[int] | None] = list
+    """Returns the steps that a rollback can return to, or None if they are unknown."""
 
-    def _read_record(self, path: Path) -> tuple[int, int] | None:
-        """Return the step and the group of this job's last write of `path`."""
-        with suppress(FileNotFoundError, ValueError):
-            job_id, step_index, group = _get_work_path(path, "record").read_text().split()
-            if job_id == self.job_id:
-                return int(step_index), int(group)
-        return None
+    @property
+    def position(self) -> WriteRecord:
+        return WriteRecord(self.job_id, self.step_index, self.group, self.generation)
 
-    def is_foreign_file(self, path: Path) -> bool:
-        """Return whether `path` exists, and neither this job nor a parent of it has written it."""
-        if not path.exists():
-            return False
+    def is_in_history(self, record: WriteRecord) -> bool:
+        """Return whether `record` is of this job, or of a parent's step that no rollback undid."""
+        if record.job_id == self.job_id or record.job_id not in self.first_steps:
+            return record.job_id == self.job_id
+        first_step = self.first_steps[record.job_id]
+        return all(record.step_index <= s for s in self.first_steps.values() if s > first_step)
+
+    def is_foreign(self, record: WriteRecord | None) -> bool:
+        return record is not None and record.lineage_id not in (self.position.lineage_id, NO_JOB_ID)
+
+    def is_superseded(self, path: Path) -> bool:
+        record = read_record(path)
+        return record is not None and record.is_newer_than(self.position)
+
+    def read_records(self, paths: Iterable[Path], last_step: int) -> dict[Path, WriteRecord]:
+        """Return the records of those `paths` that this history wrote, oldest first."""
+        records = [
+            (path, record)
+            for path in paths
+            if (record := read_record(path))
+            and 0 <= record.step_index <= last_step
+            and self.is_in_history(record)
+            and not record.is_removed
+        ]
+        return dict(sorted(records, key=lambda item: (item[1].step_index, item[0])))
+
+    def reserve_name(self, path: Path) -> bool:
+        """Return False if `path` belongs to another job, or to an earlier step of this history."""
         with lock_path(path):
-            record = _get_work_path(path, "record")
-            job_id = record.read_text().partition(" ")[0] if record.exists() else ""
-        return get_lineage_id(job_id) != get_lineage_id(self.job_id)
+            record = read_record(path)
+            if record and record.lineage_id == self.position.lineage_id:
+                return not (path.exists() and self.read_records([path], self.step_index - 1))
+            if path.exists() or (record and record.step_index < 0):
+                return False
+            _write_record(path, replace(self.position, step_index=-1))
+            return True
 
-    def write_path(self, path: Path, write: Callable[[str], object]) -> None:
+    def write_path(
+        self, path: Path, write: Callable[[str], object], details: Mapping[str, Any] | None = None
+    ) -> None:
         """`write` creates the file or directory under the temporary name that it is given."""
-        self._write_entries(path, lambda directory: write(os.path.join(directory, path.name)))
+        path = path.absolute()
+        self._write_entries(path, lambda parent: write(os.path.join(parent, path.name)), details)
 
     def write_files(self, directory: Path, subject: str, write: Callable[[str], object]) -> None:
         """`write` creates files in a temporary directory, which are then added to `directory`."""
-        self._write_entries(directory / f".{subject}", write)
+        self._write_entries(directory / f".{subject}", write, None)
 
-    def _write_entries(self, path: Path, write: Callable[[str], object]) -> None:
+    def _write_entries(
+        self, path: Path, write: Callable[[str], object], details: Mapping[str, Any] | None
+    ) -> None:
         with lock_path(path):
-            step_index, group = self._read_record(path) or (-1, -1)
-            is_duplicate = step_index == self.step_index and group != self.group
-            if step_index > self.step_index or (
-                is_duplicate and self.is_training and path.exists()
-            ):
+            record = read_record(path)
+            is_duplicate = (
+                record is not None
+                and record.group != self.group
+                and replace(record, group=self.group, details={}) == self.position
+            )
+            if self.is_superseded(path) or (is_duplicate and self.is_training and path.exists()):
                 return
-            temporary = _get_work_path(path.with_name(f"group-{self.group}"), "partial")
-            shutil.rmtree(temporary, ignore_errors=True)  # Left by a killed process.
-            temporary.mkdir()
-            try:
+            # An existing directory may be on another file system than its parent.
+            parent = path if path.is_dir() else path.parent
+            with create_temporary_directory(parent, self.group) as temporary:
                 write(str(temporary))
-                if (self._read_record(path) or (-1,))[0] > self.step_index:
+                sync_tree(temporary)
+                if self.is_superseded(path):
                     return  # This process was paused for longer than the lock's timeout.
-                for entry in list(temporary.iterdir()):
-                    _move_tree(entry, path.parent / entry.name)
-                (temporary / "record").write_text(f"{self.job_id} {self.step_index} {self.group}")
-                (temporary / "record").replace(_get_work_path(path, "record"))
-            finally:
-                shutil.rmtree(temporary, ignore_errors=True)
+                move_entries(temporary, path.parent)
+            sync_parents(path.parent)
+            _write_record(path, replace(self.position, details=details or {}))
+
+    def remove_path(self, path: Path, *, is_retained: bool = False) -> None:
+        """With `is_retained`, keep it hidden while a rollback can return to a step that had it."""
+        with lock_path(path):
+            written = read_record(path)
+            if not path.exists() or self.is_superseded(path) or self.is_foreign(written):
+                return
+            removed = replace(self.position, is_removed=True, details={"name": path.name})
+            if is_retained and written and not written.is_removed:
+                directory = get_work_path(path.with_name(uuid4().hex), "retained")
+                directory.mkdir()
+                store_record(directory / "written", written)
+                store_record(directory / "removed", removed)
+                self._move_content(path, directory)
+            else:
+                with create_temporary_directory(path.parent, self.group) as directory:
+                    self._move_content(path, directory)
+            _write_record(path, removed)
+        self._delete_expired_outputs(path.parent)
+
+    def _move_content(self, path: Path, directory: Path) -> None:
+        with suppress(FileNotFoundError):  # Another group has not waited for the lock.
+            path.rename(directory / "content")
+        sync_directory(directory)
+
+    def _delete_expired_outputs(self, parent: Path) -> None:
+        retained = _list_retained_outputs(parent)
+        outputs = [each for each in retained if self.position.is_newer_than(each.removed)]
+        if outputs and (steps := self.fetch_restore_points()) is not None:
+            for output in outputs:
+                lifetime = range(output.written.step_index, output.removed.step_index)
+                if not any(step_index in lifetime for step_index in steps):
+                    shutil.rmtree(output.directory, ignore_errors=True)
+
+    def restore_paths(self, parent: Path) -> None:
+        """Undo the removals in `parent` whose steps a rollback has abandoned."""
+        for output in _list_retained_outputs(parent):
+            if self.is_in_history(output.written) and not self.is_in_history(output.removed):
+                path = output.original_path
+                with lock_path(path), suppress(FileNotFoundError):
+                    if not (path.exists() or self.is_superseded(path)):
+                        _write_record(path, output.written)
+                        (output.directory / "content").rename(path)
+                        sync_directory(parent)
+                        shutil.rmtree(output.directory)

@@ -5,15 +5,19 @@ A Strategy has no hook that sets the loop's counters, so this module alone uses 
 
 import copy
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from typing import Any
 
 from lightning.pytorch.callbacks import ModelCheckpoint, Timer
 from torch.utils.data import DataLoader
 
-from epochfence.frameworks.loop import FrameworkLoop, JobOptions, StepUndoneError
-from epochfence.lightning.logged_values import LoggedValues
+from epochfence.frameworks.loop import FrameworkLoop, StepUndoneError
+from epochfence.frameworks.options import JobOptions
+from epochfence.lightning import checkpoints
+from epochfence.lightning.logged_values import LoggedNames, LoggedValues, select_callback_metrics
+from epochfence.lightning.metric_objects import MetricObjects
 from epochfence.lightning.refusals import refuse_feature
 from epochfence.member.replica import MAX_STEP
 
@@ -26,14 +30,22 @@ class FitDriver:
         self._epoch_loop = trainer.fit_loop.epoch_loop
         configs = enumerate(trainer.lr_scheduler_configs)
         schedulers = {f"scheduler_{index}": config.scheduler for index, config in configs}
-        module = trainer.lightning_module
-        self.loop = FrameworkLoop(options, module, trainer.optimizers, schedulers, seed=seed)
-        self._logged = LoggedValues(self.loop, self._epoch_loop._results)
+        module, names = trainer.lightning_module, LoggedNames()
+        objects = {**schedulers, "logged_names": names}
+        self.loop = FrameworkLoop(options, module, trainer.optimizers, objects, seed=seed)
+        self._logged = LoggedValues(self.loop, names, self._epoch_loop._results, options.world_size)
+        self._metric_objects = MetricObjects(module)
         self._micro_batch_count: int = trainer.accumulate_grad_batches
         self._initial_states = self._get_callback_states()
         self._batches: list[Any] = []
         self._dry_run: ExitStack | None = None
-        self.done = False
+        self.done = self._is_position_new = False
+        self._final_step = MAX_STEP
+        self.returned_paths: set[str] = set()
+        """Checkpoints with which fit() may have returned on a group that has stopped earlier."""
+        for callback in checkpoints.list_callbacks(trainer):
+            save = partial(self._save_checkpoint, callback, callback._save_topk_checkpoint)
+            vars(callback)["_save_topk_checkpoint"] = save
 
     @property
     def is_dry_run(self) -> bool:
@@ -50,16 +62,44 @@ class FitDriver:
         return not (self.is_dry_run or self.loop.is_warmup or is_repeated)
 
     def _get_callback_states(self) -> dict[str, Any]:
-        callbacks = (c for c in self._trainer.callbacks if not isinstance(c, Timer))
-        return copy.deepcopy({c.state_key: state for c in callbacks if (state := c.state_dict())})
+        states = {
+            c.state_key: checkpoints.get_state(c)
+            if isinstance(c, ModelCheckpoint)
+            else c.state_dict()
+            for c in self._trainer.callbacks
+            if not isinstance(c, Timer)
+        }
+        return copy.deepcopy({key: state for key, state in states.items() if state})
 
     def _load_callback_states(self) -> None:
         states = copy.deepcopy(self.loop.values.get("callbacks", self._initial_states))
         for callback in self._trainer.callbacks:
-            if callback.state_key in states:
+            if callback.state_key not in states:
+                continue
+            if isinstance(callback, ModelCheckpoint):
+                checkpoints.load_state(callback, states[callback.state_key])
+            else:
                 callback.load_state_dict(states[callback.state_key])
-                if isinstance(callback, ModelCheckpoint):  # It saves this, but does not load it.
-                    callback.current_score = states[callback.state_key]["current_score"]
+
+    def _adopt_checkpoints(self, last_step: int) -> None:
+        if not self.loop.is_warmup:
+            for callback in checkpoints.list_callbacks(self._trainer):
+                with self.loop.extend_deadline():
+                    checkpoints.adopt_checkpoints(callback, self.loop.create_writer(), last_step)
+
+    def _save_checkpoint(
+        self, callback: ModelCheckpoint, save: Callable[..., None], *arguments: Any
+    ) -> None:
+        loop, known_paths = self.loop, checkpoints.list_paths(callback)
+        if callback.save_top_k > 0 and not loop.is_warmup:
+            checkpoints.adopt_checkpoints(callback, loop.create_writer(), loop.completed_index - 1)
+        paths = checkpoints.list_paths(callback) if self._trainer.should_stop else set()
+        self.returned_paths = paths if self._is_stopped_by_request else paths - known_paths
+        save(*arguments)
+
+    @property
+    def _is_stopped_by_request(self) -> bool:
+        return self.loop.step is None and self.loop.completed_index < self._final_step
 
     def run_job(self, source: DataLoader[Any]) -> None:
         trainer, batch_count = self._trainer, self._trainer.num_training_batches
@@ -75,7 +115,7 @@ class FitDriver:
         )
         self._epoch_step_count = int(min(batch_count, MAX_STEP)) // self._micro_batch_count
         limits = (trainer.max_steps, trainer.max_epochs * self._epoch_step_count, MAX_STEP)
-        final_step = min(limit for limit in limits if limit >= 0)
+        final_step = self._final_step = min(limit for limit in limits if limit >= 0)
         self.loop.join_job(
             source, self._micro_batch_count, final_step, epoch_steps=self._epoch_step_count
         )
@@ -89,6 +129,7 @@ class FitDriver:
         except BaseException as error:
             self.loop.leave_job(error)
             raise
+        self._adopt_checkpoints(MAX_STEP)
 
     @contextmanager
     def _enter_position(self) -> Iterator[None]:
@@ -114,14 +155,17 @@ class FitDriver:
         epoch_loop._batches_that_stepped = step_count
         self._trainer.training, self._batches = True, []
         self._trainer._logger_connector.reset_metrics()
+        saved_metrics = copy.deepcopy(loop.values.get("callback_metrics", {}))
+        self._trainer._logger_connector._callback_metrics.update(saved_metrics)
         self._trainer._logger_connector.epoch_end_reached()
         for results in (epoch_loop._results, epoch_loop.val_loop._results):
             results.reset()
-        for callback in self._trainer.callbacks:
-            if isinstance(callback, ModelCheckpoint):
-                callback._last_global_step_saved = step_count
+        for callback in checkpoints.list_callbacks(self._trainer):
+            callback._last_global_step_saved, callback.best_k_models = step_count, {}
         self._load_callback_states()
-        self._logged.is_recording = False
+        self._adopt_checkpoints(loop.completed_index - 1)
+        self._is_position_new = True
+        self._logged.discard_step()
         with ExitStack() as dry_run:
             self._dry_run = dry_run if loop.has_epilogue else None
             if loop.has_epilogue:
@@ -133,22 +177,33 @@ class FitDriver:
         while self.has_work() and not fit_loop.done:
             with self.loop.extend_deadline():
                 fit_loop.on_advance_start()
-            while self.has_work() and (self._batches or not epoch_loop.done):
-                try:
-                    epoch_loop.advance(self)
-                except StopIteration:
-                    refuse_feature(True, "ending an epoch early", "set limit_train_batches")
-                if epoch_loop._should_check_val_fx(self):
-                    self.loop.wait_until_saved()
-                with self.loop.extend_deadline():
-                    epoch_loop.on_advance_end(self)
+            self.loop.begin_epoch()
+            while self.has_work() and not epoch_loop.done:
+                self._run_batch()
             self.loop.wait_until_saved()
+            if self._batches:  # A stop between two micro-batches discards their step.
+                self.loop.load_buffers(self.loop.copy_saved_buffers())
+                self._batches = []
             self._logged.publish_epoch()
             with self.loop.extend_deadline():
                 fit_loop.on_advance_end()
+            self._logged.reset_metric_objects()
             if self.has_work() and not fit_loop.done:
                 epoch_loop.reset()
         self.loop.stop_job()
+
+    def _run_batch(self) -> None:
+        loop, epoch_loop = self.loop, self._epoch_loop
+        try:
+            with self._metric_objects.track_updates():
+                epoch_loop.advance(self)
+        except StopIteration:
+            refuse_feature(True, "ending an epoch early", "set limit_train_batches")
+        if self._is_stopped_by_request and not (self.done or epoch_loop._should_check_val_fx(self)):
+            self._trainer.should_stop = True  # Validate, as the group that requested the stop did.
+        is_validating = epoch_loop._should_check_val_fx(self)
+        with loop.use_saved_model() if is_validating else loop.extend_deadline():
+            epoch_loop.on_advance_end(self)
 
     def has_work(self) -> bool:
         return self.is_dry_run or self.loop.step is not None
@@ -159,22 +214,44 @@ class FitDriver:
         refuse_feature(
             self._batches and not offset, "skipping optimizer.step()", "return None as the loss"
         )
+        self._check_accumulation()
         if not self._batches:
             self._batches = self.loop.load_batches()
-            self._logged.begin_step()
         self._logged.is_recording = True
         self.done = batch_index + 1 == self._trainer.num_training_batches
         return self._batches[offset], batch_index, 0
 
+    def _check_accumulation(self) -> None:
+        refuse_feature(
+            self._trainer.accumulate_grad_batches != self._micro_batch_count,
+            f"changing accumulate_grad_batches from {self._micro_batch_count}",
+            "run each stage as a job of its own",
+        )
+
+    def _store_progress(self) -> None:
+        trainer, values = self._trainer, self.loop.values
+        if self._is_position_new:  # An earlier run may have ended with a checkpoint of this step.
+            self._is_position_new = False
+            self._adopt_checkpoints(self.loop.completed_index)
+        values["callbacks"] = self._get_callback_states()
+        values["callback_metrics"] = select_callback_metrics(trainer)
+        if trainer.should_stop and not self._fit_loop._can_stop_early:
+            remaining = (c.time_remaining() for c in trainer.callbacks if isinstance(c, Timer))
+            if all(seconds is None or seconds > 0 for seconds in remaining):  # It ends one run.
+                values["should_stop"] = True
+
     def finish_step(self) -> None:
         """Replaces the optimizer's step. Raises StepUndoneError."""
         refuse_feature(not self._batches, "two optimizer steps for a batch", "step once")
+        self._check_accumulation()
         self._logged.is_recording, self._batches = False, []
         if dry_run := self._dry_run:
             self._dry_run = None
             dry_run.close()
+            self._logged.discard_step()
         else:
-            self.loop.values["callbacks"] = self._get_callback_states()
+            self._store_progress()
             self.loop.submit_step(self._logged.collect_metrics())
         self._load_callback_states()
+        self._trainer.should_stop |= self.loop.values.get("should_stop", False)
         self._logged.publish_step()

@@ -1,5 +1,6 @@
 """Makes the values that a step logs means over its contributors, and saves their epoch totals."""
 
+import re
 import zlib
 from typing import Any
 
@@ -11,69 +12,125 @@ from epochfence.lightning.refusals import refuse_feature
 
 SLOT_COUNT = 32
 """A job's metric names are fixed, but a module may log a name in some steps only."""
-_KINDS = ("total", "size", "last")
 _REDUCTIONS: dict[str, Any] = {"mean": sum, "sum": sum, "max": max, "min": min}
+_EMPTY_SLOT: dict[str, float | None] = {"name": None, "last": None, "total": 0, "size": 0}
+_EPILOGUE_HOOKS = ("optimizer_step", "on_train_batch_end")
+MAX_CALLBACK_METRIC_COUNT = 64
+
+
+def select_callback_metrics(trainer: Any) -> dict[str, torch.Tensor]:
+    """Return those to save with a step: first what callbacks and schedulers refer to."""
+    monitors = (*trainer.callbacks, *trainer.lr_scheduler_configs)
+    monitored = {str(getattr(each, "monitor", None)) for each in monitors}
+    for callback in trainer.checkpoint_callbacks:
+        monitored.update(re.findall(r"\{(.*?)[:}]", getattr(callback, "filename", None) or ""))
+    metrics = {
+        name: value
+        for name, value in trainer.callback_metrics.items()
+        if isinstance(value, torch.Tensor) and value.numel() == 1
+    }
+    names = sorted(metrics, key=lambda name: (name not in monitored, name))
+    return {name: metrics[name].detach().clone() for name in names[:MAX_CALLBACK_METRIC_COUNT]}
+
+
+class LoggedNames:
+    """Each name's slot and options. As a separate object, it wins on the group that adds one."""
+
+    def __init__(self) -> None:
+        self.rows: dict[str, list[Any]] = {}
+
+    def state_dict(self) -> dict[str, list[Any]]:
+        return dict(self.rows)
+
+    def load_state_dict(self, state: dict[str, list[Any]]) -> None:
+        self.rows = dict(state)
 
 
 class LoggedValues:
     """Takes the calls of `results.log` from the start of a step to its optimizer step."""
 
-    def __init__(self, loop: FrameworkLoop, results: Any) -> None:
+    def __init__(
+        self, loop: FrameworkLoop, names: LoggedNames, results: Any, world_size: int
+    ) -> None:
         self._loop, self._results, self._log = loop, results, results.log
         results.log = self._record_value
-        self.is_recording = False
+        self._world_size, self.is_recording = world_size, False
+        self._metric_objects: dict[str, Any] = {}
+        self._names = names
         self._records: dict[str, list[tuple[float, int]]] = {}
+        self._submitted_rows: dict[str, list[Any]] = {}
+        self._last_values: dict[str, float] = {}
 
-    def begin_step(self) -> None:
-        self._records = {}
-        self._loop.values["agreed_count"] = len(self._loop.values.get("logged", ()))
+    @property
+    def _table(self) -> dict[str, list[Any]]:
+        self._names.rows.update(self._loop.values.pop("logged", {}))  # Saved by 0.4.0.
+        return self._names.rows
+
+    def discard_step(self) -> None:
+        self.is_recording, self._records, self._last_values = False, {}, {}
+
+    def _declare_name(self, name: str, options: list[Any]) -> None:
+        table = self._table
+        table[name] = [table.get(name, [len(table)])[0], *options]
+        refuse_feature(
+            len(table) > SLOT_COUNT,
+            f"logging over {SLOT_COUNT} names in a training step",
+            "pass the others to self.logger.log_metrics",
+        )
 
     def _record_value(self, hook: str, name: str, value: Any, **options: Any) -> None:
-        if not (self.is_recording and isinstance(value, torch.Tensor)):
+        if not (self.is_recording or (hook in _EPILOGUE_HOOKS and options["on_epoch"])):
+            self._log(hook, name, value, **options)
+            return
+        if not isinstance(value, torch.Tensor):
             refuse_feature(
-                self.is_recording and options["on_epoch"],
+                options["on_epoch"],
                 f"logging the torchmetrics object {name!r} with on_epoch=True in training",
                 "log the tensor that its call returns",
             )
-            self._log(hook, name, value, **options)
-            return
+            self._metric_objects[name] = value
+            if (value := value._forward_cache) is None:
+                return
+        refuse_feature(
+            not self.is_recording and options["sync_dist"] and self._world_size > 1,
+            f"sync_dist=True for {name!r} in {hook}, which follows the step's all-reduce",
+            "log it in training_step",
+        )
         reduction = str(getattr(options["reduce_fx"], "__name__", options["reduce_fx"])).lower()
         refuse_feature(
             reduction not in _REDUCTIONS or (options["sync_dist"] and reduction != "mean"),
             f"reduce_fx={reduction} with sync_dist={options['sync_dist']} for {name!r} in training",
             "log a mean",
         )
-        table = self._loop.values.setdefault("logged", {})
         flags = [options[key] for key in ("on_step", "on_epoch", "prog_bar", "logger")]
-        table[name] = [table.get(name, [len(table)])[0], reduction, *flags]
-        refuse_feature(
-            len(table) > SLOT_COUNT,
-            f"logging over {SLOT_COUNT} names in a training step",
-            "pass the others to self.logger.log_metrics",
-        )
+        self._declare_name(name, [reduction, *flags])
         size = 1
         if options["on_epoch"] and reduction == "mean":
             size = options["batch_size"] or extract_batch_size(self._results.batch)
-        self._records.setdefault(name, []).append((value.item() * size, size))
-
-    def _compute_table_digest(self) -> int:
-        slots = sorted((row[0], name) for name, row in self._loop.values.get("logged", {}).items())
-        return zlib.crc32(repr(slots).encode())
+        if self.is_recording:
+            self._records.setdefault(name, []).append((value.item() * size, size))
+            self._last_values[name] = value.item()
+            return
+        if options["on_step"]:
+            self._log_value(name, float(value.item()), is_step=True)
+        self._add_to_epoch(name, value.item() * size, size)
 
     def collect_metrics(self) -> dict[str, float | None]:
-        metrics: dict[str, float | None] = {"table": self._compute_table_digest()}
-        metrics |= {f"{kind}{i}": None for i in range(SLOT_COUNT) for kind in _KINDS}
+        metrics = {f"{k}{slot}": v for slot in range(SLOT_COUNT) for k, v in _EMPTY_SLOT.items()}
+        self._submitted_rows = dict(self._table)
         for name, records in self._records.items():
-            slot, reduction, *_ = self._loop.values["logged"][name]
+            slot, reduction, *_ = self._table[name]
             totals, sizes = zip(*records, strict=True)
+            metrics[f"name{slot}"] = zlib.crc32(name.encode())
             metrics[f"total{slot}"] = _REDUCTIONS[reduction](totals)
-            metrics[f"last{slot}"] = totals[-1] / sizes[-1]
+            metrics[f"last{slot}"] = self._last_values.get(name)
             metrics[f"size{slot}"] = sum(sizes) if reduction == "mean" else 1
         return metrics
 
     def _log_value(self, name: str, value: float, is_step: bool) -> None:
-        _, _, on_step, on_epoch, is_shown, is_logged = self._loop.values["logged"][name]
-        hook, suffix = ("training_step", "_step") if is_step else ("on_train_epoch_end", "_epoch")
+        _, _, on_step, on_epoch, is_shown, is_logged = self._table[name]
+        # `LightningModule.log` resets the results of the hook that calls it, so these have none.
+        hook, suffix = ("step_means", "_step") if is_step else ("epoch_totals", "_epoch")
         options = {"value": torch.tensor(value), "on_step": is_step, "on_epoch": not is_step}
         if on_step and on_epoch:  # Callbacks may monitor the plain name.
             self._log(hook, name, prog_bar=False, logger=False, batch_size=1, **options)
@@ -81,22 +138,43 @@ class LoggedValues:
         self._log(hook, name, prog_bar=is_shown, logger=is_logged, batch_size=1, **options)
 
     def publish_step(self) -> None:
-        values, metrics = self._loop.values, self._loop.replica.metrics
-        is_agreed = abs(metrics["table"] - self._compute_table_digest()) < 1e-3
-        totals, group_count = values.setdefault("epoch_totals", {}), self._loop.count_contributors()
-        for name, (slot, reduction, on_step, on_epoch, *_) in values.get("logged", {}).items():
-            # Groups that log different new names in one step give them conflicting slots.
-            if f"total{slot}" not in metrics or not (is_agreed or slot < values["agreed_count"]):
+        metrics, records = self._loop.replica.metrics, self._records
+        self.discard_step()
+        for name, (slot, _, on_step, on_epoch, *_) in self._table.items():
+            digest = zlib.crc32(name.encode())
+            has_conflict = abs(metrics.get(f"name{slot}", digest) - digest) > 1e-3
+            if has_conflict or not metrics.get(f"size{slot}"):
                 continue
-            total, size = metrics[f"total{slot}"], metrics[f"size{slot}"]
-            if on_step:
+            if name in records and self._submitted_rows[name][0] == slot:
+                del records[name]
+            if on_step and f"last{slot}" in metrics:
                 self._log_value(name, metrics[f"last{slot}"], is_step=True)
-            if on_epoch and reduction == "mean":
-                previous = totals.get(name, (0.0, 0.0))
-                totals[name] = previous[0] + total * group_count, previous[1] + size * group_count
-            elif on_epoch:
-                totals[name] = _REDUCTIONS[reduction]([total, *totals.get(name, ())[:1]]), 1
+            if on_epoch:
+                self._add_to_epoch(name, metrics[f"total{slot}"], metrics[f"size{slot}"])
+        # Groups that log different new names in one step give them conflicting slots. Such values
+        # reach the epoch's totals with the next step.
+        for name, unpublished in records.items():
+            _, _, _, on_epoch, *_ = row = self._submitted_rows[name]
+            self._declare_name(name, row[1:])
+            if on_epoch:
+                self._records[name] = unpublished
+
+    def _add_to_epoch(self, name: str, total: float, size: float) -> None:
+        """`total` and `size` are means over all contributors, also those that logged nothing."""
+        values, count = self._loop.values, self._loop.count_contributors()
+        totals, reduction = values.setdefault("epoch_totals", {}), self._table[name][1]
+        if reduction == "mean":
+            previous = totals.get(name, (0.0, 0.0))
+            totals[name] = previous[0] + total * count, previous[1] + size * count
+        else:
+            value = total if reduction == "sum" else total / size
+            totals[name] = _REDUCTIONS[reduction]([value, *totals.get(name, ())[:1]]), 1
+
+    def reset_metric_objects(self) -> None:
+        while self._metric_objects:
+            self._metric_objects.popitem()[1].reset()
 
     def publish_epoch(self) -> None:
+        self.discard_step()
         for name, (total, size) in self._loop.values.pop("epoch_totals", {}).items():
             self._log_value(name, total / size, is_step=False)

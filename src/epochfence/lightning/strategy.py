@@ -8,15 +8,16 @@ from typing import Any
 
 import torch
 from lightning.fabric.utilities.data import sized_len
-from lightning.pytorch.callbacks import ModelCheckpoint
 from lightning.pytorch.loggers import CSVLogger, TensorBoardLogger
 from lightning.pytorch.strategies import SingleDeviceStrategy
 from lightning.pytorch.utilities.model_helpers import is_overridden
 from torch import Tensor
 from torch.utils.data import DataLoader
 
-from epochfence.frameworks.loop import JobOptions, open_writer
-from epochfence.frameworks.output import lock_path
+from epochfence.frameworks.loop import write_output
+from epochfence.frameworks.options import JobOptions
+from epochfence.frameworks.output import OutputWriter
+from epochfence.lightning import checkpoints
 from epochfence.lightning.fit_loop import FitDriver
 from epochfence.lightning.refusals import refuse_feature, validate_trainer
 
@@ -54,6 +55,16 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         assert self.lightning_module is not None
         return self.lightning_module.trainer
 
+    def connect(self, model: Any) -> None:
+        super().connect(model)
+        connector = model.trainer._data_connector
+
+        def prepare_data() -> None:
+            with self._options.lock_preparation():
+                type(connector).prepare_data(connector)
+
+        connector.prepare_data = prepare_data
+
     def setup_environment(self) -> None:
         super().setup_environment()
         trainer = self._trainer
@@ -61,6 +72,8 @@ class EpochfenceStrategy(SingleDeviceStrategy):
             refuse_feature(self._driver, "a second fit()", "run each stage as a job of its own")
             validate_trainer(trainer)
             trainer.fit_loop.run = self._run_fit_loop
+            # Lightning's handler exits with code 0, as a finished loop does. The Replica's drains.
+            trainer._signal_connector.register_signal_handlers = lambda: None
         if not self._is_configured:
             self._is_configured = True
             self._separate_outputs(trainer)
@@ -70,10 +83,11 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         directory = Path(trainer.default_root_dir)
         if logger := trainer.logger:
             directory = Path(logger.save_dir or directory, str(logger.name or ""))
-        for callback in trainer.callbacks:
-            if isinstance(callback, ModelCheckpoint):
-                callback.dirpath = callback.dirpath or str(directory / "checkpoints")
-                vars(callback)["file_exists"] = partial(self._is_name_taken, callback)
+        for callback in checkpoints.list_callbacks(trainer):
+            if callback.dirpath is None and trainer.logger:
+                callback._enable_version_counter = True  # No version directory separates jobs.
+            callback.dirpath = callback.dirpath or str(directory / "checkpoints")
+            vars(callback)["file_exists"] = self._is_name_taken
         for logger in trainer.loggers:
             if isinstance(logger, CSVLogger | TensorBoardLogger):
                 logger._name = os.path.join(logger.name, f"group_{self._options.settings.group}")
@@ -144,24 +158,45 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         self._driver.finish_step()
         return loss
 
-    def _open_writer(self) -> Any:
-        return open_writer(self._options, self._driver.loop if self._driver else None)
+    def all_gather(self, tensor: Tensor, *arguments: Any, **keywords: Any) -> Tensor:
+        refuse_feature(
+            self._driver and self._trainer.training and self._options.world_size > 1,
+            "all_gather in training, where it would return only this group's value",
+            "pass the value to self.log in training_step, which averages it",
+        )
+        return tensor
 
-    def _is_name_taken(self, callback: ModelCheckpoint, filepath: str, trainer: object) -> bool:
+    def lightning_module_state_dict(self) -> dict[str, Any]:
+        """Between two micro-batches, the module has buffers that no step has saved."""
+        state = super().lightning_module_state_dict()
+        if self._driver:
+            state.update(self._driver.loop.copy_saved_buffers())
+        return state
+
+    def _write_output(self, write: Callable[[OutputWriter], object]) -> None:
+        driver = self._driver
+        if not (driver and (driver.is_dry_run or driver.loop.is_warmup)):
+            write_output(self._options, driver.loop if driver else None, write)
+
+    def _is_name_taken(self, filepath: str, trainer: object) -> bool:
         """Another group's copy of the same checkpoint must not lead to a version suffix."""
-        with self._open_writer() as writer:
-            return filepath in callback.best_k_models or writer.is_foreign_file(Path(filepath))
+        if checkpoints.describe_checkpoint(trainer, filepath):
+            return True
+        results: list[bool] = []
+        self._write_output(lambda writer: results.append(writer.reserve_name(Path(filepath))))
+        return not all(results)
 
     def save_checkpoint(
         self, checkpoint: dict[str, Any], filepath: Any, storage_options: Any = None
     ) -> None:
         refuse_feature("://" in str(filepath), f"the URL {filepath}", "save to a directory")
-        if (driver := self._driver) and (driver.is_dry_run or driver.loop.is_warmup):
-            return
-        save = self.checkpoint_io.save_checkpoint
-        with self._open_writer() as writer:
-            writer.write_path(Path(filepath), lambda path: save(checkpoint, path, storage_options))
+        details = checkpoints.describe_checkpoint(self._trainer, str(filepath))
+
+        def write_file(path: str) -> None:
+            self.checkpoint_io.save_checkpoint(checkpoint, path, storage_options)
+
+        self._write_output(lambda writer: writer.write_path(Path(filepath), write_file, details))
 
     def remove_checkpoint(self, filepath: Any) -> None:
-        with lock_path(Path(filepath)):
-            super().remove_checkpoint(filepath)
+        if not (self._driver and filepath in self._driver.returned_paths):
+            self._write_output(partial(checkpoints.remove_checkpoint, Path(filepath)))

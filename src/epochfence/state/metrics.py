@@ -17,6 +17,8 @@ RESERVED_PREFIX = "epochfence."
 WEIGHT_KEY = f"{RESERVED_PREFIX}weight"
 METRIC_PREFIX = f"{RESERVED_PREFIX}metric."
 WEIGHTED_NAMES_PREFIX = f"{RESERVED_PREFIX}weighted."
+UNWEIGHTED_PREFIX = f"{RESERVED_PREFIX}unweighted."
+"""Of the names of metrics whose mean ignores the gradients' weights."""
 MAX_WEIGHT = 1e12
 _UNIT = 2.0**-600
 """An exact factor, which keeps a metric from counting as the largest value of its gradient."""
@@ -51,8 +53,9 @@ def pack_metrics(metrics: Metrics, weight: float) -> dict[str, Array]:
             value = _convert_number(f"metrics[{name!r}]", metric)
             signs = (not value < _MAX_FINITE_METRIC, not value > -_MAX_FINITE_METRIC)
             value = 0.0 if any(signs) else value
-            counts = [sign and weight > 0 for sign in signs]
-            row[:] = 1, value, weight, weight * value, not value.is_integer(), *signs, *counts
+            factor = 1.0 if name.startswith(UNWEIGHTED_PREFIX) else weight
+            counts = [sign and factor > 0 for sign in signs]
+            row[:] = 1, value, factor, factor * value, not value.is_integer(), *signs, *counts
             row *= _UNIT
     return arrays
 

@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from epochfence.frameworks.output import WORK_DIRECTORY_NAME
+from epochfence.frameworks.work_directory import WORK_DIRECTORY_NAME
 
 
 class LogHistory:
@@ -22,12 +22,17 @@ class LogHistory:
 
     def read_entries(self, first_steps: dict[str, int], end_step: int) -> list[dict[str, Any]]:
         """Return the entries before `end_step`. Each job id is valid from its first step on."""
-        entries = {}
+        entries: dict[tuple[Any, ...], dict[str, Any]] = {}
         lineage = sorted((step_index, job_id) for job_id, step_index in first_steps.items())
         for path in sorted(self._directory.iterdir()):
-            for line in path.read_text().split("\n")[:-1]:  # The last line may be incomplete.
-                job_id, entry = json.loads(line)
+            for line in path.read_bytes().splitlines():
+                try:
+                    job_id, entry = json.loads(line)
+                except ValueError:  # Incomplete, or damaged by a power loss.
+                    continue
                 owners = [owner for step_index, owner in lineage if step_index <= entry["step"]]
                 if entry["step"] < end_step and owners[-1:] == [job_id]:
-                    entries[entry["step"], "loss" not in entry, *sorted(entry)] = entry
+                    # The entry of a repeated epilogue has no grad_norm.
+                    key = entry["step"], "loss" not in entry, *sorted(entry.keys() - {"grad_norm"})
+                    entries[key] = entries.get(key, {}) | entry
         return [entries[key] for key in sorted(entries)]

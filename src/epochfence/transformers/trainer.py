@@ -5,18 +5,22 @@ import logging
 import math
 import os
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import transformers
 from transformers.trainer_callback import ExportableState, TrainerControl
-from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, has_length, rotate_checkpoints
+from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, has_length
 
-from epochfence.errors import ConfigurationError
-from epochfence.frameworks.loop import FrameworkLoop, JobOptions, StepUndoneError, open_writer
-from epochfence.frameworks.output import lock_path
+from epochfence.errors import ConfigurationError, MemberReleased
+from epochfence.frameworks.loop import FrameworkLoop, StepUndoneError, write_output
+from epochfence.frameworks.options import JobOptions
+from epochfence.frameworks.output import OutputWriter
+from epochfence.frameworks.work_directory import WORK_DIRECTORY_NAME, lock_path
+from epochfence.member.replica import MAX_STEP
+from epochfence.transformers.checkpoints import CheckpointDirectory
 from epochfence.transformers.log_history import LogHistory
 
 if TYPE_CHECKING:
@@ -51,6 +55,8 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         self._options = JobOptions(epochfence or {})
         self._loop: FrameworkLoop | None = None
         super().__init__(*arguments, **keywords)
+        # Each group writes what its machine lacks. With this option, only LOCAL_RANK 0 would.
+        self.args.save_on_each_node = False
         # The loader has a seed, and seeks in constant time only with torch's own RandomSampler.
         self.accelerator.dataloader_config.use_seedable_sampler = False
         # This only omits the DDP wrapper of a single process, which would delay the all-reduce.
@@ -173,21 +179,21 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
             entries = self.state.log_history
             entries[:] = [entry for entry in entries if entry["step"] <= loop.completed_index]
         elif not loop.is_warmup:
-            entries = self._history.read_entries(loop.values.get("jobs", {}), loop.completed_index)
+            entries = self._history.read_entries(loop.get_first_steps(), loop.completed_index)
             self.state.log_history = self._initial_entries + entries
-        epoch = (loop.completed_index - 1) // self._epoch_step_count
-        if loop.has_epilogue and epoch != self._started_epoch:
+        epoch = max(0, loop.completed_index - 1) // self._epoch_step_count
+        if not loop.is_warmup and epoch != self._started_epoch:
             self._load_progress(loop)
             self._started_epoch = epoch
             self._call_callbacks("on_epoch_begin")
+            loop.begin_epoch()
         while True:
             self._load_progress(loop)
-            jobs, job_id = loop.values.get("jobs", {}), loop.replica.job_id
-            if job_id not in jobs:
-                jobs = {name: index for name, index in jobs.items() if index < loop.completed_index}
-                loop.values["jobs"] = {**jobs, job_id: loop.completed_index}
             if loop.has_epilogue:
                 self._run_epilogue(loop, model)
+            elif self.args.eval_on_start and not (loop.is_warmup or loop.is_repeated):
+                ignored_keys = self._report_keywords["ignore_keys_for_eval"]
+                self._evaluate(None, ignored_keys, skip_scheduler=True)
             if self.control.should_training_stop or loop.step is None:
                 loop.stop_job()
                 return
@@ -202,6 +208,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         if epoch and not offset and not loop.is_warmup:
             self._started_epoch = epoch
             call_callbacks("on_epoch_begin")
+            loop.begin_epoch()
         batches, item_count = self.get_batch_samples(
             iter(loop.load_batches()), args.gradient_accumulation_steps, args.device
         )
@@ -227,6 +234,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         if self.control.should_training_stop:
             loop.replica.request_stop()
         counts = {"tokens": state.num_input_tokens_seen - token_count, "flos": operation_count}
+        counts["best_copies"] = self._checkpoints.find_best() is not None
         state.num_input_tokens_seen = token_count
         loop.values.update(progress=self._get_progress(), rate=self._get_learning_rate())
         loop.submit_step({"loss": loss}, weight, **counts)
@@ -257,6 +265,8 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
             return
         loop.wait_until_saved()
         with loop.extend_deadline():
+            if control.should_evaluate or control.should_save:
+                self._checkpoints.adopt_best(loop.create_writer(), loop.completed_index - 1)
             self._maybe_log_save_evaluate(
                 self._tr_loss,
                 loop.gradient_norm,
@@ -266,6 +276,21 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
                 learning_rate=loop.values["rate"],
                 **self._report_keywords,
             )
+
+    def _evaluate(self, *arguments: Any, **keywords: Any) -> Any:
+        """Postpone `eval_on_start` until the model is the job's."""
+        return super()._evaluate(*arguments, **keywords) if self._loop else None
+
+    def _use_saved_model(self) -> AbstractContextManager[None]:
+        return self._loop.use_saved_model() if self._loop else nullcontext()
+
+    def evaluate(self, *arguments: Any, **keywords: Any) -> Any:
+        with self._use_saved_model():
+            return super().evaluate(*arguments, **keywords)
+
+    def predict(self, *arguments: Any, **keywords: Any) -> Any:
+        with self._use_saved_model():
+            return super().predict(*arguments, **keywords)
 
     def log(self, logs: dict[str, float], start_time: float | None = None) -> None:
         loop = self._loop
@@ -299,32 +324,62 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
             state.best_model_checkpoint = best_checkpoint  # Not the temporary path.
             state.save_to_json(os.path.join(temporary_path, STATE_FILE_NAME))
 
-        with open_writer(self._options, self._loop) as writer:
-            writer.write_path(path, write_checkpoint)
-        with self._lock_output():
-            rotate_checkpoints(
-                output_dir=str(directory),
-                save_total_limit=self.args.save_total_limit,
-                best_model_checkpoint=state.best_model_checkpoint,
-                use_mtime=True,
-            )
+        checkpoints = self._checkpoints
+
+        def write_and_rotate(writer: OutputWriter) -> None:
+            writer.write_path(path, write_checkpoint, checkpoints.describe_checkpoint())
+            checkpoints.adopt_best(writer, writer.step_index)
+            checkpoints.rotate_checkpoints(writer, keeps_newest=True)
+
+        write_output(self._options, self._loop, write_and_rotate)
+
+    @property
+    def _checkpoints(self) -> CheckpointDirectory:
+        return CheckpointDirectory(self.args, self.state)
 
     def save_model(self, output_dir: str | None = None, _internal_call: bool = False) -> None:
         if _internal_call:  # The directory is a temporary one.
             super().save_model(output_dir, _internal_call)
             return
-        with open_writer(self._options, self._loop) as writer:
-            directory = Path(output_dir or self.args.output_dir)
-            writer.write_files(directory, "model", super().save_model)
+        directory, save = Path(output_dir or self.args.output_dir), super().save_model
+        write_output(self._options, self._loop, lambda w: w.write_files(directory, "model", save))
 
     def _lock_output(self) -> Any:
         return lock_path(Path(self.args.output_dir, "output"))
 
     def _finalize_training(self, *arguments: Any) -> Any:
-        if self.args.save_total_limit != 1:  # Only then does it delete checkpoints.
+        if self._loop is None:
             return super()._finalize_training(*arguments)
-        with self._lock_output():
+        writer, checkpoints = self._loop.create_writer(), self._checkpoints
+        checkpoints.adopt_best(writer, MAX_STEP)
+        if self.args.save_total_limit == 1 and checkpoints.find_best():
+            checkpoints.rotate_checkpoints(writer, keeps_newest=False)
+        # The base class would also delete the checkpoints of later steps and of other jobs.
+        directory = os.path.join(self.args.output_dir, WORK_DIRECTORY_NAME)
+        with self._replace_attribute("_get_output_dir", lambda trial: directory):
             return super()._finalize_training(*arguments)
+
+    def _load_best_model(self) -> None:
+        if (loop := self._loop) is None:
+            super()._load_best_model()
+            return
+        while True:  # A group that has stopped on a later step may replace the best checkpoint.
+            self._checkpoints.adopt_best(loop.create_writer(), MAX_STEP)
+            if (path := self._checkpoints.find_best()) is None:
+                break
+            with lock_path(path):
+                if path.exists():
+                    self.state.best_model_checkpoint = str(path)
+                    super()._load_best_model()
+                    return
+        cause = f"the best checkpoint {self.state.best_model_checkpoint} is not on this machine"
+        if loop.compute_sum("best_copies") > 0:
+            logger.warning("%s; exiting, since only the groups that have it can load it", cause)
+            raise MemberReleased(cause)
+        raise FileNotFoundError(
+            f"{cause}, and no contributor of the last step had it; restore it and rerun the job, "
+            "or rerun with load_best_model_at_end=False for the last step's weights"
+        )
 
     def save_metrics(self, *arguments: Any, **keywords: Any) -> None:
         with self._lock_output():
@@ -335,6 +390,5 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
             super().create_model_card(*arguments, **keywords)
 
     def save_state(self) -> None:
-        with open_writer(self._options, self._loop) as writer:
-            path = Path(self.args.output_dir, STATE_FILE_NAME)
-            writer.write_path(path, self.state.save_to_json)
+        path, save = Path(self.args.output_dir, STATE_FILE_NAME), self.state.save_to_json
+        write_output(self._options, self._loop, lambda writer: writer.write_path(path, save))

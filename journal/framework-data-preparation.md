@@ -1,0 +1,13 @@
+# Framework jobs trained on incomplete data
+
+**Found by.** The model testers `frameworks` and `reports`.
+
+**Symptom.** Groups read a file that another's `prepare_data` was still filling. A new `accumulate_grad_batches` dropped samples.
+
+**Cause.** Every group is local rank 0, with no barrier. The loader keeps the accumulation that it began with.
+
+**Fix.** `prepare_data` and Accelerate's `main_process_first` hold a lock in the data directory. A change of the accumulation is refused.
+
+**Cost.** Groups prepare in turn.
+
+**Test.** `test_groups_prepare_data_in_turn`, `test_change_of_the_accumulation_is_refused`.

@@ -1,0 +1,62 @@
+"""The record of the saved step from which an output was written or removed."""
+
+import json
+from collections.abc import Mapping
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import Any
+from uuid import uuid4
+
+from epochfence.protocol.records import get_lineage_id
+from epochfence.storage.files import sync_data, sync_directory
+
+RECORD_VERSION = 2
+"""Version 1 is the text `JOB STEP GROUP`."""
+NO_JOB_ID = "none"
+"""Of a write that precedes the creation of its job."""
+
+
+@dataclass(frozen=True)
+class WriteRecord:
+    job_id: str
+    step_index: int
+    """-1 for a name that is only reserved."""
+    group: int
+    generation: int = 0
+    """The job's forced recoveries, after which step indexes repeat."""
+    is_removed: bool = False
+    details: Mapping[str, Any] = field(default_factory=dict)
+    """The framework's description of a checkpoint, such as its score."""
+
+    @property
+    def lineage_id(self) -> str:
+        return get_lineage_id(self.job_id)
+
+    @property
+    def sort_key(self) -> tuple[int, int, int]:
+        fork_epoch = self.job_id.removeprefix(self.lineage_id).removeprefix("-r")
+        return self.generation, int(fork_epoch or 0), self.step_index
+
+    def is_newer_than(self, other: "WriteRecord") -> bool:
+        return self.lineage_id == other.lineage_id and self.sort_key > other.sort_key
+
+
+def load_record(path: Path) -> WriteRecord | None:
+    try:
+        text = path.read_text()
+        if text.startswith("{"):
+            return WriteRecord(**json.loads(text)["record"])
+        job_id, step_index, group = text.split()
+        return WriteRecord(job_id, int(step_index), int(group))
+    except (FileNotFoundError, ValueError):
+        return None
+
+
+def store_record(path: Path, record: WriteRecord) -> None:
+    temporary = path.with_name(f"{uuid4().hex}.new")
+    with temporary.open("w") as file:
+        json.dump({"version": RECORD_VERSION, "record": asdict(record)}, file)
+        file.flush()
+        sync_data(file.fileno())
+    temporary.replace(path)
+    sync_directory(path.parent)

@@ -1,0 +1,96 @@
+"""Locks and temporary files beside a job's outputs, which other jobs may share."""
+
+import fcntl
+import logging
+import shutil
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from uuid import uuid4
+
+from epochfence.storage.files import open_descriptor, sync_data, sync_directory
+
+logger = logging.getLogger(__name__)
+WORK_DIRECTORY_NAME = ".epochfence-writes"
+LOCK_TIMEOUT_SECONDS = 30.0
+"""A writer may be paused, so a group then writes its own copy. Renames keep that safe."""
+_POLL_SECONDS = 0.02
+
+
+def get_work_path(path: Path, suffix: str) -> Path:
+    return path.absolute().parent / WORK_DIRECTORY_NAME / f"{path.name}.{suffix}"
+
+
+@contextmanager
+def lock_path(path: Path, *, has_timeout: bool = True) -> Iterator[None]:
+    """With `has_timeout`, the block runs without the lock after LOCK_TIMEOUT_SECONDS."""
+    deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
+    lock = get_work_path(path, "lock")
+    lock.parent.mkdir(parents=True, exist_ok=True)
+    with lock.open("a") as file:
+        while time.monotonic() < deadline:
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                time.sleep(_POLL_SECONDS)
+        else:
+            if not has_timeout:
+                logger.warning("waiting until another process unlocks %s or exits", lock)
+                fcntl.flock(file, fcntl.LOCK_EX)
+        try:
+            yield
+        finally:
+            fcntl.flock(file, fcntl.LOCK_UN)  # A forked worker may share the descriptor.
+
+
+@contextmanager
+def create_temporary_directory(parent: Path, group: int) -> Iterator[Path]:
+    """Yield an empty directory, and delete those that killed processes of `group` have left."""
+    work_directory = parent.absolute() / WORK_DIRECTORY_NAME
+    for lock in list(work_directory.glob(f"group-{group}-*.partial/lock")):
+        with suppress(OSError), lock.open("r+") as file:
+            if file.read():
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                shutil.rmtree(lock.parent, ignore_errors=True)
+    directory = work_directory / f"group-{group}-{uuid4().hex}.partial"
+    (directory / "files").mkdir(parents=True)
+    try:
+        with (directory / "lock").open("w") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            print("locked", file=file, flush=True)
+            yield directory / "files"
+    finally:
+        shutil.rmtree(directory, ignore_errors=True)
+
+
+def sync_tree(directory: Path) -> None:
+    for path in directory.rglob("*"):
+        if path.is_dir():
+            sync_directory(path)
+        elif path.is_file():
+            with open_descriptor(path) as descriptor:
+                sync_data(descriptor)
+
+
+def sync_parents(directory: Path) -> None:
+    """Any of them may be new, up to the root of the file system."""
+    directory = directory.resolve()
+    while not directory.is_mount():
+        directory = directory.parent
+        with suppress(PermissionError):
+            sync_directory(directory)
+
+
+def move_entries(source: Path, destination: Path) -> None:
+    """A new subdirectory appears whole. An existing one keeps its other files."""
+    for entry in list(source.iterdir()):
+        target = destination / entry.name
+        try:
+            entry.replace(target)
+        except OSError:
+            if not (entry.is_dir() and target.is_dir()):
+                raise
+            move_entries(entry, target)
+    sync_directory(destination)

@@ -1,0 +1,138 @@
+"""Runs a function as each group of a job, and restarts it as a launcher does."""
+
+import itertools
+import json
+import multiprocessing
+import os
+import pkgutil
+import signal
+import subprocess
+import sys
+import time
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+
+import torch
+from frameworks.faulty_job import PRELOADED_MODULES
+
+from epochfence.testing.cluster import Cluster
+
+TIMEOUT_SECONDS = 180
+SERVICE_OPTIONS = {"checkpoint_interval": 4, "retained_checkpoints": 16, "retention_interval": 1}
+
+
+def wait_for_file(name):
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not Path(name).exists():
+        assert time.monotonic() < deadline, f"{name} was not created"
+        time.sleep(0.02)
+
+
+@dataclass
+class Script:
+    """The argument of a job's function."""
+
+    group: int | None
+    """None for a run without epochfence."""
+    restart_count: int = 0
+    kill_steps: tuple = ()
+    """The group's n-th process is killed once the n-th of these steps is saved."""
+    rollback: tuple | None = None
+    """Once the first step is saved, the job returns to the earliest of the steps in the range."""
+    is_rolled_back: bool = False
+
+    @property
+    def options(self):
+        return {"on_saved": self._inject_faults, "on_rollback": self._record_rollback}
+
+    def _record_rollback(self, _):
+        self.is_rolled_back = True
+
+    def _inject_faults(self, saved):
+        if saved.index in self.kill_steps[self.restart_count :][:1]:
+            os.kill(os.getpid(), signal.SIGKILL)
+        if self.rollback and not Path("rollback-done").exists():
+            time.sleep(1 if saved.index >= self.rollback[0] else 0.05)
+
+
+def run_function(function_name, script, directory, environment, keywords):
+    function = pkgutil.resolve_name(function_name)
+    os.environ.update(environment)
+    os.chdir(directory)
+    multiprocessing.set_start_method("fork", force=True)  # For loader workers, as in a script.
+    torch.set_num_threads(1)
+    Path(f"result-{script.group}.json").write_text(json.dumps(function(script, **keywords)))
+
+
+class ScriptJob:
+    def __init__(self, directory, function, group_count=1):
+        self.directory, self._group_count = directory, group_count
+        # Other processes cannot import a test module by the name that pytest gives it.
+        self._function_name = f"{function.__module__.removeprefix('tests.')}:{function.__name__}"
+        self._context = multiprocessing.get_context("forkserver")
+        self._context.set_forkserver_preload(PRELOADED_MODULES)
+        self._resources, self.exit_codes, self._rollback_command = ExitStack(), [], None
+
+    def _start_process(self, script, directory, environment, keywords):
+        arguments = (self._function_name, script, directory, environment, keywords)
+        process = self._context.Process(target=run_function, args=arguments)
+        process.start()
+        self._resources.callback(process.kill)
+        return process
+
+    def run_plain(self, **keywords):
+        (directory := self.directory / "plain").mkdir()
+        with self._resources:
+            self._start_process(Script(None), directory, {}, keywords).join(TIMEOUT_SECONDS)
+        return json.loads((directory / "result-None.json").read_text())
+
+    def _try_rollback(self, cluster, trigger_step, targets):
+        if self._rollback_command:  # It waits for a step, which may need a restart.
+            if self._rollback_command.poll() == 0:
+                (self.directory / "rollback-done").touch()
+            return
+        status = cluster.wait_until(lambda _: True)
+        steps = [each.step for each in status.retained_checkpoints if each.step in targets]
+        if (status.saved_step or 0) >= trigger_step and steps:
+            options = [f"--quorum={cluster.addresses[0]}", f"--to-step={steps[0]}", "--yes"]
+            command = [sys.executable, "-m", "epochfence", "rollback", *options]
+            self._rollback_command = self._resources.enter_context(subprocess.Popen(command))
+            self._resources.callback(self._rollback_command.kill)
+
+    def run_groups(self, *, kill_steps=(), rollback=None, restart_limit=0, **keywords):
+        """Return the results of the groups whose function returned. Another call resumes."""
+        directory, deadline = self.directory, time.monotonic() + TIMEOUT_SECONDS
+        options = SERVICE_OPTIONS | {"min_replicas": self._group_count}
+        cluster = Cluster(
+            directory, group_count=self._group_count, command=["true"], service_options=options
+        )
+
+        def iter_processes(group):
+            environment = {
+                "EPOCHFENCE_QUORUM": str(cluster.addresses[0]),
+                "EPOCHFENCE_GROUP": str(group),
+                "EPOCHFENCE_DATA_DIR": str(directory / "members"),
+            }
+            for count in itertools.count():
+                assert count <= restart_limit + len(kill_steps), f"{self.exit_codes=}"
+                script = Script(group, count, kill_steps, rollback)
+                yield self._start_process(script, directory, environment, keywords)
+
+        for path in directory.glob("result-*.json"):
+            path.unlink()
+        with self._resources:
+            self._resources.enter_context(cluster).start(cluster.services[0])
+            running = {each: next(each) for each in map(iter_processes, range(self._group_count))}
+            while running:
+                assert time.monotonic() < deadline, "the job did not end"
+                if rollback and not (directory / "rollback-done").exists():
+                    self._try_rollback(cluster, *rollback)
+                for processes, process in list(running.items()):
+                    process.join(0.02)
+                    if (exit_code := process.exitcode) is not None:
+                        self.exit_codes.append(exit_code)
+                        del running[processes]
+                        running |= {processes: next(processes)} if exit_code else {}
+        assert not rollback or (directory / "rollback-done").exists()
+        return [json.loads(path.read_text()) for path in sorted(directory.glob("result-*.json"))]

@@ -1,0 +1,231 @@
+"""An Accelerate script decides and writes as a plain one does. Each step adds its learning rate."""
+
+import atexit
+import shutil
+import sys
+
+import accelerate
+import pytest
+import torch
+from frameworks.script_job import ScriptJob
+from safetensors.torch import load_file
+from torch.utils.data import DataLoader
+from tqdm import tqdm
+
+from epochfence import ConfigurationError
+from epochfence.accelerate import Accelerator
+
+
+class Training:
+    def __init__(self, script, step_count=10, optimizer_count=1, **keywords):
+        if script.group is None:
+            self.accelerator = accelerate.Accelerator(cpu=True, **keywords)
+        else:
+            self.accelerator = Accelerator(cpu=True, epochfence=script.options, **keywords)
+        self.iter_epochs = getattr(self.accelerator, "iter_epochs", range)
+        self.model = torch.nn.Linear(1, 1, bias=optimizer_count > 1)
+        prepare, sample_count = self.accelerator.prepare, self.accelerator.num_processes
+        parameters = [torch.nn.init.zeros_(each) for each in self.model.parameters()]
+        _, self.loader = prepare(self.model, DataLoader(torch.ones(step_count * sample_count, 1)))
+        self.optimizers = [prepare(torch.optim.SGD([each], lr=1.0)) for each in parameters]
+
+    def run_epoch(self, run_before_step=lambda: None, run_after_step=lambda index: None):
+        for batch in self.loader:
+            self.accelerator.backward(-self.model(batch).mean())
+            run_before_step()
+            for index, optimizer in enumerate(self.optimizers):
+                optimizer.step()
+                run_after_step(index)
+            self.model.zero_grad()
+
+    @property
+    def weight(self):
+        return self.model.weight.item()
+
+
+class SavedValues:
+    def __init__(self, **values):
+        vars(self).update(values)
+
+    def state_dict(self):
+        return dict(vars(self))
+
+    def load_state_dict(self, state):
+        vars(self).update(state)
+
+
+def train_with_two_optimizers(script, call):
+    training = Training(script, optimizer_count=2)
+    optimizers, prepare = training.optimizers, training.accelerator.prepare
+    schedulers = [prepare(torch.optim.lr_scheduler.ExponentialLR(o, 0.9)) for o in optimizers]
+    calls = {
+        "optimizer": lambda index: optimizers[index].zero_grad(set_to_none=False),
+        "parameter": lambda index: setattr([*training.model.parameters()][index], "grad", None),
+        "scheduler": lambda index: schedulers[index].step(),
+        "assignment": lambda index: optimizers[index].param_groups[0].update(lr=0.5),
+    }
+    try:
+        for _ in training.iter_epochs(1):
+            training.run_epoch(run_after_step=calls[call])
+    except ConfigurationError as error:
+        return str(error)
+    return [parameter.item() for parameter in training.model.parameters()]
+
+
+@pytest.mark.parametrize("call", ["optimizer", "parameter", "scheduler"])
+def test_call_between_two_optimizer_steps_follows_the_first(tmp_path, call):
+    job = ScriptJob(tmp_path, train_with_two_optimizers)
+    assert job.run_groups(kill_steps=(4,), call=call) == [job.run_plain(call=call)]
+
+
+def test_assignment_between_two_optimizer_steps_is_refused(tmp_path):
+    (result,) = ScriptJob(tmp_path, train_with_two_optimizers).run_groups(call="assignment")
+    assert "step all optimizers first" in result
+
+
+def save_best_model(script, save_on_each_node):
+    configuration = accelerate.utils.ProjectConfiguration(save_on_each_node=save_on_each_node)
+    training = Training(script, project_config=configuration)
+    accelerate.PartialState().local_process_index = 1
+    training.accelerator.save_model(training.model, "best")
+    for _ in training.iter_epochs(3):
+        training.run_epoch()
+        if training.weight == 10:
+            training.accelerator.save_model(training.model, "best")
+    return load_file("best/model.safetensors")["weight"].item()
+
+
+@pytest.mark.parametrize("save_on_each_node", [False, True])
+def test_restarted_process_keeps_the_best_model(tmp_path, save_on_each_node):
+    job = ScriptJob(tmp_path, save_best_model)
+    assert job.run_groups(kill_steps=(15,), save_on_each_node=save_on_each_node) == [10]
+
+
+def read_gradients(script):
+    training = Training(script)
+    for _ in training.iter_epochs(1):
+        training.run_epoch(lambda: training.model.weight.grad.norm())
+    return training.weight
+
+
+def test_script_that_reads_gradients_resumes(tmp_path):
+    assert ScriptJob(tmp_path, read_gradients).run_groups(kill_steps=(4,)) == [10]
+
+
+def assign_rates(script):
+    training = Training(script, step_count=60)
+    for epoch in training.iter_epochs(2):
+        training.optimizers[0].param_groups[0]["lr"] *= 4 if epoch else 0.25
+        training.run_epoch()
+        training.optimizers[0].param_groups[0]["lr"] *= 2
+    return training.weight
+
+
+@pytest.mark.parametrize("trigger_step", [3, 62])
+def test_rollback_to_step_zero_repeats_only_the_start_of_the_first_epoch(tmp_path, trigger_step):
+    job = ScriptJob(tmp_path, assign_rates)
+    assert job.run_groups(rollback=(trigger_step, [0])) == [job.run_plain()]
+
+
+def stop_early(script, uses_trigger):
+    """The metric improves in each whole epoch but the second, and two failures stop the job."""
+    training, stopping = Training(script, step_count=15), SavedValues(failure_count=0)
+    accelerator = training.accelerator
+    accelerator.register_for_checkpointing(stopping)
+    for _ in training.iter_epochs(8):
+        training.run_epoch()
+        has_improved = training.weight % 15 == 0 and training.weight != 30
+        stopping.failure_count = 0 if has_improved else stopping.failure_count + 1
+        if stopping.failure_count == 2:
+            if not uses_trigger:
+                break
+            accelerator.set_trigger()
+        if accelerator.check_trigger():
+            break
+    accelerator.end_training()
+    return training.weight
+
+
+@pytest.mark.parametrize("uses_trigger", [False, True])
+def test_jump_to_another_epoch_stops_nothing(tmp_path, uses_trigger):
+    job, keywords = ScriptJob(tmp_path, stop_early), {"uses_trigger": uses_trigger}
+    results = job.run_groups(
+        rollback=(47, range(31, 45)), restart_limit=not uses_trigger, **keywords
+    )
+    assert results == [job.run_plain(**keywords)] == [120]
+
+
+def fail_once(script, handler):
+    def raise_error():
+        if training.weight == 4 and script.group == 1 and not script.restart_count:
+            raise OSError("transient")
+
+    training = Training(script)
+    try:
+        for _ in training.iter_epochs(2):
+            training.run_epoch(raise_error)
+    except OSError:
+        if handler == "end_training":
+            training.accelerator.end_training()
+    else:
+        return training.weight
+    atexit._run_exitfuncs()  # multiprocessing omits them.
+    sys.exit(1)
+
+
+@pytest.mark.parametrize("handler", ["end_training", "exit"])
+def test_handled_exception_does_not_finish_the_job(tmp_path, handler):
+    job = ScriptJob(tmp_path, fail_once, 2)
+    assert job.run_groups(restart_limit=1, handler=handler) == [20, 20]
+    assert sorted(job.exit_codes) == [0, 0, 1]
+
+
+def leave_loop(script):
+    training = Training(script)
+    for _ in tqdm(training.iter_epochs(2)):
+        training.run_epoch()
+        if script.group == 1:
+            break
+    atexit._run_exitfuncs()
+    return training.weight
+
+
+def test_break_without_a_later_call_finishes_the_job(tmp_path):
+    assert ScriptJob(tmp_path, leave_loop, 2).run_groups() == [10, 10]
+
+
+def call_collectives(script):
+    training = Training(script)
+    accelerator, value = training.accelerator, torch.ones(1)
+    validation = accelerator.prepare(DataLoader(torch.arange(6.0)))
+    for _ in training.iter_epochs(1):
+        training.run_epoch()
+        for collective in (accelerator.gather, accelerator.gather_for_metrics, accelerator.reduce):
+            with pytest.raises(ConfigurationError, match="only one group's samples"):
+                collective(value)
+        samples = accelerator.gather(torch.cat([*validation]))
+        mean = accelerator.reduce(samples.mean(), "mean")
+        with pytest.raises(ConfigurationError, match="without a division by num_processes"):
+            accelerator.reduce(mean, "sum")
+        with pytest.raises(ConfigurationError, match="process_index"):
+            accelerator.gather(samples[accelerator.process_index :: accelerator.num_processes])
+    return mean.item()
+
+
+def test_collectives_take_only_values_of_all_samples(tmp_path):
+    assert ScriptJob(tmp_path, call_collectives, 2).run_groups() == [2.5, 2.5]
+
+
+def count_processes(script, trains):
+    training = Training(script)
+    for _ in training.iter_epochs(1) if trains else ():
+        training.run_epoch()
+    return training.accelerator.num_processes
+
+
+def test_process_count_survives_the_loss_of_the_service_log(tmp_path):
+    first, second = tmp_path / "first", tmp_path / "second"
+    first.mkdir()
+    ScriptJob(first, count_processes).run_groups(trains=True)
+    shutil.copytree(first / "members", second / "members")
+    assert ScriptJob(second, count_processes, 2).run_groups(trains=False)[0] == 1

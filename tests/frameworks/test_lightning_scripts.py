@@ -1,0 +1,284 @@
+"""Lightning's metrics, decisions and checkpoints through faults. Each step adds 1 to the weight."""
+
+import os
+import signal
+import time
+from pathlib import Path
+
+import lightning
+import pytest
+import torch
+import torchmetrics
+from frameworks.script_job import ScriptJob, wait_for_file
+from lightning.pytorch.callbacks import EarlyStopping, LambdaCallback, ModelCheckpoint
+from torch.utils.data import DataLoader
+
+from epochfence import ConfigurationError
+from epochfence.lightning import EpochfenceStrategy
+
+
+class Module(lightning.LightningModule):
+    def __init__(self, compute_error=lambda weight: abs(weight - 14)):
+        super().__init__()
+        self.weight, self.compute_error = torch.nn.Parameter(torch.zeros(())), compute_error
+
+    def observe_batch(self, batch):
+        pass
+
+    def training_step(self, batch, _):
+        self.observe_batch(batch)
+        return -self.weight
+
+    def validation_step(self, batch, _):
+        self.log("error", float(self.compute_error(self.weight.item())))
+
+    def configure_optimizers(self):
+        return torch.optim.SGD(self.parameters(), lr=1.0)
+
+
+def fit_module(script, module, sample_count=10, **arguments):
+    trainer = lightning.Trainer(
+        strategy="auto" if script.group is None else EpochfenceStrategy(**script.options),
+        logger=False,
+        enable_progress_bar=False,
+        enable_model_summary=False,
+        num_sanity_val_steps=0,
+        **arguments,
+    )
+    trainer.fit(module, DataLoader(torch.arange(float(sample_count))), DataLoader(torch.ones(1)))
+    return trainer
+
+
+def describe_checkpoints(callback):
+    state = torch.load(callback.best_model_path)["state_dict"]
+    return {
+        "best": [Path(callback.best_model_path).name, callback.best_model_score.item()],
+        "state": {name: value.item() for name, value in state.items()},
+        "scores": {Path(p).name: score.item() for p, score in callback.best_k_models.items()},
+        "files": sorted(path.name for path in Path().glob("output*/*.ckpt")),
+    }
+
+
+def keep_best(script, stop_step=None, has_process_directory=False):
+    def request_stop(trainer, *_):
+        trainer.should_stop |= trainer.global_step == stop_step and not script.group
+
+    callback = ModelCheckpoint(
+        f"output{has_process_directory * script.restart_count}", monitor="error"
+    )
+    callbacks = [callback, LambdaCallback(on_train_batch_end=request_stop)]
+    fit_module(script, Module(), max_epochs=8, callbacks=callbacks)
+    return describe_checkpoints(callback)
+
+
+def test_best_checkpoint_of_a_stop_survives_the_resume(tmp_path):
+    job = ScriptJob(tmp_path, keep_best)
+    assert job.run_groups(stop_step=13) == job.run_groups() == [job.run_plain(stop_step=13)]
+
+
+def test_stop_of_one_group_leaves_each_group_its_best_checkpoint(tmp_path):
+    for result in ScriptJob(tmp_path, keep_best, 2).run_groups(stop_step=13):
+        assert result["best"][1] <= 1
+        assert (tmp_path / "output0" / result["best"][0]).exists()
+
+
+def test_process_with_another_directory_keeps_the_best_score(tmp_path):
+    job = ScriptJob(tmp_path, keep_best)
+    assert job.run_groups(kill_steps=(15,), has_process_directory=True) == [job.run_plain()]
+
+
+def diverge_after_rollback(script):
+    def compute_error(weight):
+        return weight if weight > 10 and script.is_rolled_back else -weight
+
+    callback = ModelCheckpoint("output", monitor="error")
+    fit_module(script, Module(compute_error), max_epochs=8, callbacks=[callback])
+    return describe_checkpoints(callback)["state"]
+
+
+def test_rollback_restores_the_best_checkpoint_of_its_step(tmp_path):
+    job = ScriptJob(tmp_path, diverge_after_rollback)
+    assert job.run_groups(rollback=(22, range(11, 20))) == [{"weight": 10}]
+
+
+def keep_all(script):
+    filename = "{step}-{error:.9f}"
+    callback = ModelCheckpoint("output", filename, monitor="error", save_top_k=-1)
+    module = Module(lambda weight: weight**1.7 % 1)
+    fit_module(script, module, max_steps=260, val_check_interval=1, callbacks=[callback])
+    return describe_checkpoints(callback)
+
+
+def test_list_of_all_checkpoints_may_exceed_the_state(tmp_path):
+    job = ScriptJob(tmp_path, keep_all)
+    assert job.run_groups(kill_steps=(250,)) == [job.run_plain()]
+
+
+def share_directory(script):
+    callbacks = [ModelCheckpoint("output", monitor="error"), ModelCheckpoint("output")]
+    callbacks.append(ModelCheckpoint("output", "fixed", save_top_k=-1, every_n_train_steps=8))
+    fit_module(script, Module(), max_epochs=3, callbacks=callbacks)
+    return describe_checkpoints(callbacks[0])
+
+
+def test_repeated_names_get_version_suffixes(tmp_path):
+    job = ScriptJob(tmp_path, share_directory)
+    assert job.run_groups(kill_steps=(16,)) == [job.run_plain()]
+
+
+def validate_inside_steps(script):
+    class BufferModule(Module):
+        def observe_batch(self, batch):
+            self.total += batch.item()
+
+    def compute_error(weight):
+        totals[weight] = module.total.item()
+        return abs(weight - 2)
+
+    totals, module = {}, BufferModule(compute_error)
+    module.register_buffer("total", torch.zeros(()))
+    callback = ModelCheckpoint("output", monitor="error")
+    arguments = {"accumulate_grad_batches": 2, "val_check_interval": 5, "callbacks": [callback]}
+    fit_module(script, module, 20, max_epochs=1, **arguments)
+    return [*totals.values()], describe_checkpoints(callback)["state"]
+
+
+def test_validation_inside_a_step_uses_the_saved_buffers(tmp_path):
+    expected = [[sum(range(8)) / 2, sum(range(20)) / 2], {"weight": 2, "total": sum(range(8)) / 2}]
+    assert ScriptJob(tmp_path, validate_inside_steps, 2).run_groups() == [expected] * 2
+
+
+def log_epoch_means(script):
+    class LoggingModule(Module):
+        def observe_batch(self, batch):
+            self.log("sample", batch.item(), on_step=False, on_epoch=True)
+            if batch.item() % 4:
+                self.log("conditional", batch.item() ** 2, on_step=False, on_epoch=True)
+            self.log(f"parity_{batch.item() % 2}", batch.item(), on_step=False, on_epoch=True)
+
+        def on_train_batch_end(self, outputs, batch, batch_index):
+            index = batch_index // 2 if script.group is None else batch_index
+            self.log("index", float(index), on_step=False, on_epoch=True)
+
+        def on_train_epoch_end(self):
+            self.log("constant", 1.0)
+
+    trainer = fit_module(script, LoggingModule(lambda _: 0), 20, max_epochs=1)
+    return {name: value.item() for name, value in trainer.logged_metrics.items()}
+
+
+def test_epoch_means_cover_all_groups_and_processes(tmp_path):
+    job = ScriptJob(tmp_path, log_epoch_means, 2)
+    assert job.run_groups(kill_steps=(6,)) == [pytest.approx(job.run_plain())] * 2
+
+
+def log_metric_object(script):
+    class MetricModule(Module):
+        def observe_batch(self, batch):
+            self.mean(batch)
+            self.log("mean", self.mean)
+
+        def on_validation_start(self):
+            with pytest.raises(ConfigurationError, match="over training batches"):
+                self.mean.compute()
+            self.mean.reset()
+
+        def validation_step(self, batch, _):
+            self.mean(batch)
+            self.log("validation_mean", self.mean)
+
+    module = MetricModule()
+    module.mean = torchmetrics.MeanMetric()
+    trainer = fit_module(script, module, max_epochs=2)
+    return {name: value.item() for name, value in trainer.logged_metrics.items()}
+
+
+def test_metric_object_is_averaged_per_step_and_refuses_a_local_total(tmp_path):
+    expected = {"mean": 8.5, "validation_mean": 1}
+    assert ScriptJob(tmp_path, log_metric_object, 2).run_groups() == [expected] * 2
+
+
+def stop_after_min_epochs(script):
+    module, callback = Module(lambda w: 1 if w == 20 else -w), EarlyStopping("error", patience=1)
+    return fit_module(script, module, min_epochs=4, max_epochs=8, callbacks=[callback]).global_step
+
+
+def test_pending_early_stop_survives_a_kill(tmp_path):
+    job = ScriptJob(tmp_path, stop_after_min_epochs)
+    assert job.run_groups(kill_steps=(25,)) == [job.run_plain()] == [40]
+
+
+def reduce_rate_on_plateau(script):
+    class PlateauModule(Module):
+        def configure_optimizers(self):
+            optimizer = super().configure_optimizers()
+            scheduler = torch.optim.lr_scheduler.ReduceLROnPlateau(optimizer, "min", 0.5, 0)
+            return [optimizer], [{"scheduler": scheduler, "monitor": "error"}]
+
+    fit_module(script, module := PlateauModule(abs), max_epochs=3, val_check_interval=6)
+    return module.weight.item()
+
+
+def test_monitored_metric_survives_a_kill(tmp_path):
+    job = ScriptJob(tmp_path, reduce_rate_on_plateau)
+    assert job.run_groups(kill_steps=(18,)) == [job.run_plain()] == [25]
+
+
+def receive_sigterm(script, signal_step=None):
+    def send_signal(trainer, *_):
+        if trainer.global_step == signal_step:
+            os.kill(os.getpid(), signal.SIGTERM)
+        if signal_step and trainer.global_step >= signal_step:
+            time.sleep(0.2)
+
+    callback = LambdaCallback(on_train_batch_start=send_signal)
+    try:
+        return fit_module(script, Module(), max_epochs=20, callbacks=[callback]).global_step
+    except SystemExit as error:
+        return type(error).__name__
+
+
+def test_sigterm_drains_the_group(tmp_path):
+    job = ScriptJob(tmp_path, receive_sigterm)
+    assert job.run_groups(signal_step=3) == ["MemberReleased"]
+    assert job.run_groups() == [200]
+
+
+def change_accumulation(script):
+    def assign_count(trainer, _):
+        trainer.accumulate_grad_batches = 2 - trainer.current_epoch
+
+    arguments = {"accumulate_grad_batches": 2, "max_epochs": 2}
+    with pytest.raises(ConfigurationError) as error:
+        callback = LambdaCallback(on_train_epoch_start=assign_count)
+        fit_module(script, Module(), callbacks=[callback], **arguments)
+    return str(error.value)
+
+
+def test_change_of_the_accumulation_is_refused(tmp_path):
+    (message,) = ScriptJob(tmp_path, change_accumulation).run_groups()
+    assert "changing accumulate_grad_batches from 2" in message
+
+
+def prepare_file(script):
+    class PreparingModule(Module):
+        def prepare_data(self):
+            if not path.exists():
+                path.write_text("incomplete")
+                wait_for_file("started-1")
+                time.sleep(1)
+                path.write_text("complete")
+
+        def setup(self, stage):
+            self.content = path.read_text()
+
+    path = Path("samples")
+    if script.group:
+        wait_for_file(path)
+    Path(f"started-{script.group}").touch()
+    fit_module(script, module := PreparingModule(), max_epochs=1)
+    return module.content
+
+
+def test_groups_prepare_data_in_turn(tmp_path):
+    assert ScriptJob(tmp_path, prepare_file, 2).run_groups() == ["complete"] * 2

@@ -1,0 +1,189 @@
+"""The Trainer's checkpoints, counts and log through faults. Each step adds 1 to the weight."""
+
+import os
+from pathlib import Path
+
+import pytest
+import torch
+import transformers
+from frameworks import programs
+from frameworks.script_job import ScriptJob
+
+from epochfence.frameworks.output import OutputWriter
+from epochfence.transformers import Trainer
+from epochfence.transformers.log_history import LogHistory
+
+
+class Model(torch.nn.Module):
+    def __init__(self, compute_error=lambda weight: abs(weight - 14)):
+        super().__init__()
+        self.weight, self.compute_error = torch.nn.Parameter(torch.zeros(())), compute_error
+
+    def forward(self, labels):
+        return {"loss": -self.weight if self.training else self.compute_error(self.weight) * 1}
+
+
+def create_trainer(script, model, samples=({"labels": 0.0},) * 10, **overrides):
+    arguments = {
+        "num_train_epochs": 4,
+        "per_device_train_batch_size": 1,
+        "optim": "sgd",
+        "learning_rate": 1.0,
+        "lr_scheduler_type": "constant",
+        "max_grad_norm": 0,
+        "eval_strategy": "epoch",
+        "save_strategy": "epoch",
+        "save_total_limit": 1,
+        "load_best_model_at_end": True,
+        "prediction_loss_only": True,
+        "use_cpu": True,
+        "disable_tqdm": True,
+    }
+    keywords = {
+        "args": transformers.TrainingArguments("output", **arguments | overrides),
+        "train_dataset": list(samples),
+        "eval_dataset": list(samples[:1]),
+    }
+    if script.group is None:
+        return transformers.Trainer(model, **keywords)
+    return Trainer(model, **keywords, epochfence=script.options)
+
+
+def list_checkpoints():
+    return sorted(path.parent.name for path in Path("output").glob("checkpoint-*/model.*"))
+
+
+def keep_best(script, stop_step=None, **overrides):
+    class StopCallback(transformers.TrainerCallback):
+        def on_step_end(self, args, state, control, **_):
+            control.should_training_stop |= state.global_step == stop_step and not script.group
+
+    trainer = create_trainer(script, Model(), **overrides)
+    trainer.add_callback(StopCallback)
+    if script.group is not None:  # As for the second launcher of a machine.
+        trainer.args.distributed_state.local_process_index = 1
+    trainer.train()
+    return trainer.model.weight.item(), trainer.state.best_metric, list_checkpoints()
+
+
+def test_best_checkpoint_of_a_stop_survives_the_resume(tmp_path):
+    job = ScriptJob(tmp_path, keep_best)
+    assert job.run_groups(stop_step=13) == job.run_groups() == [job.run_plain(stop_step=13)]
+
+
+def test_save_on_each_node_writes_weights_on_any_local_rank(tmp_path):
+    job, keywords = ScriptJob(tmp_path, keep_best), {"save_on_each_node": True}
+    assert job.run_groups(**keywords) == [job.run_plain(**keywords)]
+
+
+def fall_behind(script):
+    """While this group evaluates step 10, the others write the checkpoints of two later steps."""
+
+    class PauseCallback(transformers.TrainerCallback):
+        def on_evaluate(self, args, state, control, **_):
+            for step_index in (20, 30):
+                writer = OutputWriter(trainer._loop.replica.job_id, step_index, 1, True)
+                writer.write_path(Path(f"output/checkpoint-{step_index}"), trainer._save)
+
+    trainer = create_trainer(script, Model(), num_train_epochs=1)
+    trainer.add_callback(PauseCallback)
+    trainer.train()
+    return list_checkpoints()
+
+
+def test_group_removes_no_checkpoint_of_a_later_step(tmp_path):
+    (names,) = ScriptJob(tmp_path, fall_behind).run_groups()
+    assert {"checkpoint-20", "checkpoint-30"} <= set(names)
+
+
+def diverge_after_rollback(script):
+    def compute_error(weight):
+        return weight if weight > 10 and script.is_rolled_back else -weight
+
+    create_trainer(script, model := Model(compute_error), num_train_epochs=8).train()
+    return model.weight.item(), list_checkpoints()
+
+
+def test_rollback_restores_the_best_checkpoint_of_its_step(tmp_path):
+    job = ScriptJob(tmp_path, diverge_after_rollback)
+    assert job.run_groups(rollback=(22, range(11, 20))) == [[10, ["checkpoint-10"]]]
+
+
+def move_to_another_machine(script, moved_groups):
+    machine = Path(
+        f"machine-{script.group}-{script.restart_count * (script.group in moved_groups)}"
+    )
+    machine.mkdir(exist_ok=True)
+    os.chdir(machine)
+    try:
+        create_trainer(script, model := Model(), num_train_epochs=6).train()
+    except FileNotFoundError as error:
+        return str(error)
+    finally:
+        os.chdir("..")
+    return model.weight.item()
+
+
+def test_only_a_group_with_the_best_checkpoint_returns(tmp_path):
+    job = ScriptJob(tmp_path, move_to_another_machine, 2)
+    assert job.run_groups(kill_steps=(18,), moved_groups=[0]) == [15]
+
+
+def test_best_checkpoint_that_no_group_has_is_an_error(tmp_path):
+    job = ScriptJob(tmp_path, move_to_another_machine)
+    (message,) = job.run_groups(kill_steps=(18,), moved_groups=[0])
+    assert "load_best_model_at_end=False" in message
+
+
+def read_log_history(script):
+    trainer = create_trainer(script, Model(), logging_steps=1, eval_on_start=True)
+    trainer.model.weight.data.fill_(100 * script.restart_count)
+    trainer.train()
+    return [[e["step"], e.get("loss"), e.get("eval_loss")] for e in trainer.state.log_history]
+
+
+def test_log_history_is_complete_after_two_kills(tmp_path):
+    job = ScriptJob(tmp_path, read_log_history)
+    assert job.run_groups(kill_steps=(5, 15)) == [job.run_plain()]
+
+
+def test_repeated_and_damaged_log_lines_add_no_entry(tmp_path):
+    entry = {"step": 1, "loss": 2.0}
+    LogHistory(tmp_path, 0).append_entry("a", entry | {"grad_norm": 3.0})
+    LogHistory(tmp_path, 1).append_entry("a", entry)
+    with next(tmp_path.rglob("*.jsonl")).open("ab") as file:
+        file.write(b"\0\0\0}]\n")
+    assert LogHistory(tmp_path, 2).read_entries({"a": 0}, 2) == [entry | {"grad_norm": 3.0}]
+
+
+def count_tokens(script):
+    samples = [
+        {"input_ids": [5] * 4, "labels": [5] * 4},
+        {"input_ids": [6] * 12, "labels": [-100] * 12},
+    ]
+    model, overrides = programs.Run(None).create_model(), {"include_num_input_tokens_seen": "all"}
+    trainer = create_trainer(script, model, samples * 2, learning_rate=0.01, **overrides)
+    trainer.train()
+    return trainer.state.num_input_tokens_seen
+
+
+def test_token_count_includes_a_batch_without_labels(tmp_path):
+    assert ScriptJob(tmp_path, count_tokens, 2).run_groups() == [4 * 32] * 2
+
+
+def evaluate_in_callback(script):
+    class EvaluationCallback(transformers.TrainerCallback):
+        def on_substep_end(self, args, state, control, **_):
+            model.count += 1
+            counts.append(trainer.evaluate()["eval_loss"])
+
+    counts, model = [], Model(lambda _: model.count)
+    model.register_buffer("count", torch.zeros(()))
+    trainer = create_trainer(script, model, num_train_epochs=1, gradient_accumulation_steps=2)
+    trainer.add_callback(EvaluationCallback)
+    trainer.train()
+    return counts
+
+
+def test_evaluation_in_a_callback_uses_the_saved_step(tmp_path):
+    assert ScriptJob(tmp_path, evaluate_in_callback).run_groups() == [pytest.approx([*range(5)])]
