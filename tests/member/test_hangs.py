@@ -1,6 +1,7 @@
 """A group that sends heartbeats but makes no progress is removed, wherever it hangs."""
 
 import os
+import sys
 
 import pytest
 from jobs.trainer import Trainer, get_flag_path
@@ -80,3 +81,20 @@ def test_acknowledged_groups_count_as_waiting_while_they_run_user_code(start_job
     wait_for_removal(job, 2)
     job.clear_flag(f"step-{step + 1}", *job.get_members(0, 1))
     job.wait_for_groups([0, 1])
+
+
+def test_hang_of_every_group_in_compute_summand_is_detected(start_job):
+    script = (
+        "from epochfence import cli; from epochfence.quorum import hangs; "
+        "hangs.JOB_HANG_SECONDS = hangs.JOB_HANG_MARGIN_SECONDS = 3; cli.main()"
+    )
+    job = start_job(
+        HangingTrainer,
+        group_count=1,
+        service_command=(sys.executable, "-c", script, "serve"),
+        service_options=SERVICE_OPTIONS,
+    )
+    job.block_trainer("summand", *job.get_members(0))
+    wait_for_removal(job, 0)
+    job.clear_flag("summand", *job.get_members(0))
+    job.wait_for_more_steps()

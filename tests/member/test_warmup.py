@@ -24,10 +24,8 @@ class InspectingTrainer(Trainer):
 
 
 @pytest.mark.parametrize("group_size", [1, 2])
-@pytest.mark.parametrize(("compile_seconds", "warmup_count"), [(1, 1), (-0.2, 0)])
-def test_learner_warms_up_on_a_saved_step_if_first_computations_are_slow(
-    start_job, group_size, compile_seconds, warmup_count
-):
+@pytest.mark.parametrize("compile_seconds", [1, -0.2])
+def test_learner_warms_up_on_a_saved_step(start_job, group_size, compile_seconds):
     job = start_job(
         InspectingTrainer,
         group_size=group_size,
@@ -42,7 +40,7 @@ def test_learner_warms_up_on_a_saved_step_if_first_computations_are_slow(
     first_saved = job.wait_for_event("saved", start_time, group=2)
     assert first_saved.batch_indexes.keys() == {"0", "1"}
     assert "2" in job.wait_for_event("saved", group=2, index=first_saved.index + 1).batch_indexes
-    assert len(job.get_events("compute", is_warmup=True)) == warmup_count * group_size
+    assert len(job.get_events("compute", is_warmup=True)) == group_size
 
 
 def test_stalled_job_admits_a_learner_without_a_warmup(start_job):

@@ -25,9 +25,14 @@ class _Rank:
     gradient_layout: str
     idle_at: float
     """When it last was not in the program's code, or finished a piece of it."""
+    heartbeat_at: float
     heartbeat: RankHeartbeat = field(default_factory=RankHeartbeat)
     extended_until: float = 0.0
     is_gil_held: bool = False
+
+    def subtract_interruption(self, now: float) -> None:
+        """The time since the last heartbeat was a pause or a GIL hold, which is no progress."""
+        self.idle_at, self.heartbeat_at = min(now, self.idle_at + now - self.heartbeat_at), now
 
 
 @dataclass(frozen=True, slots=True)
@@ -111,7 +116,7 @@ class RankTable:
 
     def add_rank(self, join: Join, now: float) -> None:
         self._ranks[join.rank] = _Rank(
-            join, join.description.final_step, now, join.description.gradient_layout, now
+            join, join.description.final_step, now, join.description.gradient_layout, now, now
         )
 
     def remove_rank(self, rank: int) -> bool:
@@ -119,7 +124,8 @@ class RankTable:
 
     def reset_silence_timers(self, now: float) -> None:
         for rank in self._ranks.values():
-            rank.heard_at = rank.idle_at = now
+            rank.heard_at = now
+            rank.subtract_interruption(now)
 
     def record_message(self, rank: int, message: RankReply, now: float) -> None:
         entry = self._ranks.get(rank)
@@ -132,8 +138,11 @@ class RankTable:
             entry.heartbeat = message
             if message.extension_seconds or entry.extended_until > now:
                 entry.extended_until = now + message.extension_seconds
-            if message.is_blocked or entry.is_gil_held:
-                entry.idle_at, entry.is_gil_held = now, False
+            if message.is_blocked:
+                entry.idle_at = now
+            elif entry.is_gil_held:
+                entry.subtract_interruption(now)
+            entry.heartbeat_at, entry.is_gil_held = now, False
         elif type(message) is KeepAlive:
             entry.is_gil_held = True
         elif type(message) is Computed:

@@ -143,6 +143,11 @@ class Healer:
             except DownloadCancelledError:
                 return None
 
+    def get_gradient_layout(self) -> Manifest | None:
+        """Return the job's gradient layout, if a heal has fetched it."""
+        layouts = list(self._learner.gradient_layouts.values())
+        return layouts[-1].manifest if layouts else None
+
     def _open_fetcher(
         self, job_id: str, epoch: int, sources: dict[int, Address]
     ) -> closing[Fetcher]:

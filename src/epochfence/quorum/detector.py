@@ -19,13 +19,28 @@ LINK_PROBE_SECONDS = 2.0
 
 
 def start_grace_period(state: JobState, *, is_takeover: bool = False) -> None:
-    """Reset all failure timers, after a start or a pause of the service itself."""
+    """Reset all failure timers, after a start of the service."""
     grace_seconds = TAKEOVER_GRACE_SECONDS if is_takeover else GRACE_SECONDS
     for group in state.groups:
         group.session.record_liveness(state.now + grace_seconds)
         group.reset_blocking_timer()
         group.heal.renew_lease(state.now)
     state.suspicion.record_unreachable_links((), state.now)
+
+
+def subtract_pause(state: JobState, seconds: float) -> None:
+    """A pause of the service is no evidence about any group, and erases none."""
+    for group in state.groups:
+        session = group.session
+        session.record_liveness(session.heard_at + seconds)
+        # It may have to reconnect. Renewing that time at every pause would hide a dead group.
+        if session.heartbeat_at >= state.suspicion.resumed_at:
+            session.record_liveness(state.now + GRACE_SECONDS)
+        if (blocking_since := group.blocking_since) is not None:
+            group.reset_blocking_timer()
+            group.mark_blocking(blocking_since + seconds)
+        group.heal.renew_lease(group.heal.progressed_at + seconds)
+    state.suspicion.record_pause(seconds, state.now)
 
 
 def _extend_timeouts(state: JobState) -> None:

@@ -17,14 +17,16 @@ JOB_HANG_SECONDS = 40.0
 JOB_HANG_MARGIN_SECONDS = 10.0
 JOB_HANG_COMPUTATION_COUNT = 10
 FIRST_COMPUTATION_SECONDS = 1800.0
+"""The limit until a group of the job has finished a first computation."""
+FIRST_COMPUTATION_TIMEOUT_COUNT = 3
 
 
 def _get_busy_seconds(state: JobState, group: Group) -> float:
     session = group.session
     # While rank 0 holds the GIL, only its watchdog is heard.
-    watched_seconds = min(session.heard_at, state.now) - session.heartbeat_at
+    watched_seconds = state.suspicion.get_watched_seconds(group.id, session.heartbeat_at)
     extra_seconds = max(0.0, watched_seconds - session.heartbeat.extension_seconds)
-    return session.heartbeat.busy_seconds + extra_seconds * (session.heard_at <= state.now)
+    return session.heartbeat.busy_seconds + extra_seconds
 
 
 def _get_slowest_computation(state: JobState) -> float:
@@ -44,10 +46,11 @@ def _find_blocking_groups(state: JobState, members: list[Group], waiting: set[in
     voters = member_ids.intersection(get_batch_indexes(state.schedule, step))
     voters = voters if len(voters) > 1 else member_ids
     # Once the all-reduce has ended for most, a group that is still in it is the one that lags.
-    is_reduced = 2 * len(voters & acknowledged) >= len(voters)
+    has_minimum_finished = len(member_ids & acknowledged) >= state.settings.min_replicas
+    is_reduced = has_minimum_finished or 2 * len(voters & acknowledged) >= len(voters)
     waiting = acknowledged if is_reduced else waiting | acknowledged
     waiting_count = len(waiting & voters)
-    can_continue = waiting_count >= state.settings.min_replicas
+    can_continue = has_minimum_finished or waiting_count >= state.settings.min_replicas
     blocking = []
     for group in members:
         if group.id in waiting or state.is_extended(group):
@@ -85,7 +88,6 @@ def _remove_repeated_hangs(state: JobState, waiting: set[int], hung_batches: set
 
 
 def _remove_blocking_groups(state: JobState, members: list[Group], waiting: set[int]) -> None:
-    timeout = state.settings.progress_timeout
     blocking = _find_blocking_groups(state, members, waiting)
     can_continue = len(members) - len(blocking) >= state.settings.min_replicas
     slowest_seconds = _get_slowest_computation(state) if blocking else 0.0
@@ -93,6 +95,7 @@ def _remove_blocking_groups(state: JobState, members: list[Group], waiting: set[
         if group.id in state.suspicion.suspects:
             continue
         seconds = state.now - group.mark_blocking(state.now)
+        timeout = state.settings.progress_timeout * state.suspicion.get_start_factor(group.id)
         if seconds > timeout:
             _remove_busy_group(state, group, timeout, Role.HUNG)
         elif can_continue and _is_late(state, group, slowest_seconds):
@@ -105,54 +108,86 @@ def _remove_busy_group(state: JobState, group: Group, seconds: float, role: Role
         # A slow batch is no bad batch, so this attempt counts only once the group is hung.
         batch_index = get_batch_index(state.schedule, state.saved_step + 1, group.id)
         state.suspicion.record_late_batch(group.id, batch_index)
+    else:
+        _extend_start_limit(state, group)
     is_excused = role is Role.HUNG and record_fault(state, group, "hung")
     remove_member(state, group, cause, is_excused=is_excused, role=role)
 
 
-def _get_first_computation_limit(state: JobState) -> float:
-    """After a batch has hung or crashed, a hang is likelier than a much slower compilation."""
+def _extend_start_limit(state: JobState, group: Group) -> None:
+    if not group.session.gradient_layouts and (hello := group.session.hello):
+        state.suspicion.record_start_hang(group.id, hello.process_id)
+
+
+def _get_start_limit(state: JobState, group: Group, job_hang_limit: float) -> float:
+    """Return the limit of a new process's replays and first computation, which may compile."""
     suspicion, suspects = state.suspicion, state.schedule.suspects if state.epoch else ()
+    # After a batch has hung or crashed, a hang is likelier than a much slower compilation.
     has_bad_batch = any(batch.fault in ("hung", "exited") for batch in suspects)
     has_bad_batch |= bool(suspicion.list_hung_batches())
-    if not (has_bad_batch and suspicion.first_computation_seconds):
-        return FIRST_COMPUTATION_SECONDS
-    factor = suspicion.job_hang_factor * JOB_HANG_COMPUTATION_COUNT
-    return min(factor * suspicion.first_computation_seconds, FIRST_COMPUTATION_SECONDS)
+    return suspicion.get_start_factor(group.id) * max(
+        job_hang_limit,
+        0.0 if has_bad_batch else FIRST_COMPUTATION_TIMEOUT_COUNT * state.settings.progress_timeout,
+        JOB_HANG_COMPUTATION_COUNT * suspicion.first_computation_seconds
+        or FIRST_COMPUTATION_SECONDS,
+    )
+
+
+def _get_job_hang_limit(state: JobState) -> float:
+    usual_seconds = _get_slowest_computation(state) or state.suspicion.first_computation_seconds
+    return max(
+        JOB_HANG_SECONDS,
+        state.settings.progress_timeout + JOB_HANG_MARGIN_SECONDS,
+        JOB_HANG_COMPUTATION_COUNT * usual_seconds,
+    )
 
 
 def _remove_hung_majority(state: JobState, members: list[Group]) -> None:
     """With few groups that wait, only a much longer time tells a hang from a slow job."""
-    limit = state.suspicion.job_hang_factor * max(
-        JOB_HANG_SECONDS,
-        state.settings.progress_timeout + JOB_HANG_MARGIN_SECONDS,
-        JOB_HANG_COMPUTATION_COUNT * _get_slowest_computation(state),
-    )
-    first_limit = max(limit, _get_first_computation_limit(state))
+    limit = _get_job_hang_limit(state)
     shares = {
         group: _get_busy_seconds(state, group)
-        / (limit if group.session.gradient_layouts else first_limit)
+        / (
+            limit * state.suspicion.job_hang_factor
+            if group.session.gradient_layouts
+            else _get_start_limit(state, group, limit)
+        )
         for group in members
         if group.session.final_step > state.saved_step
     }
     if max(shares.values(), default=0.0) > 1:
-        state.suspicion.record_job_hang()
-        for group, share in shares.items():
-            if share > 0.9:
-                _remove_busy_group(state, group, _get_busy_seconds(state, group), Role.HUNG)
+        hung = [group for group, share in shares.items() if share > 0.9]
+        if any(group.session.gradient_layouts for group in hung):
+            state.suspicion.record_job_hang()
+        for group in hung:
+            _remove_busy_group(state, group, _get_busy_seconds(state, group), Role.HUNG)
 
 
 def _is_hung_outside_epoch(state: JobState, group: Group) -> bool:
-    """A group may be removed for another fault during a hang, and then never becomes a learner."""
-    session = group.session
-    if group.position or group.heal.transfer or not (group.is_learner and session.report):
+    """It may hang in a replay or a warm-up, or be removed for another fault during a hang."""
+    session, timeout = group.session, state.settings.progress_timeout
+    if not group.is_learner or session.final_step <= state.saved_step:
         return False
-    if not (session.gradient_layouts or session.report.was_member):
+    seconds = min(_get_busy_seconds(state, group), state.now - group.heal.marker_changed_at)
+    replay_seconds = group.position.replay_seconds if group.position else 0.0
+    if seconds <= max(timeout, JOB_HANG_COMPUTATION_COUNT * replay_seconds):
         return False
-    slowest = max(state.suspicion.get_slowest_computation(), session.heartbeat.last_compute_seconds)
-    limit = max(state.settings.progress_timeout, JOB_HANG_COMPUTATION_COUNT * slowest)
     if not session.gradient_layouts:
-        limit = max(limit, JOB_HANG_SECONDS, _get_first_computation_limit(state))
-    return session.final_step > state.saved_step and session.heartbeat.busy_seconds > limit
+        return seconds > _get_start_limit(state, group, _get_job_hang_limit(state))
+    slowest = max(state.suspicion.get_slowest_computation(), session.heartbeat.last_compute_seconds)
+    return seconds > JOB_HANG_COMPUTATION_COUNT * slowest
+
+
+def _mark_hung_learner(state: JobState, group: Group) -> None:
+    session = group.session
+    group.mark_hung()
+    _extend_start_limit(state, group)
+    cause = f"made no progress outside the epoch for {_get_busy_seconds(state, group):.0f} s"
+    state.add_notice(cause, group)
+    has_computed = session.gradient_layouts or (session.report and session.report.was_member)
+    is_in_step = has_computed and not (group.position or group.heal.transfer)
+    if is_in_step and state.commit and state.change.causes and not state.history.rollback:
+        state.change.record_hang(group.id)
 
 
 def remove_hung_groups(state: JobState, members: list[Group], waiting: set[int]) -> None:
@@ -165,9 +200,7 @@ def remove_hung_groups(state: JobState, members: list[Group], waiting: set[int])
             group.mark_hung()
             state.suspicion.confirm_hang(group.id)
         elif group.role is Role.OUTSIDE and _is_hung_outside_epoch(state, group):
-            group.mark_hung()
-            if state.commit and state.change.causes and not state.history.rollback:
-                state.change.record_hang(group.id)
+            _mark_hung_learner(state, group)
     for group in map(state.groups.__getitem__, state.suspicion.suspects):
         if state.get_silence(group) > state.settings.heartbeat_timeout:
             group.reset_blocking_timer()  # The duration of a partition is no evidence of a hang.

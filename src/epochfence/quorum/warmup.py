@@ -10,17 +10,14 @@ from epochfence.quorum.state import Group, JobState
 
 
 def plan_warmup(state: JobState) -> Warmup | None:
-    """A warm-up delays a rejoin, so it must spare a running job a slow first computation.
+    """Any first computation may be slow, as with a cold cache, so no running job waits for one.
 
     It also shows the gradient layouts of a group that was refused for them.
     """
     if state.epoch is None or state.commit is None or state.change.causes:
         return None
-    slow_starts = [
-        group.steps.has_slow_start for group in state.get_members() if group.steps.compute_seconds
-    ]
     is_checked = any(state.groups[g].heal.transfer for g in state.declarations.mismatched_groups)
-    if not is_checked and (not slow_starts or 2 * sum(slow_starts) < len(slow_starts)):
+    if not is_checked and not any(group.steps.compute_seconds for group in state.get_members()):
         return None
     schedule, step = state.schedule, state.saved_step + 1
     return Warmup(

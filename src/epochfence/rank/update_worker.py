@@ -120,7 +120,8 @@ class UpdateWorker:
         submission.check_new_gradients(gradients)
         buffer = self._gradients
         if buffer is None:
-            layout = self._describe_layout({**submission.pending, **gradients})
+            layout = self._healer.get_gradient_layout() if command.is_warmup else None
+            layout = layout or self._describe_layout({**submission.pending, **gradients})
             buffer = self._adopt_buffer(GradientBuffer(layout))
         buffer.check_names(submission.names.union(gradients) if submission.names else gradients)
         self.add_gradients(gradients, command, may_store=True)

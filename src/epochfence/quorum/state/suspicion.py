@@ -7,6 +7,8 @@ from collections.abc import Iterable
 MAX_TIMEOUT_FACTOR = 8.0
 TIMEOUT_DECAY = 0.9
 RECENT_STEP_COUNT = 64
+MAX_KEEP_ALIVE_GAP_SECONDS = 1.0
+"""A longer gap is a partition or a pause, during which nothing is known of the group."""
 
 
 class Suspicion:
@@ -15,6 +17,8 @@ class Suspicion:
         """Grows while removals restore no progress, as in a congested network."""
         self.suspects: set[int] = set()
         self.suspects_changed_at = -math.inf
+        self.resumed_at = -math.inf
+        """The end of the service's last pause."""
         self.unreachable_since: dict[tuple[int, int], float] = {}
         self._removable_since: float | None = None
         self.tolerated_seconds = 0.0
@@ -23,6 +27,10 @@ class Suspicion:
         """Doubles with each restart of a hung majority, in case the job was only slow."""
         self.first_computation_seconds = 0.0
         """The longest first computation that a group has reported to this term."""
+        self._hung_starts: dict[int, set[int]] = {}
+        """By group, the leaders that were found hung since it last ended a first computation."""
+        self._keep_alives: dict[int, tuple[float, float]] = {}
+        """By group, the time of its watchdog's last message, and the seconds watched until then."""
         self._late_batches: dict[int, int | None] = {}
         """By group, the batch of its last exclusion as late."""
         self._hung_batches: dict[int, int] = {}
@@ -36,12 +44,41 @@ class Suspicion:
         return max(self._computations, default=0.0)
 
     def record_saved_step(self, slowest_seconds: float) -> None:
+        """`slowest_seconds` is zero if the step had only first computations."""
         self._computations.append(slowest_seconds)
-        self.job_hang_factor = 1.0
+        if slowest_seconds:
+            self.job_hang_factor = 1.0
         self.timeout_factor = max(1.0, TIMEOUT_DECAY * self.timeout_factor)
 
     def record_first_computation(self, seconds: float) -> None:
         self.first_computation_seconds = max(self.first_computation_seconds, seconds)
+
+    def get_start_factor(self, group: int) -> float:
+        """Doubles with each process that is killed before it has computed, in case it was slow."""
+        return 2.0 ** len(self._hung_starts.get(group, ()))
+
+    def record_start_hang(self, group: int, process_id: int) -> None:
+        self._hung_starts.setdefault(group, set()).add(process_id)
+
+    def reset_start_factor(self, group: int) -> None:
+        self._hung_starts.pop(group, None)
+
+    def get_watched_seconds(self, group: int, heartbeat_at: float) -> float:
+        """Return for how long only the watchdog has been heard since the last heartbeat."""
+        received_at, seconds = self._keep_alives.get(group, (-math.inf, 0.0))
+        return seconds if received_at > heartbeat_at else 0.0
+
+    def record_keep_alive(self, group: int, heartbeat_at: float, now: float) -> None:
+        received_at, _ = self._keep_alives.get(group, (-math.inf, 0.0))
+        gap_seconds = min(now - max(received_at, heartbeat_at), MAX_KEEP_ALIVE_GAP_SECONDS)
+        self._keep_alives[group] = (
+            now,
+            self.get_watched_seconds(group, heartbeat_at) + gap_seconds,
+        )
+
+    def record_pause(self, seconds: float, now: float) -> None:
+        self.resumed_at = now
+        self.unreachable_since = {link: t + seconds for link, t in self.unreachable_since.items()}
 
     def record_false_exclusion(self, busy_seconds: float) -> None:
         self.tolerated_seconds = max(self.tolerated_seconds, 2 * busy_seconds)
