@@ -59,6 +59,18 @@ class IndexedSchedule(WarmupSchedule):
         super().step()
 
 
+class UnhashableType(type):
+    __hash__ = None
+
+
+class RateMonitor(metaclass=UnhashableType):
+    __init__ = WarmupSchedule.__init__
+
+    def step(self):
+        self.step_count += 1
+        return self.optimizer.param_groups[0]["lr"]
+
+
 class SchedulerHolder:
     def __init__(self, scheduler):
         self.parts = {"scheduler": scheduler}
@@ -89,12 +101,12 @@ def test_undeclared_scheduler_is_refused(create_scheduler, arguments, is_created
     assert not any(step.index for step in saved_steps)
 
 
-def test_scheduler_inside_a_saved_object_and_a_stateless_one_are_accepted():
+def test_wrapped_scheduler_stateless_scheduler_and_rate_monitor_are_accepted():
     def create_program():
         program = StatefulProgram()
         decay = program.decay = schedulers.ExponentialLR(program.optimizer, 0.5)
-        schedule = IndexedSchedule(program.optimizer)
-        program.begin_step = lambda index: (schedule.step(index), decay.step())
+        schedule, monitor = IndexedSchedule(program.optimizer), RateMonitor(program.optimizer)
+        program.begin_step = lambda index: (schedule.step(index), decay.step(), monitor.step())
         return program
 
     program = create_program()

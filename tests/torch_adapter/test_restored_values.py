@@ -89,6 +89,18 @@ def test_override_follows_changes_after_load_export(tmp_path, change_program, ex
     assert program.optimizer.param_groups[0]["lr"] == expected
 
 
+class EvaluatedPlateau(Plateau):
+    def begin_step(self, index):
+        with self.replica.use_saved_state():
+            super().begin_step(index)
+
+
+def test_evaluation_in_the_step_of_an_override_continues_from_it(tmp_path):
+    EvaluatedPlateau(0.5).run_job(tmp_path, 2)
+    (program := EvaluatedPlateau(0.25)).run_job(tmp_path, 4, **OVERRIDE)
+    assert program.optimizer.param_groups[0]["lr"] == 0.25 / 16
+
+
 class Unfreezing(Scheduled):
     """Starts with a frozen layer, which trains from the schedule's third step on."""
 

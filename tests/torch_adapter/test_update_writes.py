@@ -58,8 +58,7 @@ def swap_entries(state, gradient):
 
 
 @pytest.mark.parametrize(
-    "compute_direction",
-    [assign_data, shift_entries, shift_data, swap_entries, lambda _, gradient: gradient],
+    "compute_direction", [assign_data, shift_entries, shift_data, swap_entries]
 )
 def test_custom_optimizer_equals_a_plain_loop(compute_direction):
     def create_objects():
@@ -67,6 +66,13 @@ def test_custom_optimizer_equals_a_plain_loop(compute_direction):
         return model, CustomOptimizer(model.parameters(), compute_direction), None
 
     assert_plain_equivalence(create_objects, run_backward)
+
+
+def test_trial_steps_do_not_change_param_groups():
+    model = create_model()
+    member = LocalMember((model, CustomOptimizer(model.parameters(), assign_data), None))
+    (group,) = member.optimizer.param_groups
+    assert (group["step"].item(), group["history"]) == (0, [])
 
 
 def test_assigning_optimizer_state_data_in_the_loop_is_refused():

@@ -164,6 +164,7 @@ class Hyperparameters:
         self.program_values: dict[str, Any] = {}
         """The program's constructor values and initial flags, as last applied to the job."""
         self._proposed_values: dict[str, Any] = {}
+        self._overridden_texts: list[str] = []
         self._codec = OptionCodec(list(map(_get_options, optimizers.param_groups)))
         self._groups = [_GroupOptions(self._codec, optimizers, i) for i in range(group_count)]
         self._initial_objects = self.format_objects()
@@ -181,9 +182,11 @@ class Hyperparameters:
         return self.requires_grad_mask is None
 
     def propose_program_values(self, values: Mapping[str, Any]) -> bool:
-        """Add `values` to this step's changes, and return whether the state lacks one of them."""
+        """Call at a step's start, after assigning `values`. Returns whether the state lacks one."""
         changes = {k: v for k, v in sorted(values.items()) if self.program_values.get(k) != v}
         self._proposed_values |= changes
+        if self._proposed_values:
+            self._overridden_texts = list(map(_format_object, self._list_live_objects().values()))
         return bool(changes)
 
     def format_objects(self) -> dict[str, str]:
@@ -199,25 +202,33 @@ class Hyperparameters:
     def format_options(self) -> str:
         return format_value(list(map(_get_options, self._optimizers.param_groups)))
 
-    def _list_saved_states(self) -> dict[str, tuple[Any, Any]]:
-        """Return each object by its description, with its state before the step in progress."""
-        _, (_, *groups), *_ = json.loads(self._loaded_encoding)
-        states: dict[str, tuple[Any, Any]] = {
-            f"param_groups[{index}]": (group, {decode_value(k): v for k, v in groups[index][1:]})
-            for index, group in enumerate(self._groups)
+    def _list_live_objects(self) -> dict[str, Any]:
+        return {
+            **{f"param_groups[{index}]": group for index, group in enumerate(self._groups)},
+            **{f"scheduler {index}": each for index, each in enumerate(self.schedulers.members)},
+            **{f"state[{name!r}]": value for name, value in self._objects.items()},
         }
-        for index, pair in enumerate(self.schedulers.split_state(parse_value(self._live_schedule))):
-            states[f"scheduler {index}"] = pair
-        for name, value in self._objects.items():
-            states[f"state[{name!r}]"] = (value, parse_value(self._live_objects[name]))
-        return states
+
+    def _list_states_before_step(self) -> list[Any]:
+        """Return the state that each live object had when the loop's body began."""
+        if self._proposed_values:
+            return list(map(parse_value, self._overridden_texts))
+        _, (_, *groups), *_ = json.loads(self._loaded_encoding)
+        return [
+            *({decode_value(key): value for key, value in group[1:]} for group in groups),
+            *(state for _, state in self.schedulers.split_state(parse_value(self._live_schedule))),
+            *map(parse_value, self._live_objects.values()),
+        ]
 
     @contextmanager
     def hide_changes(self) -> Iterator[None]:
         """Undo the changes of the step in progress, and then merge them with the block's."""
+        objects = zip(
+            self._list_live_objects().items(), self._list_states_before_step(), strict=True
+        )
         hidden = [
             (name, value, saved, changed)
-            for name, (value, saved) in self._list_saved_states().items()
+            for (name, value), saved in objects
             if format_value(saved) != format_value(changed := _copy_object(value))
         ]
         for _, value, saved, _ in hidden:

@@ -1,10 +1,11 @@
 """Refuses schedulers whose progress no heal, resume or rollback would restore."""
 
+import dis
 import gc
 import inspect
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
-from functools import cache
+from types import CodeType
 from typing import Any
 
 from torch import nn
@@ -44,14 +45,21 @@ def _find_contained_objects(roots: Iterable[object]) -> dict[int, object]:
     return found
 
 
+def _may_write_options(code: CodeType) -> bool:
+    return "param_groups" in code.co_names and (
+        not {"update", "fill_"}.isdisjoint(code.co_names)
+        or any(each.opname == "STORE_SUBSCR" for each in dis.get_instructions(code))
+    )
+
+
 def _has_scheduler_interface(value_type: type) -> bool:
-    """Return whether `value_type` has `step`, and a method that accesses `param_groups`."""
+    """Return whether `value_type` has `step`, and a method that writes `param_groups`."""
     namespaces = list(map(vars, value_type.__mro__))
     return (
         any(inspect.isfunction(namespace.get("step")) for namespace in namespaces)
         and not issubclass(value_type, Optimizer | nn.Module)
         and any(
-            inspect.isfunction(member) and "param_groups" in member.__code__.co_names
+            inspect.isfunction(member) and _may_write_options(member.__code__)
             for namespace in namespaces
             for member in namespace.values()
         )
@@ -72,7 +80,7 @@ class SchedulerGuard:
 
     def _is_own_optimizer(self, value: Any) -> bool:
         """A framework's wrapper shares the parameter groups of the optimizer that it wraps."""
-        return isinstance(value, Optimizer) and any(
+        return issubclass(type(value), Optimizer) and any(
             group is own.param_groups[0]
             for group in getattr(value, "param_groups", ())
             for own in self._optimizers.members
@@ -96,13 +104,17 @@ class SchedulerGuard:
 
     def find_custom_schedulers(self) -> None:
         """Record the counters of objects that hold an optimizer but no model, and have `step()`."""
-        has_interface = cache(_has_scheduler_interface)
-        for value in gc.get_objects():
-            if has_interface(type(value)):  # type: ignore[arg-type]
+        values = gc.get_objects()
+        types = {id(type(value)): type(value) for value in values}  # A type may be unhashable.
+        type_ids = {
+            key for key, value_type in types.items() if _has_scheduler_interface(value_type)
+        }
+        for value in values:
+            if id(type(value)) in type_ids:
                 attributes = list(_list_children(value))
                 if (
                     any(map(self._is_own_optimizer, attributes))
-                    and not any(isinstance(attribute, nn.Module) for attribute in attributes)
+                    and not any(issubclass(type(each), nn.Module) for each in attributes)
                     and not needs_argument(value)
                 ):
                     self._custom_counters.append((value, _read_counters(value)))
