@@ -86,9 +86,20 @@ def test_disk_that_stays_full_loses_one_restore_point_at_a_time():
     for expected_steps in ([2, 4, 6], [4, 6], [6]):
         job.fill_disks(is_reserve_exhausted=True)
         assert job.list_steps() == expected_steps
-        assert job.get_messages(messages.Retain)[-1] == messages.Retain(
-            (0, *expected_steps, 10), -1
-        )
+        expected = messages.Retain((0, *expected_steps, 10), -1, full_step=10)
+        assert job.get_messages(messages.Retain)[-1] == expected
+
+
+def test_disk_that_fills_before_the_truncation_needs_no_second_checkpoint():
+    job = start_job(2, 2)
+    job.fill_disks(is_reserve_exhausted=False)
+    job.finish_checkpoint()
+    job.save_step()
+    job.fill_disks(is_reserve_exhausted=False)
+    assert job.get_messages(messages.Retain)[-1].releases_reserve
+    assert job.get_messages(messages.WriteCheckpoint)[-1].snapshot.step == 10
+    job.save_step()
+    assert job.get_messages(messages.Retain)[-1].log_floor == 10
 
 
 def test_point_that_no_source_offers_is_kept_and_repaired_later():

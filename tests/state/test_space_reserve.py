@@ -81,11 +81,19 @@ def test_sibling_cannot_take_the_space_of_a_checkpoint(disk):
         disk.before_write = lambda offset: None
         assert fill_disk(sibling) == 0
 
-    disk.capacity_bytes = 6 * SHARD_BYTES
+    disk.capacity_bytes = 8 * SHARD_BYTES
     store, sibling = disk.create_store("rank-0"), disk.create_store("rank-1")
     step = fill_disk(store)
     disk.before_write = write_on_sibling
     write_checkpoint(store, step)
+    assert disk.before_write is not write_on_sibling
+    write_checkpoint(sibling, step)
+
+
+def test_rank_without_an_error_of_its_own_uses_its_reserve_on_request(disk):
+    disk.capacity_bytes = 8 * SHARD_BYTES
+    store, sibling = disk.create_store("rank-0"), disk.create_store("rank-1")
+    sibling.record_full_disk(step := fill_disk(store), releases_reserve=False)
     write_checkpoint(sibling, step)
 
 

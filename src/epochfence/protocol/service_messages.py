@@ -463,6 +463,10 @@ class Retain(Message, frozen=True):
 
     checkpoint_steps: tuple[int, ...]
     log_floor: int
+    full_step: int | None = None
+    """The group's disk is full, and the checkpoint of this step frees it."""
+    releases_reserve: bool = False
+    """That checkpoint is complete, so updates may use all reserved space."""
 
 
 class ProbeLinks(Message, frozen=True):

@@ -1,5 +1,7 @@
 """Checkpoints: when to write one, which one a learner copies, and what may be deleted."""
 
+from msgspec.structs import replace
+
 from epochfence.protocol.records import STRIPE_COPY_COUNT, Snapshot, order_holders
 from epochfence.protocol.service_messages import Retain, StorageFailed, WriteCheckpoint
 from epochfence.quorum import restore_points
@@ -90,12 +92,16 @@ def _needs_space(state: JobState) -> bool:
     return is_holder and (other_count < required_count or is_chosen)
 
 
+def _is_truncation_pending(state: JobState) -> bool:
+    """Return whether the checkpoint that frees the full disks is complete."""
+    shortage, complete = state.checkpoints.shortage, state.checkpoints.complete
+    return shortage is not None and complete is not None and complete.step >= shortage.step
+
+
 def is_freeing_space(state: JobState) -> bool:
     """Return whether steps must wait, since they would use the reserve before it frees the log."""
-    shortage, complete = state.checkpoints.shortage, state.checkpoints.complete
-    if shortage is None or complete is None or complete.step >= shortage.step:
-        return False
-    return bool(state.checkpoints.write or state.checkpoints.needs_repair) and _needs_space(state)
+    is_requested = bool(state.checkpoints.write or state.checkpoints.needs_repair)
+    return is_requested and _needs_space(state) and not _is_truncation_pending(state)
 
 
 def handle_full_disk(state: JobState, group: Group, failure: StorageFailed) -> None:
@@ -117,7 +123,11 @@ def handle_full_disk(state: JobState, group: Group, failure: StorageFailed) -> N
         shortage.record_deletion(epoch.number)
         restore_points.delete_oldest_point(state, group)
     retention = Retain(_list_retained_steps(state), table.retention.log_floor)
-    state.send_message(state.get_members(), retention)
+    state.send_message((g for g in state.get_members() if g.id not in shortage.groups), retention)
+    state.send_message(
+        (member for member in state.get_members() if member.id in shortage.groups),
+        replace(retention, full_step=shortage.step, releases_reserve=_is_truncation_pending(state)),
+    )
 
 
 def start_checkpoint(state: JobState) -> bool:
@@ -215,6 +225,7 @@ def advance_checkpoints(state: JobState) -> None:
         and state.commit
         and not state.change.causes
         and not state.checkpoints.write
+        and not (_is_truncation_pending(state) and _needs_space(state))
     ):
         log_length = state.saved_step - state.checkpoints.complete.step
         # A repair's writes would delay the syncs of the step that the epoch change has held up.

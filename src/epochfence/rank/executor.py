@@ -222,6 +222,8 @@ class RankExecutor:
                 self._server.abort_transfers(effect.transfer_ids)
                 self._healer.abort_transfers(effect.transfer_ids)
             case messages.Retain():
+                if effect.full_step is not None:
+                    self.store.record_full_disk(effect.full_step, effect.releases_reserve)
                 self.store.retain_objects(effect.checkpoint_steps, effect.log_floor)
             case ranks.CopyStripe():
                 self._copier.start_copy(effect, self.epoch)

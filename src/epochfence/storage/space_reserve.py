@@ -40,7 +40,8 @@ class SpaceReserve:
         return not (self._checkpoint_path.exists() or self._update_path.exists())
 
     def record_full_disk(self, saved_step: int) -> None:
-        self._full_step = saved_step
+        if (full_step := self._full_step) is None or saved_step < full_step:
+            self._full_step = saved_step
 
     def record_truncation(self, log_floor: int) -> None:
         if (full_step := self._full_step) is not None and log_floor >= full_step:
@@ -69,9 +70,7 @@ class SpaceReserve:
         """Yield the file to overwrite and rename, if any. A success releases the updates' part."""
         with self._lock:
             yield self._checkpoint_path if self._checkpoint_path.exists() else None
-            # A restarted process may have allocated the released space to the other part.
-            path = self._update_path if self._update_path.exists() else self._checkpoint_path
-            path.unlink(missing_ok=True)
+            self._update_path.unlink(missing_ok=True)
 
     def release_space(self) -> None:
         with self._lock:

@@ -171,6 +171,13 @@ class DiskStore:
             with suppress(RuntimeError):  # The store is closed.
                 self._cleaner.submit(self._reserve.allocate_space, *self._reserved_sizes)
 
+    def record_full_disk(self, step: int, releases_reserve: bool) -> None:
+        """Use the reserve although only another rank, which may share the disk, found it full."""
+        self._reserve.record_full_disk(step)
+        if releases_reserve:
+            with suppress(RuntimeError):  # The store is closed.
+                self._cleaner.submit(self._reserve.release_space)
+
     def bind_job(self, job_id: str) -> None:
         """Record durably that the directory belongs to `job_id`."""
         if self.job_id not in (None, job_id):

@@ -6,6 +6,9 @@ from dataclasses import dataclass
 from epochfence.protocol.records import NO_STEP, Snapshot
 from epochfence.protocol.service_messages import ClaimExports, Retain, SnapshotGrant
 
+TRUNCATION_COMMIT_COUNT = 2
+"""The first commit names a checkpoint, and the second shows that all members have synced that."""
+
 
 @dataclass(slots=True)
 class CheckpointWrite:
@@ -36,13 +39,13 @@ class SpaceShortage:
 
     groups: set[int]
     step: int
-    """The saved step at the last report."""
+    """That of the checkpoint that frees the disks."""
     epoch: int
     """That of the first report, or of the last deletion of a restore point."""
 
-    def add_report(self, group: int, saved_step: int) -> None:
+    def add_report(self, group: int, step: int) -> None:
         self.groups.add(group)
-        self.step = saved_step
+        self.step = step
 
     def record_deletion(self, epoch: int) -> None:
         self.epoch = epoch
@@ -120,8 +123,12 @@ class Checkpoints:
         self.synced_holder_limit = max(self.synced_holder_limit, self._complete_holder_limit)
 
     def record_full_disk(self, group: int, saved_step: int, epoch: int) -> SpaceShortage:
-        self.shortage = self.shortage or SpaceShortage(set(), saved_step, epoch)
-        self.shortage.add_report(group, saved_step)
+        # A checkpoint that only waits for its truncation has used the reserves already.
+        step = self.complete.step if self.complete else NO_STEP
+        if step <= self.retention.log_floor or saved_step - step >= TRUNCATION_COMMIT_COUNT:
+            step = saved_step
+        self.shortage = self.shortage or SpaceShortage(set(), step, epoch)
+        self.shortage.add_report(group, step)
         return self.shortage
 
     def record_synced_checkpoint(self, snapshot: Snapshot) -> None:
