@@ -469,7 +469,7 @@ class Replica:
         if is_between_steps:
             self._check_expected_values()
         try:
-            with self._core.use_saved_state() as step_index:
+            with self._core.use_saved_state(timeout=0) as step_index:
                 if is_between_steps:  # The wait may have rolled back or repeated the update.
                     self._state.load_objects()
                 return step_index
