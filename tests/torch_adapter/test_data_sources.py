@@ -12,6 +12,7 @@ from torch_adapter.test_loader import create_loader
 
 from epochfence import ConfigurationError
 from epochfence.torch import TokenDataset
+from epochfence.torch.loader_inputs import LoaderInputs
 
 SAMPLES = range(600)
 
@@ -210,3 +211,38 @@ def test_data_loader_with_its_own_iteration_is_refused():
 
     with pytest.raises(ConfigurationError, match=r"overrides DataLoader.__iter__.*collate_fn"):
         create_loader(ScalingLoader(SAMPLES))
+
+
+class RefillingStream(data.IterableDataset):
+    def __iter__(self):
+        buffer = torch.zeros(1000)
+        for sample in SAMPLES:
+            yield {"value": buffer[:1].fill_(sample)}
+
+
+def test_items_of_a_reused_buffer_are_copied_when_read_and_without_their_storage():
+    loader = create_loader(RefillingStream(), None)
+    values = [loader.load_batch(index)["value"] for index in (9, 4)]
+    assert [value.item() for value in values] == [9, 4]
+    assert values[0].untyped_storage().nbytes() == 4
+
+
+def test_batch_sampler_as_sampler_indexes_the_dataset_with_lists():
+    dataset = data.Subset(data.TensorDataset(torch.arange(12)), range(2, 10))
+    source = data.DataLoader(dataset, None, sampler=data.BatchSampler(range(8), 4, False))
+    assert create_loader(source).load_batch(1)[0].tolist() == list(source)[1][0].tolist()
+
+
+def test_token_file_with_appended_arrays_is_refused(tmp_path):
+    with (tmp_path / "tokens.npy").open("wb") as file:
+        for _ in range(2):
+            np.save(file, np.arange(100, dtype=np.uint16))
+    with pytest.raises(ConfigurationError, match="one concatenated array"):
+        TokenDataset(tmp_path / "tokens.npy", 8)
+
+
+def test_next_loader_must_keep_the_samples_per_step():
+    inputs = LoaderInputs(lambda **_: None, [])
+    inputs.record_iteration(create_loader(SAMPLES, 2, micro_batch_count=4))
+    with pytest.raises(ConfigurationError, match="micro_batch_count=4, but the previous"):
+        inputs.record_iteration(create_loader(SAMPLES, 2, micro_batch_count=2))

@@ -1,6 +1,5 @@
 """A DataLoader that loads batches by their global index and prefetches a forecast."""
 
-import copy
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext
@@ -14,7 +13,7 @@ from epochfence.protocol.steps import Step
 from epochfence.torch.determinism import derive_seed, seed_generators
 from epochfence.torch.loader_options import is_stream
 from epochfence.torch.sampling import SampleOrder
-from epochfence.torch.sequential_source import MAX_STEP_PARTS, SequentialSource
+from epochfence.torch.sequential_source import MAX_STEP_PARTS, SequentialSource, copy_item
 
 
 class _BatchDataset(Dataset[Any]):
@@ -26,9 +25,10 @@ class _BatchDataset(Dataset[Any]):
         collate: Callable[[Any], Any],
         *,
         has_batch_sampler: bool,
+        is_batched: bool,
     ) -> None:
         self._dataset, self._order, self._collate = dataset, order, collate
-        self._has_batch_sampler = has_batch_sampler
+        self._has_batch_sampler, self._is_batched = has_batch_sampler, is_batched
         self.source = None
         if source is not None:
             self.source = SequentialSource(
@@ -52,8 +52,8 @@ class _BatchDataset(Dataset[Any]):
             derive_seed("batch", order.seed, *divmod(part_index, order.data_parallel_size))
         )
         if is_stream(self._dataset):
-            return self._collate(copy.deepcopy(items))  # The batch may be loaded again.
-        if get_items := getattr(self._dataset, "__getitems__", None):
+            return self._collate(copy_item(items))  # The batch may be loaded again.
+        if self._is_batched and (get_items := getattr(self._dataset, "__getitems__", None)):
             return self._collate(get_items(items))
         return self._collate([self._dataset[index] for index in items])
 
@@ -116,6 +116,7 @@ class BatchLoader:
             source,
             collate_fn or default_collate,
             has_batch_sampler=has_batch_sampler,
+            is_batched=is_batched,
         )
         self._extend_deadline = extend_deadline
         self._last_batch_index: int | None = None

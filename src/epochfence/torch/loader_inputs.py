@@ -60,7 +60,10 @@ def _check_continuation(previous: SampleOrder, order: SampleOrder) -> None:
     if order.first_batch_index != previous.first_batch_index:
         return
     for name in ("batch_size", "shuffle"):
-        if (value := getattr(order, name)) != (expected := getattr(previous, name)):
+        value, expected = order.describe_inputs()[name], previous.describe_inputs()[name]
+        if name == "batch_size" and (order.micro_batch_count or previous.micro_batch_count):
+            name = "batch_size*micro_batch_count"
+        if value != expected:
             raise ConfigurationError(
                 f"the loader has {name}={value}, but the previous loader of its dataset has "
                 f"{name}={expected}, so samples would be repeated or skipped; keep {name}, or "

@@ -1,7 +1,9 @@
 """Random access to a sampler or a stream, which can only be iterated from its start."""
 
+import copy
 import random
 from bisect import bisect_right
+from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from itertools import islice
@@ -9,6 +11,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from torch.utils._pytree import tree_leaves
 from torch.utils.data._utils import worker
 
 from epochfence.errors import ConfigurationError
@@ -21,6 +24,12 @@ WINDOW_STEPS = 16
 """A failed group's batches are issued again within a few steps."""
 MAX_STEP_PARTS = 4096
 _GeneratorStates = tuple[torch.Tensor, Any, Any]
+
+
+def copy_item(item: Any) -> Any:
+    """Return a deep copy, but of only the viewed part of each tensor's storage."""
+    tensors = (leaf for leaf in tree_leaves(item) if isinstance(leaf, torch.Tensor))
+    return copy.deepcopy(item, {id(tensor): tensor.clone() for tensor in tensors})
 
 
 def _get_generator_states() -> _GeneratorStates:
@@ -132,9 +141,12 @@ class SequentialSource:
             if self._generator_states:
                 _set_generator_states(self._generator_states)
             for part_index in range(self._next_part, index + 1):
-                part = list(islice(iterator, self._part_size))
-                if (index - part_index) % self._stride == 0:
-                    self._recent[part_index] = part
+                items = islice(iterator, self._part_size)
+                age, offset = divmod(index - part_index, self._stride)
+                if offset or age >= self._window:
+                    deque(items, maxlen=0)
+                else:  # A source may refill one buffer for each item.
+                    self._recent[part_index] = list(map(copy_item, items))
                 while len(self._recent) > self._window:
                     del self._recent[next(iter(self._recent))]
             self._generator_states = _get_generator_states()

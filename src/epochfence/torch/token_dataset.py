@@ -22,6 +22,8 @@ def _describe_file(path: Path, dtype: Dtype, header_bytes: int) -> tuple[Dtype, 
             array = np.lib.format.open_memmap(path, "r")
             if not array.flags.c_contiguous:
                 raise ValueError("its array is in Fortran order")
+            if array.offset + array.nbytes != path.stat().st_size:
+                raise ValueError("bytes follow its first array; save one concatenated array")
             dtype, header_bytes = array.dtype, array.offset
         count, remainder = divmod(path.stat().st_size - header_bytes, dtype.itemsize)
         if dtype.kind not in "iu" or count < 0 or remainder or not path.is_file():
