@@ -8,6 +8,8 @@ import numpy as np
 import pytest
 from healing.healing_cluster import JOB_ID, TOKEN
 from healing.test_export import serve_grants
+from jobs.job import Job
+from monitoring.monitored_job import run_command
 
 from epochfence.errors import StorageError
 from epochfence.healing import export
@@ -100,3 +102,24 @@ def test_malformed_header_is_refused_without_being_expanded(tmp_path, template):
         assert tracemalloc.get_traced_memory()[1] < 5 * len(header)
     finally:
         tracemalloc.stop()
+
+
+def test_files_of_two_exports_are_refused(tmp_path):
+    state = {"weights": np.ones(4)}
+    with closing(Shard(state)) as shard:
+        manifest = shard.compute_manifest()
+    for rank, step in enumerate((12, 3)):
+        info = ExportInfo(JOB_ID, step, (manifest.checksum,) * 2, 0)
+        write_rank_file(tmp_path, rank, state, manifest.tensors, info)
+    with pytest.raises(StorageError, match="mixes two exports"):
+        read_export(tmp_path, 1)
+    get_rank_path(tmp_path, 0).unlink()
+    assert read_export(tmp_path, 1)[1].step == 3
+
+
+def test_single_export_refuses_another_job_of_the_lineage(tmp_path):
+    with Job(tmp_path, group_count=1) as job:
+        job.start_all()
+        job_id, output = job.wait_for_step(1).job_id, f"--output={tmp_path / 'export'}"
+        assert run_command(job, "export", f"--job-id={job_id}-r9", output).returncode == 4
+        assert run_command(job, "export", f"--job-id={job_id}", output).returncode == 0

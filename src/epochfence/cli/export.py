@@ -129,7 +129,7 @@ def export_step(
     if interval is None:
         options.require_positive("--timeout", timeout)
         info = export.export_from_service(
-            addresses, token, output, timeout, is_weights_only=is_weights_only
+            addresses, token, output, timeout, is_weights_only=is_weights_only, job_id=job_id
         )
         _print_export(output, info)
         return

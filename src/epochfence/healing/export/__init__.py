@@ -275,16 +275,23 @@ def export_from_service(
     timeout: float = EXPORT_TIMEOUT_SECONDS,
     *,
     is_weights_only: bool = False,
+    job_id: str | None = None,
 ) -> ExportInfo:
     """Export a recent saved step of a running job, which keeps stepping.
 
     `timeout` bounds the wait for a snapshot, and the wait for chunks that no source has.
     """
+
+    def choose_output(info: ExportInfo) -> Path:
+        if job_id not in (None, info.job_id):  # A handshake ignores the suffix of a rollback.
+            raise RefusedError(f"the service runs job {info.job_id}, not job {job_id}")
+        return Path(output)
+
     _check_output(Path(output))
     return _export_leased(
         addresses,
         token,
-        lambda _: Path(output),
+        choose_output,
         timeout,
         RequestSnapshot(),
         threading.Event(),

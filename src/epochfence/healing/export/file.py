@@ -300,7 +300,15 @@ def _read_rank_file(path: Path, rank: int) -> tuple[dict[str, Array], ExportInfo
 def read_export(path: Path | str, rank: int) -> tuple[dict[str, Array], ExportInfo]:
     """Return the verified tensors of `rank` in the export directory `path`."""
     with _translate_read_errors(path, rank) as rank_path:
-        return _read_rank_file(rank_path, rank)
+        views, info = _read_rank_file(rank_path, rank)
+    # A machine may have only the files of its own ranks.
+    first = find_export_info(Path(path)) or info
+    if (first.job_id, first.step, first.checksums) != (info.job_id, info.step, info.checksums):
+        raise StorageError(
+            f"{path} mixes two exports: rank {rank} has step {info.step} of job {info.job_id}, "
+            f"but rank 0 has step {first.step} of job {first.job_id}"
+        )
+    return views, info
 
 
 def require_whole_state(path: Path | str, info: ExportInfo) -> None:
