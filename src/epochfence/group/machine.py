@@ -335,6 +335,9 @@ class GroupMachine:
         match reply:
             case Declaration():
                 self._inputs.record_declaration(rank, reply)
+            case ranks.RankHeartbeat() if rank == 0 and reply.extension_seconds:
+                self._send_heartbeat()  # The leader cannot run while its own rank holds the GIL.
+                return
             case ranks.RankHeartbeat() | messages.KeepAlive():
                 return
             case ranks.SetFinalStep():

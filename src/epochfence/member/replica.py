@@ -2,6 +2,7 @@
 
 import logging
 import operator
+import os
 import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, MutableMapping
@@ -127,7 +128,7 @@ class Replica:
                 compression=compression,
                 compressible=None if compressible is None else frozenset(compressible),
             ),
-            on_rollback=on_rollback,
+            on_rollback=partial(self._run_callback, on_rollback) if on_rollback else None,
         )
         self._environment = describe_environment()
         self._environment.update((str(k), str(v)) for k, v in (environment or {}).items())
@@ -138,12 +139,14 @@ class Replica:
         self._refused_gradients: Gradients | None = None
         self._is_wait_refused = self._is_iterator_new = False
         self._step_started_at = 0.0
+        self._has_joined = self._is_in_callback = False
         self._finished_step = NO_STEP
 
     def __enter__(self) -> Self:
         if self._runtime is not None:
             raise RuntimeError("the Replica is already open")
         self._finished_step, self._unsubmitted, self._refused_gradients = NO_STEP, None, None
+        self._has_joined, self._opening_pid = False, os.getpid()
         with ExitStack() as resources:
             resources.callback(configure_member_logging(self._get_log_fields))
             runtime = MemberRuntime(self.settings, self._state, self._callbacks, self._environment)
@@ -162,6 +165,8 @@ class Replica:
         traceback: TracebackType | None,
     ) -> None:
         runtime = self._get_runtime()
+        if os.getpid() != self._opening_pid:
+            return  # A forked child has none of the threads, and must not close the parent's files.
         with self._resources:
             is_clean = error is None or (isinstance(error, SystemExit) and not error.code)
             if is_clean and not runtime.executor.trainer.has_failed:
@@ -231,7 +236,15 @@ class Replica:
         if self._on_saved:
             metrics = self._applied_metrics if saved.index else StepMetrics({})
             sums = metrics.compute_sums(len(saved.batch_indexes))
-            self._on_saved(replace(saved, metrics=dict(metrics.means), metric_sums=sums))
+            saved = replace(saved, metrics=dict(metrics.means), metric_sums=sums)
+            self._run_callback(self._on_saved, saved)
+
+    def _run_callback(self, callback: Callable[[Any], object], argument: object) -> None:
+        self._is_in_callback = True
+        try:
+            callback(argument)
+        finally:
+            self._is_in_callback = False
 
     def declare_inputs(self, **inputs: InputValue) -> None:
         """Make `inputs`, such as the batch size, a part of the job's identity.
@@ -244,7 +257,8 @@ class Replica:
 
     def set_status_warning(self, text: str) -> None:
         """Show `text` with this group in the job's status, until it is replaced or empty."""
-        if (text := text[:MAX_WARNING_LENGTH]) and text != self._executor.status_warning:
+        text = text.encode(errors="backslashreplace").decode()[:MAX_WARNING_LENGTH]
+        if text and text != self._executor.status_warning:
             logger.warning("%s", text)
         self._executor.status_warning = text
 
@@ -287,6 +301,7 @@ class Replica:
                 executor.threads.wait_for_readers()
                 return None
             command = executor.trainer.run_until_step(remove=True)
+            self._has_joined = True
             if isinstance(command, Finish):
                 self._finished_step = MAX_STEP if command.is_stopped else command.step
             else:
@@ -360,7 +375,14 @@ class Replica:
                 # Unweighted tensors must not grow, so a weight below 1 stays in the magnitude.
                 factor = 0.0 if is_empty or self._weight == 0 else 1 / max(1, self._weight or 1)
                 self._executor.set_magnitude_factor(self._unsubmitted, factor)
-            self._finish_submission(self._unsubmitted, self._refused_gradients or gradients)
+            else:
+                gradients = self._refused_gradients
+            try:
+                self._finish_submission(command := self._unsubmitted, gradients)
+            except Exception:
+                if self._refused_gradients is None and not self._has_parts:
+                    self._executor.withdraw_gradients(command)  # The call may be repeated.
+                raise
         elif not self._is_wait_refused:
             raise RuntimeError("submit_gradients needs a step from iter_steps, and only one call")
         self._is_wait_refused = True
@@ -384,6 +406,10 @@ class Replica:
         compute_seconds = time.monotonic() - self._step_started_at
         # `on_saved` runs during the wait, and a later verification must detect its writes.
         verification = None if self._on_saved else executor.start_early_verification(command)
+        if self._on_saved and executor.trainer.queue.has_unsaved_step:
+            # `on_saved` may reuse the program's arrays.
+            executor.submit_partial_gradients(gradients, command)
+            gradients = {}
         try:
             # The one gradient buffer holds the previous step's gradient until that is saved.
             self._wait_for_outcome()
@@ -411,6 +437,8 @@ class Replica:
         previous = executor.extended_until
         executor.extended_until = max(previous, time.monotonic() + timeout)
         try:
+            if timeout > 0:  # The block may begin with a call that holds the GIL.
+                self._get_runtime().send_heartbeat()
             yield
         finally:
             executor.extended_until = previous
@@ -421,7 +449,17 @@ class Replica:
 
         The index is the last submitted step's, or the one before if that step was aborted.
         """
+        if self._executor.trainer.is_running_task and not self._is_in_callback:
+            raise RuntimeError(
+                "use_saved_state was called while the state changes; a signal handler should only "
+                "set a flag that the loop reads"
+            )
         self._wait_for_outcome()
+        if not ((self._has_joined or self._is_in_callback) and self._executor.shard.position[1]):
+            raise StepRefusedError(
+                "the state is no saved step, since this process is still joining or healing; "
+                "call use_saved_state inside or after the loop over iter_steps"
+            )
         self._executor.threads.wait_for_readers()
         with self.extend_deadline(timeout):
             yield self._executor.shard.position[0]

@@ -19,6 +19,8 @@ from epochfence.rank.state_worker import Callbacks, State
 from epochfence.rank.watchdog import Watchdog
 from epochfence.transport.sockets import raise_file_limit
 
+HEARTBEAT_TIMEOUT_SECONDS = 1.0
+
 
 class MemberRuntime:
     def __init__(
@@ -64,6 +66,14 @@ class MemberRuntime:
     def send_reply(self, reply: RankReply) -> None:
         """Send to the leader from any thread."""
         self._call_on_loop(partial(self.client.send_reply, reply))
+
+    def send_heartbeat(self) -> None:
+        """Return once the event loop has sent it."""
+        sent = threading.Event()
+        self._call_on_loop(lambda: self.client.send_reply(self.executor.create_heartbeat()))
+        # The loop writes to its sockets at the end of an iteration.
+        self._call_on_loop(partial(self._call_on_loop, sent.set))
+        sent.wait(HEARTBEAT_TIMEOUT_SECONDS)
 
     def _call_on_loop(self, function: Callable[[], None]) -> None:
         with suppress(RuntimeError):  # The loop is closed.

@@ -33,7 +33,7 @@ class Trainer:
         self._error: BaseException | None = None
         self._logged_stall: tuple[float, str | None] = (0.0, None)
         self.stall_reason: str | None = "not connected to the group yet"
-        self.is_blocked = False
+        self.is_blocked = self.is_running_task = False
 
     @property
     def has_failed(self) -> bool:
@@ -88,15 +88,18 @@ class Trainer:
         self._run_task(task)
 
     def _run_task(self, task: Task) -> None:
-        if callable(task):
-            task()
-            return
+        self.is_running_task = True
         try:
-            self._execute_task(task)
+            if callable(task):
+                task()
+            else:
+                self._execute_task(task)
         except BaseException as error:
-            if not isinstance(task, SaveState):  # The state may be partly updated.
+            if isinstance(task, ApplyUpdate | RestoreState):  # The state may be partly updated.
                 self.fail(error)
             raise
+        finally:
+            self.is_running_task = False
 
     def _wait_for_item(
         self, take_item: Callable[[], ResultT | None], timeout: float | None

@@ -234,6 +234,20 @@ def connect_blocking(
     raise AssertionError("a blocking connect suspended")
 
 
+async def _connect_socket(connection: socket.socket, route: Address) -> None:
+    """uvloop's `sock_connect` starts threads whose cleanup crashes a forked child at its exit."""
+    loop, writable = asyncio.get_running_loop(), asyncio.Event()
+    with suppress(BlockingIOError):
+        connection.connect((route.host, route.port))
+    loop.add_writer(connection, writable.set)
+    try:
+        await writable.wait()
+    finally:
+        loop.remove_writer(connection)
+    if error_number := connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+        raise OSError(error_number, os.strerror(error_number))
+
+
 async def connect_async(address: Address, channel: Channel, token: Token) -> socket.socket:
     """Return an authenticated non-blocking socket. Raises OSError or RefusedError."""
 
@@ -241,7 +255,7 @@ async def connect_async(address: Address, channel: Channel, token: Token) -> soc
         connection.setblocking(False)
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
             async with asyncio.timeout(min(seconds, HANDSHAKE_TIMEOUT_SECONDS)):
-                await asyncio.get_running_loop().sock_connect(connection, (route.host, route.port))
+                await _connect_socket(connection, route)
             await _exchange_async(connection, handshake.create_preamble(), 0)
             await _authenticate_server(_exchange_async, connection, channel, token)
 
