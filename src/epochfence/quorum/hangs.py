@@ -134,7 +134,9 @@ def _get_start_limit(state: JobState, group: Group, job_hang_limit: float) -> fl
 
 
 def _get_job_hang_limit(state: JobState) -> float:
-    usual_seconds = _get_slowest_computation(state) or state.suspicion.first_computation_seconds
+    usual_seconds = _get_slowest_computation(state)
+    if not any(group.session.heartbeat.last_compute_seconds for group in state.get_members()):
+        usual_seconds = max(usual_seconds, state.suspicion.first_computation_seconds)
     return max(
         JOB_HANG_SECONDS,
         state.settings.progress_timeout + JOB_HANG_MARGIN_SECONDS,

@@ -44,10 +44,8 @@ class Suspicion:
         return max(self._computations, default=0.0)
 
     def record_saved_step(self, slowest_seconds: float) -> None:
-        """`slowest_seconds` is zero if the step had only first computations."""
         self._computations.append(slowest_seconds)
-        if slowest_seconds:
-            self.job_hang_factor = 1.0
+        self.job_hang_factor = 1.0
         self.timeout_factor = max(1.0, TIMEOUT_DECAY * self.timeout_factor)
 
     def record_first_computation(self, seconds: float) -> None:
