@@ -7,7 +7,7 @@ from contextlib import closing
 import pytest
 from member.test_stopping import StoppingTrainer
 
-from epochfence.system.run_file import RunFile
+from epochfence.system.run_file import LauncherRun, RunFile
 
 RERUN_SECONDS = 3
 SERVICE_PROGRAM = f"""
@@ -46,7 +46,7 @@ def test_late_member_of_a_stopped_job_exits_and_a_new_run_continues(
         job.restart(*job.services)
     nodes = job.get_members(2)[: rank + 1]
     with closing(RunFile()) as run_file:  # As from the launcher that restarts the group.
-        run_file.write_run_number(0)
+        run_file.write_run(LauncherRun(0))
         nodes[0].environment["EPOCHFENCE_RUN_FILE"] = str(run_file.path)
         job.start(*nodes)
         job.wait_for_success(nodes)

@@ -33,10 +33,11 @@ from epochfence.protocol.service_messages import (
     ProcessExited,
     RankRefused,
     Refusal,
+    Release,
     RequestVote,
     Vote,
 )
-from epochfence.system.run_file import read_run_number
+from epochfence.system.run_file import read_run
 from epochfence.transport.connection import Connection
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.packing import unpack_proposal
@@ -101,6 +102,12 @@ class Leader:
             session.close()
         for connection in list(self._ranks.values()):
             connection.close()
+
+    def release_from_run(self, run_number: int, reason: str) -> None:
+        """Release the ranks if they belong to run `run_number`, which has ended."""
+        if self._context.stop.run_number == run_number:
+            self._machine.release_group(Release(reason, left_run_number=run_number))
+            self._execute_effects()
 
     def advance(self) -> None:
         self._machine.advance(time.monotonic())
@@ -284,8 +291,9 @@ class Leader:
         )
         self._sessions[session] = (connection, address)
         await connection.attach_socket(connected)
-        if self._run_file_path and self._context.stop.run_number is None:
-            machine.service.adopt_launcher_run(read_run_number(self._run_file_path))
+        path = self._run_file_path if self._context.stop.run_number is None else None
+        if path and (run := read_run(path)):
+            machine.service.adopt_launcher_run(run.number)
         hello = machine.service.create_hello()
         if self._history:
             self._history.write_event("sent", hello)

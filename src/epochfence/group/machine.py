@@ -223,7 +223,7 @@ class GroupMachine:
                 self._probes = context.create_gather()
                 context.broadcast_command(message)
             case messages.Release():
-                self._release_group(message)
+                self.release_group(message)
 
     def _synchronize_session(self) -> None:
         """Repeat what the service may have missed while the group had no session."""
@@ -402,7 +402,7 @@ class GroupMachine:
             if self.context.is_synchronized:
                 self.context.send_when_durable(leave)
 
-    def _release_group(self, release: messages.Release) -> None:
+    def release_group(self, release: messages.Release) -> None:
         self.is_released = True
         progress, commit = self.context.progress, release.commit
         if commit and progress.commit and commit.value == progress.commit.value:
@@ -498,4 +498,4 @@ class GroupMachine:
             commit = replace(commit, has_head_checkpoint=bool(is_written))
         left_run_number = None if leave.is_drain else context.stop.run_number
         text = f"left the job while stalled: {reason}"
-        self._release_group(messages.Release(text, commit, left_run_number))
+        self.release_group(messages.Release(text, commit, left_run_number))

@@ -75,10 +75,9 @@ class ServiceSession:
     def record_admission(self) -> None:
         self.was_member = True
 
-    def adopt_launcher_run(self, number: int | None) -> None:
+    def adopt_launcher_run(self, number: int) -> None:
         """Join the launcher's run, unless an earlier Replica of this group has ended it."""
-        left_number = self._left_run_number
-        if number is not None and (left_number is None or left_number < number):
+        if self._left_run_number is None or self._left_run_number < number:
             self._context.stop = replace(self._context.stop, run_number=number)
 
     def record_commit(self, step: int) -> None:

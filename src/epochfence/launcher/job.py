@@ -27,6 +27,7 @@ from epochfence.launcher.locator import ServiceLocator
 from epochfence.launcher.placement import Assignment
 from epochfence.launcher.policy import find_crash_loop
 from epochfence.launcher.resizing import GroupSelection, assign_ranks
+from epochfence.launcher.runs import count_stored_run_ends
 from epochfence.launcher.service import (
     ServiceSupervisor,
     create_export_directory,
@@ -48,6 +49,7 @@ LATE_GROUP_SECONDS = 3.0
 """A group that has not opened its Replica is killed this long after all others have exited."""
 RELAUNCH_SECONDS = 60.0
 """The same limit while the programs of other launchers may start another run."""
+OUTAGE_CHECK_SECONDS = 10.0
 IDLE_SERVICE_SECONDS = 60.0
 HANDOVER_DELAY_SECONDS = 2.0
 """Lets the standbys of other released machines end first."""
@@ -87,7 +89,7 @@ class Launcher:
         self._departure_times: dict[int, float] = {}
         self._busy_at = time.monotonic()
         """The last check at which a group could still take part in a run."""
-        self._run_file = self._watcher.run_file = RunFile()
+        self._run_file = self._watcher.run.file = RunFile()
 
     async def run_job(self) -> int:
         """Return the exit code. Raises CommandError and the errors of `epochfence.errors`."""
@@ -198,6 +200,7 @@ class Launcher:
             exporter = self._start_task(
                 export_while_elected(settings, watcher, min(led_groups), directory)
             )
+        self._start_task(self._check_outages())
         await self._supervise_groups(assignments)
         await self._wait_until(self._start_task(watcher.refresh_status()).done)
         self._record_releases()
@@ -223,6 +226,18 @@ class Launcher:
         await self._wait_until(lambda: watcher.status is not None or time.monotonic() > deadline)
         if watcher.status is None:
             raise create_connect_error(timeout, ",".join(map(str, watcher.quorum)))
+
+    async def _check_outages(self) -> None:
+        """The service may have exited with a run whose end this machine has missed."""
+        watcher, directory = self._watcher, self._settings.data_directory
+        while True:
+            requested_at = watcher.requested_at
+            await asyncio.sleep(OUTAGE_CHECK_SECONDS + watcher.refresh_seconds)
+            count, job_id = 0, self._credentials.job_id
+            if watcher.requested_at == requested_at and directory and job_id:
+                count = await asyncio.to_thread(count_stored_run_ends, directory, job_id)
+            if watcher.requested_at == requested_at:
+                watcher.run.record_outage(count)
 
     async def _run_standby(self, standby: StandbySupervisor) -> None:
         while not (standby.is_listed or self._watcher.status):

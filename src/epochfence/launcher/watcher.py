@@ -14,7 +14,6 @@ from epochfence.launcher.runs import RunTracker
 from epochfence.protocol.records import Address, get_lineage_id, parse_address
 from epochfence.protocol.service_messages import FromService, ToService
 from epochfence.protocol.status import GroupState, LauncherStatus, Subscribe, get_refresh_seconds
-from epochfence.system.run_file import RunFile
 from epochfence.transport.connection import Connection, request_answer
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import Channel
@@ -37,7 +36,6 @@ class StatusWatcher:
         self._refusal = ""
         self._standby_status: LauncherStatus | None = None
         self.run = RunTracker()
-        self.run_file: RunFile | None = None
 
     @property
     def quorum(self) -> tuple[Address, ...]:
@@ -130,8 +128,6 @@ class StatusWatcher:
             if answer.job_id and answer.has_epoch:
                 self.credentials.learn_job_id(get_lineage_id(answer.job_id))
             self.run.record_status(answer)
-            if self.run_file and self.run.run_number is not None:
-                self.run_file.write_run_number(self.run.run_number)
 
     async def wait_for_status(self) -> LauncherStatus:
         warn_at = time.monotonic() + REQUEST_TIMEOUT_SECONDS

@@ -4,13 +4,21 @@ An environment variable would not do, since the launcher may learn the run after
 """
 
 import os
+import struct
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from epochfence.system.memory_file import create_memory_file, get_descriptor_path, open_memory_file
 
 _FILE_NAME = "epochfence-run"
-_NUMBER_BYTES = 8
+_CONTENT = struct.Struct("<Q?")
+
+
+class LauncherRun(NamedTuple):
+    number: int
+    is_abandoned: bool = False
+    """It has ended, and no service is left to release its members."""
 
 
 class RunFile:
@@ -18,16 +26,16 @@ class RunFile:
         self._descriptor = create_memory_file(_FILE_NAME)
         self.path = get_descriptor_path(self._descriptor)
 
-    def write_run_number(self, number: int) -> None:
-        os.pwrite(self._descriptor, number.to_bytes(_NUMBER_BYTES), 0)
+    def write_run(self, run: LauncherRun) -> None:
+        os.pwrite(self._descriptor, _CONTENT.pack(*run), 0)
 
     def close(self) -> None:
         os.close(self._descriptor)
 
 
-def read_run_number(path: Path) -> int | None:
+def read_run(path: Path) -> LauncherRun | None:
     """Return None if the launcher knows no run, or `path` is not a RunFile."""
     with suppress(OSError), open_memory_file(path, _FILE_NAME) as file:
         if data := file.read():
-            return int.from_bytes(data)
+            return LauncherRun(*_CONTENT.unpack(data))
     return None
