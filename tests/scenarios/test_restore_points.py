@@ -1,5 +1,6 @@
 """Only the job's retention, or a disk that stays full, deletes a restore point."""
 
+import pytest
 from msgspec.structs import replace
 from scenarios.scripted_job import COMMIT, ScriptedJob, create_epoch, create_report, create_value
 
@@ -143,3 +144,34 @@ def test_holder_that_reconnects_during_a_checkpoint_verifies_its_stripe():
     job.finish_checkpoint(1, 2)
     job.run_for(1)
     assert (job.list_steps(), job.get_receivers(messages.CopyCheckpoint)) == ([10], {0})
+
+
+def test_stalled_job_writes_its_head_after_stripes_were_deleted():
+    job = start_job(3, 3)
+    job.finish_checkpoint()
+    job.save_step()
+    job.kill_groups(2)
+    for _ in range(2):
+        job.clear_messages()
+        for group in (0, 1):
+            job.send_message(group, messages.StorageFailed("stripes were deleted"))
+        job.wait_until(lambda: job.get_messages(messages.WriteCheckpoint))
+        job.finish_checkpoint()
+        job.run_for(10)
+        (request,) = job.get_messages(messages.WriteCheckpoint, 0)
+        assert (request.snapshot.step, request.holders) == (11, (0, 1))
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_rollback_waits_for_a_running_export(is_cancelled):
+    job, export_connection, command_connection = start_job(2, 2), 100, 101
+    job.finish_checkpoint()
+    job.send_message(export_connection, messages.RequestSnapshot())
+    job.send_message(command_connection, messages.RollBackJob("job", 4))
+    job.run_for(20)
+    assert not job.get_messages(messages.Exclude)
+    if is_cancelled:
+        job.disconnect_group(command_connection)
+    job.disconnect_group(export_connection)
+    job.run_for(2)
+    assert job.get_receivers(messages.Exclude) == (set() if is_cancelled else {0, 1})

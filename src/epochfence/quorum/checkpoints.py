@@ -17,6 +17,8 @@ MAX_REPLAY_SECONDS = 12.0
 NEGLIGIBLE_LOG_SHARD_RATIO = 1 / 3
 """A smaller log adds little to the copy of the checkpoint, however slow the links are."""
 MAX_REPAIR_DELAY_SECONDS = 0.5
+STALLED_REPAIR_SECONDS = 3.0
+"""Longer than the epoch change after a storage failure, which has its own repair."""
 RETENTION_DELAY_SECONDS = 5.0
 MAX_RETAINED_INTERVALS = 8
 MIN_LEARNER_STEPS = 256
@@ -184,7 +186,7 @@ def end_write(state: JobState, group: Group, *, is_written: bool) -> None:
     if not is_written:
         state.restore_points.distrust_disk(group.id)
     if not is_written and state.epoch and group.id in state.epoch.holders:
-        state.checkpoints.request_repair()  # The disk may have lost earlier stripes too.
+        state.checkpoints.record_failure(state.now)  # The disk may have lost earlier stripes too.
     if write is None or group.id not in write.pending:
         return
     write.end_part(group.id, state.now, is_written=is_written)
@@ -208,6 +210,17 @@ def _is_checkpoint_due(state: JobState, log_length: int) -> bool:
     )
 
 
+def _repair_stalled_job(state: JobState) -> None:
+    """Store the head, which a failed disk may have left in memory alone, without an epoch."""
+    table = state.checkpoints
+    if table.write or table.shortage or state.commit is None or state.history.rollback:
+        return
+    if state.now >= table.failed_at + STALLED_REPAIR_SECONDS:
+        writers = list_possible_writers(state)
+        if any(state.now < group.disk.retry_at for group in writers):
+            _start_write(state, order_holders(group.id for group in writers), is_intact=False)
+
+
 def advance_checkpoints(state: JobState) -> None:
     if write := state.checkpoints.write:
         elapsed = state.now - write.started_at
@@ -220,6 +233,8 @@ def advance_checkpoints(state: JobState) -> None:
             elif is_overdue and state.is_responsive(group):
                 suspend_storage(state, group, f"a checkpoint takes more than {elapsed:.0f} s")
                 end_write(state, group, is_written=False)
+    if state.change.causes:
+        _repair_stalled_job(state)
     if (
         state.checkpoints.complete
         and state.commit

@@ -76,7 +76,10 @@ def handle_command(state: JobState, connection: int, command: Resize | RollBackJ
     elif _is_in_effect(state, command):
         state.set_operation(JobOperation(command, connection, state.now, OperationPhase.STARTED))
     elif not (error := _find_error(state, command)):
-        state.set_operation(JobOperation(command, connection, state.now))
+        exports = frozenset(state.readers.leases if isinstance(command, RollBackJob) else ())
+        state.set_operation(
+            JobOperation(command, connection, state.now, export_connections=exports)
+        )
         state.add_notice(f"the operator requests a {command}")
     if error:
         result = CommandResult(False, error, is_retryable=not state.is_recovered)
@@ -87,7 +90,7 @@ def handle_command(state: JobState, connection: int, command: Resize | RollBackJ
 def handle_disconnect(state: JobState, connection: int) -> None:
     if (operation := state.operation) and operation.connection == connection:
         operation.set_connection(None)
-        if state.requested_resize:
+        if state.requested_resize or operation.waits_for_export(state.readers.leases):
             fail_operation(state, "the operator's command has ended")
 
 
@@ -132,6 +135,9 @@ def _start_rollback(state: JobState, operation: JobOperation, command: RollBackJ
     if not runs.has_steps_left(state, runs.list_open_groups(state)):
         operation.record_quorum(state.now)
         return  # The programs either call `iter_steps` again, or end the run.
+    if operation.waits_for_export(state.readers.leases):
+        operation.record_quorum(state.now)
+        return
     if (cause := str(command)) not in state.change.causes:
         state.change.add_cause(cause)
     state.change.drop_proposal()

@@ -1,5 +1,6 @@
 """An operator's resize or rollback, from its request to its first saved step."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from enum import Enum, auto
 
@@ -20,6 +21,11 @@ class JobOperation:
     connection: int | None
     quorum_seen_at: float
     phase: OperationPhase = OperationPhase.REQUESTED
+    export_connections: frozenset[int] = frozenset()
+    """Those with a lease at the request. A rollback would delete their checkpoints."""
+
+    def waits_for_export(self, leases: Iterable[int]) -> bool:
+        return not self.export_connections.isdisjoint(leases)
 
     def enter_phase(self, phase: OperationPhase) -> None:
         self.phase = phase

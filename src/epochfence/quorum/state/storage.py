@@ -65,6 +65,8 @@ class Checkpoints:
         self.shortage: SpaceShortage | None = None
         self.write: CheckpointWrite | None = None
         self.needs_repair = False
+        self.failed_at = math.inf
+        """When a holder's disk or session last failed, if no write has started since."""
         self.retention = Retain((), NO_STEP)
         self.shard_bytes = 0
         self.update_bytes = 0
@@ -91,6 +93,9 @@ class Checkpoints:
         self.needs_repair, self.writers, self.shortage = needs_repair, (), None
         self._complete_holder_limit = self.synced_holder_limit = math.inf
 
+    def record_failure(self, now: float) -> None:
+        self.needs_repair, self.failed_at = True, now
+
     def request_repair(self) -> None:
         self.needs_repair = True
 
@@ -103,7 +108,7 @@ class Checkpoints:
             self._write_count, snapshot, holders, set(holders), now, is_intact
         )
         self.needs_repair &= not is_intact
-        self.newest = snapshot
+        self.newest, self.failed_at = snapshot, math.inf
         return self._write_count
 
     def finish_write(self) -> None:
