@@ -7,9 +7,10 @@ it. The reserve was deleted before that checkpoint, so other ranks and later upd
 - The service saves no step until that checkpoint is complete, and starts no other until the log is truncated.
 - After the truncation, a rank refuses updates until its reserve fits again. Otherwise restore points could take its space.
 
-The first version stalled in two more ways. A process that crashed just after the rename had no space to write the file
+The first version stalled in three more ways. A process that crashed just after the rename had no space to write the file
 again; it now verifies it. A rank that had seen no error wrote its checkpoint into the space that its siblings had
-released for updates; the service now tells all ranks of the group to use their reserves.
+released for updates; the service now tells all ranks of the group to use their reserves. And a restarted service
+forgot the full disk, and let steps use that space; now only the service releases it, once the checkpoint is complete.
 
 The cost is that steps wait for this checkpoint. Tests: `tests/state/test_space_reserve.py` and
 `tests/scenarios/test_restore_points.py`.

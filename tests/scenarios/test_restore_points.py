@@ -77,6 +77,7 @@ def test_steps_wait_for_the_checkpoint_that_frees_a_full_disk():
     job.run_for(3)
     assert job.commit.value.step == 10
     job.finish_checkpoint()
+    assert job.get_messages(messages.Retain)[-1].releases_reserve
     job.wait_until(lambda: job.commit.value.step == 11)
     job.save_step()
     assert job.get_messages(messages.Retain)[-1] == messages.Retain((2, 4, 6, 10), 10)
@@ -100,6 +101,15 @@ def test_disk_that_fills_before_the_truncation_needs_no_second_checkpoint():
     assert job.get_messages(messages.Retain)[-1].releases_reserve
     assert job.get_messages(messages.WriteCheckpoint)[-1].snapshot.step == 10
     job.save_step()
+    assert job.get_messages(messages.Retain)[-1].log_floor == 10
+
+
+def test_full_disk_ends_the_retention_delay_of_a_new_term():
+    job = start_job(2, 2)
+    job.finish_checkpoint()
+    for _ in range(4):
+        job.save_step()
+    job.send_message(0, messages.StorageFailed("full", True, True))
     assert job.get_messages(messages.Retain)[-1].log_floor == 10
 
 

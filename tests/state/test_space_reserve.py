@@ -124,6 +124,7 @@ def test_checkpoint_that_a_crashed_process_has_finished_needs_no_space(disk):
     with pytest.raises(OSError, match="No space"):
         write_checkpoint(store, step)
     write_checkpoint(store, step)
+    store.record_full_disk(step, releases_reserve=True)
     store.write_update(create_update(step + 1), WHOLE_SHARD)
 
 
@@ -138,3 +139,13 @@ def test_updates_are_refused_until_the_reserve_fits_again(disk):
     store.retain_objects([step], step).result()
     write_checkpoint(store, later_step := fill_disk(store, step + 1))
     assert later_step > step
+
+
+def test_release_admits_the_updates_that_precede_the_next_truncation(disk):
+    disk.capacity_bytes = 3 * SHARD_BYTES
+    store = disk.create_store("rank-0")
+    write_checkpoint(store, step := fill_disk(store))
+    store.retain_objects([0, step], step).result()
+    store.record_full_disk(step, releases_reserve=True)
+    store.write_update(update := create_update(step + 1), WHOLE_SHARD)
+    assert store.find_stripe_files(update.manifest.checksum)

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from epochfence.protocol.records import STRIPE_COPY_COUNT, Snapshot, order_holders
+from epochfence.protocol.records import NO_STEP, STRIPE_COPY_COUNT, Snapshot, order_holders
 from epochfence.protocol.service_messages import Retain, StorageFailed, WriteCheckpoint
 from epochfence.quorum import restore_points
 from epochfence.quorum.removal import suspend_storage
@@ -112,8 +112,7 @@ def handle_full_disk(state: JobState, group: Group, failure: StorageFailed) -> N
     if commit is None or epoch is None or group.id not in epoch.holders or state.history.rollback:
         return
     shortage = table.record_full_disk(group.id, state.saved_step, epoch.number)
-    # Until a fork has saved a step, a fault returns the job to its parent's files.
-    if not _needs_space(state) or commit.epoch < epoch.job.fork_epoch:
+    if not _needs_space(state):
         return
     used_steps = _list_used_steps(state)
     can_free_space = any(
@@ -121,10 +120,22 @@ def handle_full_disk(state: JobState, group: Group, failure: StorageFailed) -> N
         for point in state.restore_points.points
     )
     is_repeated = failure.is_reserve_exhausted and shortage.epoch < epoch.number
-    if is_repeated and can_free_space and not state.is_rollback_pending:
+    is_rolling_back = state.is_rollback_pending or commit.epoch < epoch.job.fork_epoch
+    if is_repeated and can_free_space and not is_rolling_back:
         shortage.record_deletion(epoch.number)
         restore_points.delete_oldest_point(state, group)
-    retention = Retain(_list_retained_steps(state), table.retention.log_floor)
+    _send_shortage(state)
+
+
+def _send_shortage(state: JobState) -> None:
+    """Permit all deletions that need no further commit, and direct the use of the reserves."""
+    table, shortage = state.checkpoints, state.checkpoints.shortage
+    assert shortage is not None and state.commit is not None and state.epoch is not None
+    retention = Retain((), NO_STEP)
+    # Until a fork has saved a step, a fault returns the job to its parent's files.
+    if state.commit.epoch >= state.epoch.job.fork_epoch:
+        floor = table.synced.step if table.synced else NO_STEP
+        retention = Retain(_list_retained_steps(state), floor)
     state.send_message((g for g in state.get_members() if g.id not in shortage.groups), retention)
     state.send_message(
         (member for member in state.get_members() if member.id in shortage.groups),
@@ -197,6 +208,8 @@ def end_write(state: JobState, group: Group, *, is_written: bool) -> None:
         if write.is_intact:
             state.count_events(Counter.CHECKPOINTS)
             restore_points.add_candidate(state)
+            if _needs_space(state):
+                _send_shortage(state)
         state.request_advance()
 
 

@@ -67,12 +67,12 @@ class SpaceReserve:
 
     @contextmanager
     def use_checkpoint_space(self) -> Iterator[Path | None]:
-        """Yield the file to overwrite and rename, if any. A success releases the updates' part."""
+        """Yield the file to overwrite and rename, if any."""
         with self._lock:
             yield self._checkpoint_path if self._checkpoint_path.exists() else None
-            self._update_path.unlink(missing_ok=True)
 
     def release_space(self) -> None:
         with self._lock:
+            self.is_allocation_pending = False
             self._checkpoint_path.unlink(missing_ok=True)
             self._update_path.unlink(missing_ok=True)

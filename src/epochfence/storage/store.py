@@ -270,11 +270,12 @@ class DiskStore:
         try:
             if not self._reserve.is_disk_full:
                 return write()
-            # A running checkpoint holds the lock until it has released the space for updates.
-            with self._full_disk_lock, suppress(OSError):
-                return write()
-            time.sleep(CHECKPOINT_START_SECONDS)
-            self._wait_for_deletions()
+            # Wait for the checkpoint, which holds the lock, and then for the reserve's release.
+            for _ in range(2):
+                with self._full_disk_lock, suppress(OSError):
+                    return write()
+                time.sleep(CHECKPOINT_START_SECONDS)
+                self._wait_for_deletions()
             with self._full_disk_lock:
                 return write()
         except OSError as error:
