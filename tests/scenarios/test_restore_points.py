@@ -5,7 +5,14 @@ from msgspec.structs import replace
 from scenarios.scripted_job import COMMIT, ScriptedJob, create_epoch, create_report, create_value
 
 from epochfence.protocol import service_messages as messages
-from epochfence.protocol.records import CommitRecord, RestorePoint, RestorePoints, Schedule, Term
+from epochfence.protocol.records import (
+    Address,
+    CommitRecord,
+    RestorePoint,
+    RestorePoints,
+    Schedule,
+    Term,
+)
 
 
 def create_points(epoch, steps, version=1, **fields):
@@ -185,3 +192,16 @@ def test_rollback_waits_for_a_running_export(is_cancelled):
     job.disconnect_group(export_connection)
     job.run_for(2)
     assert job.get_receivers(messages.Exclude) == (set() if is_cancelled else {0, 1})
+
+
+@pytest.mark.parametrize(("group_count", "host_count"), [(6, 2), (9, 3), (12, 4), (16, 2), (24, 8)])
+def test_no_machine_holds_all_copies_with_round_robin_numbering(group_count, host_count):
+    job = RetainingJob(group_count, group_count)
+    for group in range(group_count):
+        address = Address(f"host-{group % host_count}", group)
+        job.connect_group(group, create_report(job.epoch, addresses=(address,)))
+    epoch = job.wait_for_epoch()
+    job.wait_until(lambda: job.get_messages(messages.WriteCheckpoint))
+    for holders in (epoch.holders, job.get_messages(messages.WriteCheckpoint)[-1].holders):
+        hosts = [group % host_count for group in holders * 2]
+        assert all(len(set(hosts[index : index + 3])) > 1 for index in range(group_count))

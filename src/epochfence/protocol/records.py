@@ -4,7 +4,7 @@ A checksum is the hex XXH3-128 of a manifest. A `Checksums` tuple has one entry 
 """
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Literal
 
 import msgspec
@@ -344,12 +344,16 @@ class Stripe(Record, frozen=True):
     count: int
 
 
-def order_holders(groups: Iterable[int]) -> tuple[int, ...]:
+def order_holders(groups: Iterable[int], hosts: Mapping[int, str] | None = None) -> tuple[int, ...]:
     """Return `groups` in stripe order, in which neighbors are a third of the job apart.
 
     A chunk is on three neighbors, and groups with adjacent numbers share machines and racks.
+    Groups with the same entry in `hosts` count as adjacent, whatever their numbers.
     """
-    ids = sorted(groups)
+    by_host: dict[str | int, list[int]] = {}
+    for group in sorted(groups):
+        by_host.setdefault((hosts or {}).get(group, group), []).append(group)
+    ids = [group for colocated in by_host.values() for group in colocated]
     indexes = sorted(range(len(ids)), key=lambda index: STRIPE_COPY_COUNT * index % len(ids))
     return tuple(ids[index] for index in indexes)
 

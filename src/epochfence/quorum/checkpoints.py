@@ -39,6 +39,12 @@ def list_possible_writers(state: JobState) -> list[Group]:
     return [group for group in get_head_holders(state) if group.id < state.settings.group_count]
 
 
+def order_by_host(groups: list[Group]) -> tuple[int, ...]:
+    """Return a stripe order in which the copies of a chunk are on different machines."""
+    hosts = {g.id: g.session.addresses[0].host for g in groups if g.session.addresses}
+    return order_holders((group.id for group in groups), hosts)
+
+
 def _get_steps_per_shard(state: JobState) -> float:
     """Return the number of updates that are as large as one shard."""
     return min(
@@ -164,7 +170,7 @@ def start_checkpoint(state: JobState) -> bool:
         writers = [state.groups[group] for group in state.epoch.holders]
     if not writers or not all(group.has_reported for group in writers):
         return False
-    holders = order_holders(group.id for group in writers)
+    holders = order_by_host(writers)
     is_intact = set(holders) == set(state.epoch.holders)
     _start_write(state, holders, is_intact=is_intact)
     return True
@@ -231,7 +237,7 @@ def _repair_stalled_job(state: JobState) -> None:
     if state.now >= table.failed_at + STALLED_REPAIR_SECONDS:
         writers = list_possible_writers(state)
         if any(state.now < group.disk.retry_at for group in writers):
-            _start_write(state, order_holders(group.id for group in writers), is_intact=False)
+            _start_write(state, order_by_host(writers), is_intact=False)
 
 
 def advance_checkpoints(state: JobState) -> None:

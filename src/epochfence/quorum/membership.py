@@ -11,7 +11,6 @@ from epochfence.protocol.records import (
     Fork,
     JobRecord,
     Schedule,
-    order_holders,
 )
 from epochfence.protocol.schedule import (
     create_initial_schedule,
@@ -82,7 +81,7 @@ def select_holders(
     by_retry_time = sorted(groups, key=lambda group: max(group.disk.retry_at, state.now))
     working_count = sum(state.now >= group.disk.retry_at for group in groups)
     chosen = by_retry_time[: max(working_count, get_required_holder_count(state, job))]
-    return order_holders(group.id for group in chosen)
+    return checkpoints.order_by_host(chosen)
 
 
 def review_adopted_step(state: JobState) -> None:

@@ -197,6 +197,8 @@ def _create_transfer_status(group: Group, step_seconds: float | None) -> Transfe
 
 
 def _describe_operation(state: JobState) -> str | None:
+    if state.operation and state.operation.waits_for_export(state.readers.leases):
+        return f"{state.operation.command}: waiting until a running export ends or is stopped"
     if (resize := state.requested_resize) is None:
         return str(state.operation.command) if state.operation else None
     absent = set(range(resize.group_count)) - state.get_responsive_ids()
