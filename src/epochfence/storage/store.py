@@ -332,8 +332,8 @@ class DiskStore:
             if is_disk_full:
                 self._wait_for_deletions()
                 with self._full_disk_lock, self._reserve.use_checkpoint_space() as reserve_path:
-                    self._verify_stored_stripe(pin, step)
-                    self._write_checkpoint_file(pin, step, reserve_path)
+                    if not self._has_stored_chunks(pin, step):
+                        self._write_checkpoint_file(pin, step, reserve_path)
             else:
                 self._write_checkpoint_file(pin, step)
         except OSError as error:
@@ -342,12 +342,17 @@ class DiskStore:
         finally:
             pin.release()
 
-    def _verify_stored_stripe(self, pin: Pin, step: int) -> None:
-        """Mark an earlier process's intact file as synced, since it may have used the reserve."""
-        for entry in self.find_stripe_files(pin.manifest.checksum):
-            is_same = (entry.step, entry.stripe) == (step, pin.stripe)
-            if is_same and not (entry.is_synced or entry.is_open):
-                entry.verify_file(self.background_gate.wait_until_open)
+    def _has_stored_chunks(self, pin: Pin, step: int) -> bool:
+        """The reserve may have been used by an earlier process, or for other holders."""
+        chunk_count = pin.manifest.chunk_count
+        indexes = set(get_stripe_chunks(chunk_count, pin.stripe))
+        return any(
+            entry.is_synced or entry.verify_file(self.background_gate.wait_until_open)
+            for entry in self.find_stripe_files(pin.manifest.checksum)
+            if entry.step == step
+            and not (entry.is_open or entry.is_superseded)
+            and indexes.issubset(get_stripe_chunks(chunk_count, entry.stripe))
+        )
 
     def copy_checkpoint(self, pin: Pin, step: int) -> None:
         """Like `write_checkpoint`, for an old step, which must not take the reserved space."""
