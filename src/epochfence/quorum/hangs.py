@@ -125,6 +125,7 @@ def _get_start_limit(state: JobState, group: Group, job_hang_limit: float) -> fl
     # After a batch has hung or crashed, a hang is likelier than a much slower compilation.
     has_bad_batch = any(batch.fault in ("hung", "exited") for batch in suspects)
     has_bad_batch |= bool(suspicion.list_hung_batches())
+    has_bad_batch &= not (group.position or group.heal.transfer)  # No warm-up uses such a batch.
     return suspicion.get_start_factor(group.id) * max(
         job_hang_limit,
         0.0 if has_bad_batch else FIRST_COMPUTATION_TIMEOUT_COUNT * state.settings.progress_timeout,

@@ -141,7 +141,7 @@ class QuorumMachine:
         state.set_time(now)
         if elapsed > PAUSE_SECONDS:
             state.count_events(Counter.SERVICE_PAUSES)
-            detector.start_grace_period(state)
+            detector.subtract_pause(state, elapsed)
             if elapsed > OUTAGE_SECONDS and state.get_members():
                 state.add_incident("stall", f"the quorum service was paused for {elapsed:.1f} s")
         return state
@@ -300,6 +300,7 @@ class QuorumMachine:
             case messages.GradientLayouts():
                 group.session.record_gradient_layouts(message.layouts)
                 state.suspicion.record_first_computation(message.first_compute_seconds)
+                state.suspicion.reset_start_factor(group.id)
             case messages.GradientMismatch():
                 layouts.refuse_gradient(state, group, message.reason)
             case messages.UpdateAbsent():
@@ -419,6 +420,9 @@ class QuorumMachine:
                     and not is_awaited
                 ):
                     group.session.record_liveness(state.now)
+                    state.suspicion.record_keep_alive(
+                        group.id, group.session.heartbeat_at, state.now
+                    )
             case messages.ProcessExited() if 0 <= message.group < len(state.groups):
                 group = state.groups[message.group]
                 if group.session.hello and group.session.hello.process_id == message.process_id:
