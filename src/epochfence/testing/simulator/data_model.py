@@ -81,7 +81,7 @@ class Disk:
 
     def retain_objects(self, checkpoint_steps: tuple[int, ...], log_floor: int) -> None:
         for checksum, (step, is_checkpoint) in list(self.steps.items()):
-            is_kept = step in checkpoint_steps or step > max(checkpoint_steps)
+            is_kept = step in checkpoint_steps or step > max(checkpoint_steps, default=-1)
             if not (is_kept if is_checkpoint else step > log_floor):
                 del self.steps[checksum], self.chunks[checksum]
 
