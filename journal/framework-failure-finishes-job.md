@@ -6,8 +6,8 @@
 
 **Cause.** Lightning's handler took the place of the drain, and exits with code 0. A generator gets `GeneratorExit` from both `break` and an exception.
 
-**Fix.** Lightning installs no handlers in `fit()`. The Accelerator leaves as a crash while the script handles an exception. At exit, where the exit code
-is unknown, it leaves cleanly only if the instruction that closed its generator was that of a `break` or `return`. Wrapping `sys.exit` would miss
+**Fix.** Lightning installs no handlers in `fit()`. The Accelerator leaves as a crash while the script handles an exception. It leaves cleanly if the instruction
+that closes its generator is that of a `break` or `return`, and as a crash if it is still open at exit. Wrapping `sys.exit` would miss
 `sys.exit(main())`. Once an exception has closed the Replica, no integration writes the model.
 
 **Cost.** A script that keeps the result of `iter_epochs` in a variable must call `end_training()` after a `break`.

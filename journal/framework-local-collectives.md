@@ -9,6 +9,9 @@
 **Fix.** A metric object's value in a step is averaged. The rest is refused: the sum of `reduce`, a collective that follows no prepared evaluation loader, and
 `compute()` over training batches. Multiplying a sum by `num_processes` would be right for a training count and wrong for an evaluation's, which covers all samples.
 
+Lightning's `all_gather` in training, and `sync_dist` outside a step, are refused too. The strategy had never seen `sync_dist`, which Lightning drops unless
+`is_distributed` is true.
+
 **Cost.** Scripts with these calls need a change.
 
 **Test.** `test_collectives_take_only_values_of_all_samples`, `test_metric_object_is_averaged_per_step_and_refuses_a_local_total`.

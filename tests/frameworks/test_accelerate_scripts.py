@@ -3,11 +3,12 @@
 import atexit
 import shutil
 import sys
+from pathlib import Path
 
 import accelerate
 import pytest
 import torch
-from frameworks.script_job import ScriptJob
+from frameworks.script_job import ScriptJob, wait_for_file
 from safetensors.torch import load_file
 from torch.utils.data import DataLoader
 from tqdm import tqdm
@@ -112,6 +113,30 @@ def test_script_that_reads_gradients_resumes(tmp_path):
     assert ScriptJob(tmp_path, read_gradients).run_groups(kill_steps=(4,)) == [10]
 
 
+def evaluate_inside_steps(script):
+    training, counts = Training(script, gradient_accumulation_steps=2), []
+    accelerator, model = training.accelerator, training.model
+    model.register_buffer("count", torch.zeros(()))
+    validation = accelerator.prepare(DataLoader(torch.ones(2)))
+
+    def evaluate_first_batch():
+        model.count += 1
+        model.eval()
+        for _ in validation:
+            counts.append(model.count.item())
+            break
+        model.train()
+
+    for _ in training.iter_epochs(1):
+        training.run_epoch(evaluate_first_batch)
+    return counts
+
+
+def test_evaluation_inside_a_step_uses_the_saved_buffers(tmp_path):
+    expected = [0, 0, 2, 2, 4, 4, 6, 6, 8, 8]
+    assert ScriptJob(tmp_path, evaluate_inside_steps).run_groups() == [expected]
+
+
 def assign_rates(script):
     training = Training(script, step_count=60)
     for epoch in training.iter_epochs(2):
@@ -192,6 +217,85 @@ def leave_loop(script):
 
 def test_break_without_a_later_call_finishes_the_job(tmp_path):
     assert ScriptJob(tmp_path, leave_loop, 2).run_groups() == [10, 10]
+
+
+def restore_buffers(script, holds_iterator):
+    training = Training(script)
+    training.model.register_buffer("count", torch.zeros(()))
+    iterators = [training.iter_epochs(2)]
+    for _ in iterators[0] if holds_iterator else iterators.pop():
+        training.run_epoch()
+        break
+    training.model.count += 7
+    training.accelerator.save_model(training.model, "best")
+    training.accelerator.end_training()
+    return load_file("best/model.safetensors")["count"].item(), training.model.count.item()
+
+
+@pytest.mark.parametrize("holds_iterator", [False, True])
+def test_buffers_that_are_loaded_after_a_break_are_kept(tmp_path, holds_iterator):
+    assert ScriptJob(tmp_path, restore_buffers).run_groups(holds_iterator=holds_iterator) == [
+        [7, 7]
+    ]
+
+
+def count_in_buffer(script):
+    training = Training(script, step_count=80)
+    training.model.register_buffer("count", torch.zeros(()))
+    for _ in training.iter_epochs(1):
+        training.run_epoch(run_after_step=lambda _: training.model.count.add_(1))
+    return training.model.count.item()
+
+
+def test_buffer_update_after_an_undone_step_is_discarded(tmp_path):
+    assert ScriptJob(tmp_path, count_in_buffer).run_groups(rollback=(3, [0])) == [80]
+
+
+def find_main_process(script):
+    training, results = Training(script), []
+    accelerator = training.accelerator
+    accelerator.register_save_state_pre_hook(lambda *_: results.append(accelerator.is_main_process))
+    for _ in training.iter_epochs(1):
+        results.append(accelerator.is_main_process)
+        training.run_epoch()
+        accelerator.save_state(f"checkpoint-{script.group}")
+    return results
+
+
+def test_step_zero_has_a_main_process_and_each_writer_is_one(tmp_path):
+    assert ScriptJob(tmp_path, find_main_process, 2).run_groups() == [[True, True], [False, True]]
+
+
+def clip_on_one_group(script):
+    def clip_gradients():
+        if script.group == 1 and training.weight < 1:
+            training.accelerator.clip_grad_norm_(training.model.parameters(), 0.3)
+
+    training = Training(script)
+    for _ in training.iter_epochs(1):
+        training.run_epoch(clip_gradients)
+    return training.weight
+
+
+def test_step_is_clipped_if_any_group_clips_it(tmp_path):
+    expected = pytest.approx(4 * 0.3 + 6, rel=1e-5)
+    assert ScriptJob(tmp_path, clip_on_one_group, 2).run_groups(kill_steps=(2,)) == [expected] * 2
+
+
+def edit_gradient(script, optimizer_count):
+    training = Training(script, optimizer_count=optimizer_count)
+    with pytest.raises(ConfigurationError) as error:
+        for _ in training.iter_epochs(1):
+            training.run_epoch(lambda: training.model.weight.grad.data.clamp_(-0.5, 0.5))
+    Path(f"refused-{script.group}").touch()
+    wait_for_file(f"refused-{1 - script.group}")
+    return str(error.value)
+
+
+@pytest.mark.parametrize("optimizer_count", [1, 2])
+def test_edit_of_the_local_gradient_is_refused(tmp_path, optimizer_count):
+    message, _ = ScriptJob(tmp_path, edit_gradient, 2).run_groups(optimizer_count=optimizer_count)
+    assert "register_step_pre_hook" in message
 
 
 def call_collectives(script):

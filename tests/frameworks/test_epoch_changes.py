@@ -3,7 +3,6 @@
 import lightning
 import pytest
 import torch
-import transformers
 from frameworks import test_lightning_scripts, test_trainer_scripts
 from frameworks.script_job import ScriptJob
 from torch.utils.data import DataLoader, Dataset
@@ -14,6 +13,9 @@ from epochfence.lightning import EpochfenceStrategy
 
 class EpochDataset(Dataset):
     epoch = -1
+
+    def set_epoch(self, epoch):
+        self.epoch = epoch
 
     def __len__(self):
         return 3
@@ -26,7 +28,7 @@ def train_accelerate(script):
     accelerator, model, dataset = Accelerator(cpu=True), torch.nn.Linear(1, 1), EpochDataset()
     samples, optimizer = [], torch.optim.SGD(model.parameters())
     _, optimizer, loader = accelerator.prepare(model, optimizer, DataLoader(dataset, num_workers=1))
-    for dataset.epoch in accelerator.iter_epochs(2):
+    for _ in accelerator.iter_epochs(2):
         for batch in loader:
             samples.append(batch["labels"].item())
             accelerator.backward(model.weight.sum())
@@ -37,17 +39,13 @@ def train_accelerate(script):
 def train_lightning(script):
     samples, dataset, module = [], EpochDataset(), test_lightning_scripts.Module()
     module.observe_batch = lambda batch: samples.append(batch["labels"].item())
-    module.on_train_epoch_start = lambda: setattr(dataset, "epoch", module.current_epoch)
+    module.on_train_epoch_start = lambda: dataset.set_epoch(module.current_epoch)
     trainer = lightning.Trainer(strategy=EpochfenceStrategy(), max_epochs=2, logger=False)
     trainer.fit(module, DataLoader(dataset, num_workers=1))
     return samples
 
 
 def train_transformers(script):
-    class EpochCallback(transformers.TrainerCallback):
-        def on_epoch_begin(self, args, state, control, **_):
-            trainer.train_dataset.epoch = state.epoch
-
     def record_sample(module, arguments, keywords):
         if module.training:
             samples.append(keywords["labels"].item())
@@ -57,7 +55,6 @@ def train_transformers(script):
     overrides = {"num_train_epochs": 2, "dataloader_num_workers": 1}
     trainer = test_trainer_scripts.create_trainer(script, model, **overrides)
     trainer.train_dataset = EpochDataset()
-    trainer.add_callback(EpochCallback)
     trainer.train()
     return samples
 

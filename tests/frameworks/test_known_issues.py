@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from frameworks.script_job import ScriptJob
-from frameworks.test_accelerate_scripts import Training
+from frameworks.test_accelerate_scripts import SavedValues, Training
 from frameworks.test_lightning_scripts import Module, fit_module
 from safetensors.torch import load_file
 
@@ -22,6 +22,21 @@ def overwrite_best(script):
 @pytest.mark.xfail(strict=True, reason="a rollback restores removed files, but no overwritten one")
 def test_rollback_restores_an_overwritten_checkpoint(tmp_path):
     assert ScriptJob(tmp_path, overwrite_best).run_groups(rollback=(22, range(11, 20))) == [10]
+
+
+def track_best(script, max_steps):
+    training, best = Training(script), SavedValues(error=100)
+    training.accelerator.register_for_checkpointing(best)
+    for _ in training.iter_epochs(3, max_steps=max_steps):
+        training.run_epoch()
+        best.error = min(best.error, abs(training.weight - 17))
+    return best.error
+
+
+@pytest.mark.xfail(strict=True, reason="no update records what follows a run's last step")
+def test_registered_object_keeps_its_change_after_the_last_step(tmp_path):
+    job = ScriptJob(tmp_path, track_best)
+    assert job.run_groups(max_steps=17) == job.run_groups(max_steps=30)
 
 
 def count_steps(script):

@@ -102,16 +102,18 @@ def test_rollback_restores_the_best_checkpoint_of_its_step(tmp_path):
 
 
 def keep_all(script):
-    filename = "{step}-{error:.9f}"
-    callback = ModelCheckpoint("output", filename, monitor="error", save_top_k=-1)
+    filename = "{step}-{error:.20f}"
+    callback = ModelCheckpoint(
+        "output", filename, monitor="error", save_top_k=-1, save_on_train_epoch_end=False
+    )
     module = Module(lambda weight: weight**1.7 % 1)
-    fit_module(script, module, max_steps=260, val_check_interval=1, callbacks=[callback])
+    fit_module(script, module, max_steps=200, val_check_interval=1, callbacks=[callback])
     return describe_checkpoints(callback)
 
 
 def test_list_of_all_checkpoints_may_exceed_the_state(tmp_path):
     job = ScriptJob(tmp_path, keep_all)
-    assert job.run_groups(kill_steps=(250,)) == [job.run_plain()]
+    assert job.run_groups(kill_steps=(190,)) == [job.run_plain()]
 
 
 def share_directory(script):
@@ -146,6 +148,61 @@ def validate_inside_steps(script):
 def test_validation_inside_a_step_uses_the_saved_buffers(tmp_path):
     expected = [[sum(range(8)) / 2, sum(range(20)) / 2], {"weight": 2, "total": sum(range(8)) / 2}]
     assert ScriptJob(tmp_path, validate_inside_steps, 2).run_groups() == [expected] * 2
+
+
+def update_buffers_in_epilogue(script):
+    class BufferModule(Module):
+        def on_train_batch_end(self, *_):
+            self.average.lerp_(self.weight.detach(), 0.5)
+
+        def on_validation_epoch_end(self):
+            self.threshold.copy_(self.average)
+
+    module, callback = BufferModule(), ModelCheckpoint("output", monitor="error")
+    for name in ("average", "threshold"):
+        module.register_buffer(name, torch.zeros(()))
+    fit_module(script, module, max_epochs=8, callbacks=[callback, EarlyStopping("error", 0, 1)])
+    return module.threshold.item(), describe_checkpoints(callback)
+
+
+def test_buffers_of_an_epilogue_reach_validations_checkpoints_and_an_early_stop(tmp_path):
+    job = ScriptJob(tmp_path, update_buffers_in_epilogue)
+    assert job.run_groups(kill_steps=(10,)) == [job.run_plain()]
+
+
+def unfreeze_parameter(script):
+    class FreezingModule(Module):
+        def on_train_epoch_start(self):
+            self.backbone.requires_grad = False
+
+        def training_step(self, batch, batch_index):
+            self.backbone.requires_grad |= batch_index == 2
+            return -self.weight - self.backbone
+
+    module = FreezingModule()
+    module.backbone = torch.nn.Parameter(torch.zeros(()))
+    fit_module(script, module, max_epochs=1)
+    return module.backbone.item()
+
+
+def test_restart_does_not_freeze_a_parameter_again(tmp_path):
+    job = ScriptJob(tmp_path, unfreeze_parameter)
+    assert job.run_groups(kill_steps=(4,)) == [job.run_plain()] == [8]
+
+
+def call_collectives(script):
+    class CollectiveModule(Module):
+        def on_train_epoch_end(self):
+            with pytest.raises(ConfigurationError, match="all_gather in training"):
+                self.all_gather(1.0)
+            with pytest.raises(ConfigurationError, match="sync_dist=True for 'count'"):
+                self.log("count", 1.0, sync_dist=True)
+
+    return fit_module(script, CollectiveModule(), max_epochs=1).global_step
+
+
+def test_collectives_of_training_values_are_refused(tmp_path):
+    assert ScriptJob(tmp_path, call_collectives, 2).run_groups() == [5, 5]
 
 
 def log_epoch_means(script):

@@ -8,6 +8,7 @@ import torch
 import transformers
 from frameworks import programs
 from frameworks.script_job import ScriptJob
+from transformers.trainer_callback import ExportableState
 
 from epochfence.frameworks.output import OutputWriter
 from epochfence.transformers import Trainer
@@ -69,6 +70,41 @@ def keep_best(script, stop_step=None, **overrides):
 def test_best_checkpoint_of_a_stop_survives_the_resume(tmp_path):
     job = ScriptJob(tmp_path, keep_best)
     assert job.run_groups(stop_step=13) == job.run_groups() == [job.run_plain(stop_step=13)]
+
+
+def test_best_checkpoint_of_a_finished_job_survives_its_extension(tmp_path):
+    job = ScriptJob(tmp_path, keep_best)
+    assert job.run_groups(max_steps=13) == job.run_groups() == [job.run_plain(max_steps=13)]
+
+
+def change_state_in_callbacks(script):
+    class Counter(transformers.TrainerCallback, ExportableState):
+        log_count = 0
+
+        def state(self):
+            return {"args": {}, "attributes": {"log_count": self.log_count}}
+
+        def on_log(self, *_, **__):
+            self.log_count += 1
+
+        def on_epoch_begin(self, *_, **__):
+            model.epoch_count += 1
+
+    def corrupt_gradient(gradient):
+        return gradient * (factors.pop() if factors and model.weight == 25 else 1)
+
+    model, counter, factors = Model(), Counter(), [torch.nan] * (script.group is not None)
+    model.register_buffer("epoch_count", torch.zeros(()))
+    model.weight.register_hook(corrupt_gradient)
+    trainer = create_trainer(script, model, logging_steps=1, load_best_model_at_end=False)
+    trainer.add_callback(counter)
+    trainer.train()
+    return model.epoch_count.item(), counter.log_count, len(factors)
+
+
+def test_repeated_callbacks_change_the_saved_state_once(tmp_path):
+    job = ScriptJob(tmp_path, change_state_in_callbacks)
+    assert job.run_groups(kill_steps=(15,)) == [job.run_plain()]
 
 
 def test_save_on_each_node_writes_weights_on_any_local_rank(tmp_path):

@@ -47,6 +47,8 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         self._driver: EpochDriver | None = None
         self._training_loader: PreparedLoader | None = None
         self._gradient_norm = torch.tensor(math.nan)
+        self._is_writing = False
+        """The one group that writes a checkpoint is the main process for its hooks."""
         self._has_evaluated = False
         """Whether the script's latest values cover all samples of a prepared loader."""
         super().__init__(*arguments, **keywords)
@@ -92,13 +94,13 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
     @property
     def is_main_process(self) -> bool:
         """True for all groups before the loop, and then for a saved step's lowest contributor."""
-        if (driver := self._driver) is None:
+        if (driver := self._driver) is None or self._is_writing:
             return True
-        if not driver.confirm_step():
-            return False
-        if groups := driver.loop.list_contributors():
-            return groups[0] == self._options.settings.group
-        return driver.loop.step is None  # This process joined after the last step.
+        return driver.confirm_step() and driver.loop.is_main_group()
+
+    @property
+    def is_local_main_process(self) -> bool:
+        return self._is_writing or super().is_local_main_process
 
     @property
     def sync_gradients(self) -> bool:
@@ -141,7 +143,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
     def _iter_loader(self, loader: PreparedLoader) -> Iterator[Any]:
         driver = self._driver
         if driver and driver.expects_batches and loader is self._training_loader:
-            for batch in driver.iter_batches():
+            for batch in driver.iter_batches(loader.take_assigned_epoch()):
                 if self.gradient_accumulation_steps != self._micro_batch_count:
                     _refuse_call(
                         f"changing gradient_accumulation_steps from {self._micro_batch_count}",
@@ -151,9 +153,12 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
                 self.gradient_state._set_sync_gradients(driver.is_last_micro_batch)
                 yield batch
             return
-        if driver:
-            driver.confirm_step()
-        with driver.loop.extend_deadline() if driver else nullcontext():
+        context: AbstractContextManager[object] = nullcontext()
+        if driver and driver.confirm_step() and not any(each.training for each in self._models):
+            context = driver.loop.use_saved_model()
+        elif driver:  # In training mode, the loader's batches may be a part of the step.
+            context = driver.loop.extend_deadline()
+        with context:
             for batch in loader.whole:
                 self._has_evaluated = True
                 yield batch
@@ -237,7 +242,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         loop.join_job(loader.source, micro_batch_count, min(epoch_count * epoch_step_count, limit))
         self._driver = EpochDriver(loop, epoch_step_count, len(optimizers))
         self._micro_batch_count: int = micro_batch_count
-        atexit.register(self._driver.handle_exit)
+        atexit.register(loop.leave_job, SystemExit(1))  # A finished loop has left by then.
         return self._driver.iter_epochs()
 
     def backward(self, loss: Tensor, **keywords: Any) -> None:
@@ -320,7 +325,11 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
     def _write_output(self, write: Callable[[OutputWriter], None]) -> None:
         driver = self._driver
         if not driver or driver.confirm_step():
-            write_output(self._options, driver.loop if driver else None, write)
+            was_writing, self._is_writing = self._is_writing, True
+            try:
+                write_output(self._options, driver.loop if driver else None, write)
+            finally:
+                self._is_writing = was_writing
 
     def save(self, obj: Any, f: Any, safe_serialization: bool = False) -> None:
         save = partial(super().save, obj, safe_serialization=safe_serialization)

@@ -66,7 +66,7 @@ class EpochDriver:
         self.is_last_micro_batch = True
         self._loss = 0.0
         self._epoch = 0
-        self._is_epoch_complete = self._has_left_by_break = self._is_exit_undone = False
+        self._is_epoch_complete = self._is_exit_undone = False
         self._trigger_step: int | None = None
         self._outer_exception = sys.exception()
 
@@ -95,6 +95,7 @@ class EpochDriver:
 
     def iter_epochs(self) -> Iterator[int]:
         self.loop.record_state()
+        has_left_by_break = False
         try:
             while True:
                 if self.phase is BodyPhase.UNDONE:
@@ -110,7 +111,7 @@ class EpochDriver:
                         "the job early, pass max_steps to iter_epochs, or break out of both loops"
                     )
         except GeneratorExit:
-            self._has_left_by_break = _is_leaving_loop(inspect.currentframe())
+            has_left_by_break = _is_leaving_loop(inspect.currentframe())
             raise
         except BaseException as error:
             self.loop.leave_job(error)
@@ -119,8 +120,8 @@ class EpochDriver:
             self._dry_run.close()
             self._is_exit_undone = self.phase is BodyPhase.UNDONE or self.loop.is_warmup
             self.phase = BodyPhase.FINISHED if self.loop.step is None else BodyPhase.ABANDONED
-            if self.phase is BodyPhase.ABANDONED and self._has_left_by_break:
-                self._confirm_exit()
+            if self.phase is BodyPhase.ABANDONED and has_left_by_break:
+                self._finish_job()
 
     def _begin_step(self) -> bool:
         """Return False if the script's epoch has no further step."""
@@ -134,8 +135,8 @@ class EpochDriver:
             self._enter_position()
         return self._get_next_epoch() == self._epoch
 
-    def iter_batches(self) -> Iterator[Any]:
-        self.loop.begin_epoch()
+    def iter_batches(self, dataset_epoch: int | None) -> Iterator[Any]:
+        self.loop.begin_epoch(self._epoch if dataset_epoch is None else dataset_epoch)
         while self._begin_step():
             if self.phase is not BodyPhase.DRY_RUN:
                 self._pause.close()
@@ -166,10 +167,9 @@ class EpochDriver:
 
     def run_backward(self, loss: Tensor, *, is_last: bool, **keywords: Any) -> None:
         self._loss += loss.item()
-        if self.phase is BodyPhase.COMPUTATION and is_last and self.is_last_micro_batch:
-            self.loop.replica.backward(loss)
-        else:  # The script may read the gradients of a dry run too.
-            loss.backward(**keywords)  # type: ignore[no-untyped-call]
+        # The script may read the gradients of a dry run too.
+        is_last = is_last and self.is_last_micro_batch and self.phase is BodyPhase.COMPUTATION
+        self.loop.run_backward(loss, is_last=is_last, **keywords)
 
     def check_before_step(self, call: str) -> None:
         if self.phase is not BodyPhase.UNDONE and (not self.is_computing or self.pending_steps):
@@ -241,27 +241,23 @@ class EpochDriver:
         """Return the exception that the script is handling, if it began after the loop did."""
         return None if sys.exception() is self._outer_exception else sys.exception()
 
-    def _confirm_exit(self) -> None:
-        """End the process unless the script has left its loop on a saved step."""
+    def _finish_job(self) -> None:
+        """Leave the job, or end the process if the script has left its loop on an undone step."""
         if self._is_exit_undone:
             _exit_for_restart()
         try:
             self.loop.wait_until_saved()
         except StepUndoneError:
             _exit_for_restart()
+        self.phase = BodyPhase.FINISHED
+        self.loop.leave_job()
 
     def finish_if_abandoned(self) -> None:
         """A script that goes on after its loop, outside an exception's handler, is done."""
         if self.phase is BodyPhase.ABANDONED and self._get_exception() is None:
-            self._confirm_exit()
-            self.phase = BodyPhase.FINISHED
-            self.loop.leave_job()
+            self._finish_job()
 
     def end_training(self) -> None:
-        self.finish_if_abandoned()
-        self.loop.leave_job(self._get_exception())
-
-    def handle_exit(self) -> None:
-        """The exit code is unknown here, and a handler of an exception may have set it."""
-        error = getattr(sys, "last_value", None)
-        self.loop.leave_job(error or (None if self._has_left_by_break else SystemExit(1)))
+        if (error := self._get_exception()) is None:
+            self.confirm_step()
+        self.loop.leave_job(error)

@@ -18,6 +18,15 @@ class PreparedLoader:
     ) -> None:
         self.source, self.whole = source, whole
         self._iterate, self._count_batches = iterate, count_batches
+        self._assigned_epoch: int | None = None
+
+    def set_epoch(self, epoch: int) -> None:
+        self._assigned_epoch = epoch
+        self.whole.set_epoch(epoch)
+
+    def take_assigned_epoch(self) -> int | None:
+        epoch, self._assigned_epoch = self._assigned_epoch, None
+        return epoch
 
     def __iter__(self) -> Iterator[Any]:
         return self._iterate(self)

@@ -13,18 +13,19 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import Any, SupportsFloat
 
-import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.utils.data import DataLoader
 
 from epochfence.errors import ConfigurationError
+from epochfence.frameworks.gradient_guard import GradientGuard
 from epochfence.frameworks.options import WORLD_SIZE_INPUT, JobOptions
 from epochfence.frameworks.output import OutputWriter
 from epochfence.protocol.steps import SavedStep, Step
 from epochfence.state.metrics import UNWEIGHTED_PREFIX, Metrics
 from epochfence.torch import Replica
 from epochfence.torch.determinism import derive_seed, seed_generators
+from epochfence.torch.loader_options import is_stream
 
 logger = logging.getLogger(__name__)
 
@@ -53,8 +54,15 @@ class FrameworkLoop:
         """Saved with each step. Holds what the framework must restore after a discontinuity."""
         self._model = model
         self._clipping = {"max_norm": math.inf}
-        self._options, self._optimizers, self._objects = options, optimizers, objects
-        defaults: dict[str, Any] = {"max_grad_norm": lambda: self._clipping["max_norm"], "seed": 0}
+        """Has the step that it applies to, so a group that clips overrules one that does not."""
+        self._options, self._optimizers = options, optimizers
+        self._objects = [*objects.values(), *filter(None, [keywords.get("scheduler")])]
+        saved_names, buffers = model.state_dict(), model.named_buffers(remove_duplicate=False)
+        self._buffer_names = [name for name, _ in buffers if name in saved_names]
+        self._initial_buffers: dict[str, Tensor] = {}
+        """The persistent buffers before the first micro-batch of the step in progress."""
+        self._gradient_guard: GradientGuard | None = None
+        defaults: dict[str, Any] = {"max_grad_norm": self._get_max_norm, "seed": 0}
         keywords = defaults | keywords | options.replica_keywords
         self._seed, self._on_saved = keywords["seed"], keywords.get("on_saved")
         keywords["on_saved"] = self._record_saved_step
@@ -95,7 +103,9 @@ class FrameworkLoop:
         if self._is_open:
             self._is_open, self.step = False, None
             self.is_interrupted = error is not None
-            self.replica.__exit__(type(error) if error else None, error, None)
+            # Closing loads the saved step, but the script goes on with what its epilogue changed.
+            with nullcontext() if error else self.undo_changes():
+                self.replica.__exit__(type(error) if error else None, error, None)
 
     def stop_job(self) -> None:
         """End on the completed step. Groups that have not decided so end on a later one."""
@@ -113,6 +123,13 @@ class FrameworkLoop:
         """Return the groups of step `completed_index`, if it was saved with this process."""
         saved = self._saved_step
         return sorted(saved.batch_indexes) if saved and saved.index == self.completed_index else []
+
+    def is_main_group(self) -> bool:
+        """Return whether this is the lowest group of the completed step, or else of the epoch."""
+        groups = self.list_contributors()
+        if not groups and self.step and (epoch := self._options.read_stored_epoch()):
+            groups = sorted(epoch.groups)
+        return not groups or groups[0] == self._options.settings.group
 
     def count_contributors(self) -> int:
         """Return the number of batches in step `completed_index`."""
@@ -139,6 +156,7 @@ class FrameworkLoop:
         return self.replica.job_id, self.completed_index, repr(self.replica.metrics)
 
     def _begin_step(self) -> None:
+        self._initial_buffers, self._gradient_guard = {}, None
         self.step, self.gradient_norm = next(self._steps, None), None
         if self.step is None:
             with self.replica.use_saved_state() as step_index:
@@ -146,7 +164,6 @@ class FrameworkLoop:
             self.leave_job()
         else:
             self.completed_index = max(0, self.step.index - 1)
-            self._clipping["max_norm"] = math.inf
         self.is_repeated = self._get_state_key() in self._reported_keys
         # All groups must reach the same decisions in the epilogue.
         seed_generators(derive_seed("epilogue", self._seed, self.completed_index))
@@ -167,14 +184,17 @@ class FrameworkLoop:
                 "which resumes by itself, or load the checkpoint's weights into the model"
             )
 
-    def begin_epoch(self) -> None:
+    def begin_epoch(self, dataset_epoch: int | None = None) -> None:
         """Let the loader's workers see what the epoch's start changes in the dataset."""
+        dataset = self._loader.dataset  # The loader gives a stream the index of each pass.
+        if dataset_epoch is not None and hasattr(dataset, "set_epoch") and not is_stream(dataset):
+            dataset.set_epoch(dataset_epoch)
         self._loader.begin_iteration()
 
     def load_batches(self) -> list[Any]:
         """Return the micro-batches of the step in progress, or after the job's end, of batch 0."""
         step, loader = self.step, self._loader
-        forecast = []
+        forecast, self._initial_buffers = [], self._copy_buffers()
         if step is not None:
             forecast = self.replica.predict_batch_indexes(step.index + 1, loader.prefetch_count)
         batch_index = step.batch_index if step else 0
@@ -184,16 +204,31 @@ class FrameworkLoop:
         seed_generators(derive_seed("step", self._seed, batch_index, 0))
         return batches
 
-    def run_backward(self, loss: Tensor, *, is_last: bool, weight: Any = None) -> None:
+    def run_backward(
+        self, loss: Tensor, *, is_last: bool, weight: Any = None, **keywords: Any
+    ) -> None:
+        self._check_gradients()
         if is_last:
             self.replica.backward(loss, weight=weight)
         else:
-            torch.autograd.backward(loss)
+            loss.backward(**keywords)  # type: ignore[no-untyped-call]
+        if self.step and max(self._options.world_size, self.step.contributor_count) > 1:
+            self._gradient_guard = GradientGuard(self._model)
+
+    def _check_gradients(self) -> None:
+        if self._gradient_guard:
+            self._gradient_guard.check_unmodified()
+
+    def _get_max_norm(self) -> float:
+        is_current = self._clipping.get("step") == self.values.get("step")
+        return self._clipping["max_norm"] if is_current else math.inf
 
     def clip_mean_gradient(self, max_norm: float) -> None:
         if not max_norm > 0:
             raise ConfigurationError(f"max_norm={max_norm} is not a positive number")
-        self._clipping["max_norm"] = min(self._clipping["max_norm"], float(max_norm))
+        if self._clipping.get("step") == (step_index := self.completed_index + 1):
+            max_norm = min(max_norm, self._clipping["max_norm"])
+        self._clipping.update(max_norm=float(max_norm), step=step_index)
 
     def submit_step(
         self, metrics: Metrics, weight: SupportsFloat | None = None, **counts: float
@@ -204,7 +239,8 @@ class FrameworkLoop:
         if not step.is_warmup and not self.is_repeated:
             self._reported_keys.append(self._get_state_key())
         self.values["batch_count"] = step.consumed_batch_count
-        self.values["jobs"] = self.get_first_steps()
+        self.values.update(jobs=self.get_first_steps(), step=self.completed_index + 1)
+        self._check_gradients()
         metrics = {**metrics, "planned": step.contributor_count}
         metrics |= {UNWEIGHTED_PREFIX + name: count for name, count in counts.items()}
         self.replica.submit_gradients(metrics=metrics, weight=weight)
@@ -231,21 +267,12 @@ class FrameworkLoop:
         return [group for optimizer in self._optimizers for group in optimizer.param_groups]
 
     def copy_saved_buffers(self) -> dict[str, Tensor]:
-        """Return the saved value of each buffer that the step in progress has changed.
-
-        Raises StepUndoneError.
-        """
-        self.wait_until_saved()
-        if self.step is None or self.is_warmup or not (current := self._copy_buffers()):
-            return {}
-        with self.replica.use_saved_state():
-            saved = self._copy_buffers()
-        return {name: value for name, value in saved.items() if not value.equal(current[name])}
+        """Return the earlier value of each buffer that this step's micro-batches have changed."""
+        buffers = self._initial_buffers.items() if self.step else ()
+        return {n: v.clone() for n, v in buffers if not v.equal(self._model.get_buffer(n))}
 
     def _copy_buffers(self) -> dict[str, Tensor]:
-        names = self._model.state_dict().keys()
-        buffers = self._model.named_buffers(remove_duplicate=False)
-        return {name: buffer.detach().clone() for name, buffer in buffers if name in names}
+        return {name: self._model.get_buffer(name).detach().clone() for name in self._buffer_names}
 
     def load_buffers(self, values: Mapping[str, Tensor]) -> None:
         for name, value in values.items():
@@ -255,23 +282,29 @@ class FrameworkLoop:
     @contextmanager
     def use_saved_model(self) -> Iterator[None]:
         """Wraps an evaluation, which may interrupt a step. Raises StepUndoneError."""
+        self.wait_until_saved()
         saved = self.copy_saved_buffers()
         current = {name: self._model.get_buffer(name).detach().clone() for name in saved}
         self.load_buffers(saved)
-        with self.extend_deadline():
-            yield
-        self.load_buffers(current)
+        step = self.step
+        try:
+            with self.extend_deadline():
+                yield
+        finally:
+            if self.step is step:
+                self.load_buffers(current)
 
     def record_state(self) -> None:
         """Copy what a step may change, for `revert_changes`."""
         groups = self._list_param_groups()
         options = [{k: v for k, v in group.items() if k != "params"} for group in groups]
-        states = [value.state_dict() for value in self._objects.values()]
+        states = [value.state_dict() for value in self._objects]
         # A tensor in param_groups keeps its identity, since the program may hold it.
         tensors = {id(v): v for group in options for v in group.values() if isinstance(v, Tensor)}
         self._recorded_tensors = [(tensor, tensor.detach().clone()) for tensor in tensors.values()]
         self._recorded_state = copy.deepcopy(options, tensors), copy.deepcopy((states, self.values))
         self._recorded_buffers = self._copy_buffers()
+        self._recorded_clipping = dict(self._clipping)
         self._recorded_flags = [(p, p.requires_grad) for p in self._model.parameters()]
 
     def revert_changes(self) -> None:
@@ -282,7 +315,7 @@ class FrameworkLoop:
         self._recorded_buffers = {}
         for parameter, requires_grad in self._recorded_flags:
             parameter.requires_grad = requires_grad
-        for value, state in zip(self._objects.values(), states, strict=True):
+        for value, state in zip(self._objects, states, strict=True):
             value.load_state_dict(state)
         for group, group_options in zip(self._list_param_groups(), options, strict=True):
             group.update(group_options)
@@ -290,7 +323,9 @@ class FrameworkLoop:
             optimizer.zero_grad()
         self.values.clear()
         self.values.update(values)
-        self._clipping["max_norm"] = math.inf
+        self._clipping.clear()
+        self._clipping.update(self._recorded_clipping)
+        self._initial_buffers, self._gradient_guard = {}, None
         seed_generators(derive_seed("epilogue", self._seed, self.completed_index))
 
     @contextmanager
@@ -304,13 +339,13 @@ class FrameworkLoop:
     def create_writer(self) -> OutputWriter:
         """Raises StepUndoneError."""
         self.wait_until_saved()
-        job = self._options.read_stored_job()
+        epoch = self._options.read_stored_epoch()
         return OutputWriter(
             str(self.replica.job_id),
             self.completed_index,
             self._options.settings.group,
             self._is_open,
-            job.generation if job else 0,
+            epoch.job.generation if epoch else 0,
             self.get_first_steps(),
             self._options.fetch_restore_points,
         )

@@ -10,7 +10,7 @@ from epochfence.errors import ConfigurationError, EpochfenceError
 from epochfence.frameworks.records import NO_JOB_ID
 from epochfence.frameworks.work_directory import lock_path
 from epochfence.member.settings import SettingKeywords, load_settings
-from epochfence.protocol.records import HardState, JobRecord, get_lineage_id
+from epochfence.protocol.records import EpochRecord, HardState, get_lineage_id
 from epochfence.protocol.status import Status
 from epochfence.storage import RecordFile
 from epochfence.transport.client import fetch_status
@@ -40,23 +40,24 @@ class JobOptions:
                 f"group_size={self.settings.group_size}, but the framework integrations need one "
                 "process per group; use more groups, or epochfence.torch.Replica to shard a model"
             )
-        self._stored_job: JobRecord | None = None
+        self._stored_epoch: EpochRecord | None = None
         self._is_preparing = False
         status = self._wait_for_status()
         # A service without its log learns of the job only once the groups have joined.
-        job = status if status.job_id else self.read_stored_job() or status
+        epoch = None if status.job_id else self.read_stored_epoch()
+        job = epoch.job if epoch else status
         self.world_size = int(job.inputs.get(WORLD_SIZE_INPUT, status.planned_contributor_count))
         """The contributors that the job began with. It fixes the steps of an epoch."""
         self.lineage_id = get_lineage_id(job.job_id or NO_JOB_ID)
 
-    def read_stored_job(self) -> JobRecord | None:
-        """Return the job of the last epoch on this group's disk."""
+    def read_stored_epoch(self) -> EpochRecord | None:
+        """Return the last epoch on this group's disk."""
         path = self.settings.data_directory / "membership"
         with suppress(OSError, EpochfenceError):  # The Replica handles a missing or damaged file.
             membership = RecordFile(path, HardState, is_read_only=True).load()
             if membership and membership.epoch:
-                self._stored_job = membership.epoch.job
-        return self._stored_job
+                self._stored_epoch = membership.epoch
+        return self._stored_epoch
 
     def fetch_restore_points(self) -> list[int] | None:
         """Return the possible targets of a rollback, or None if no service knows them now."""

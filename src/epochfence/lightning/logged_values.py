@@ -79,6 +79,11 @@ class LoggedValues:
         )
 
     def _record_value(self, hook: str, name: str, value: Any, **options: Any) -> None:
+        refuse_feature(
+            not self.is_recording and options["sync_dist"] and self._world_size > 1,
+            f"sync_dist=True for {name!r} in {hook}, which is outside a step's all-reduce",
+            "log it in training_step with on_epoch=True, or omit sync_dist if groups agree on it",
+        )
         if not (self.is_recording or (hook in _EPILOGUE_HOOKS and options["on_epoch"])):
             self._log(hook, name, value, **options)
             return
@@ -91,11 +96,6 @@ class LoggedValues:
             self._metric_objects[name] = value
             if (value := value._forward_cache) is None:
                 return
-        refuse_feature(
-            not self.is_recording and options["sync_dist"] and self._world_size > 1,
-            f"sync_dist=True for {name!r} in {hook}, which follows the step's all-reduce",
-            "log it in training_step",
-        )
         reduction = str(getattr(options["reduce_fx"], "__name__", options["reduce_fx"])).lower()
         refuse_feature(
             reduction not in _REDUCTIONS or (options["sync_dist"] and reduction != "mean"),

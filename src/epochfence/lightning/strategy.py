@@ -55,6 +55,11 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         assert self.lightning_module is not None
         return self.lightning_module.trainer
 
+    @property
+    def is_distributed(self) -> bool:
+        """Lightning drops `sync_dist` without this. Outside training, it would split loaders."""
+        return self._driver is not None and bool(self._trainer.training)
+
     def connect(self, model: Any) -> None:
         super().connect(model)
         connector = model.trainer._data_connector
@@ -144,7 +149,7 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         if is_overridden("backward", module):
             precision.backward(closure_loss, module, optimizer, *args, **kwargs)
             loss = torch.zeros((), requires_grad=True)  # Only marks the gradients as final.
-        driver.loop.replica.backward(loss)
+        driver.loop.run_backward(loss, is_last=True)
         return precision.post_backward(closure_loss, module)
 
     def optimizer_step(

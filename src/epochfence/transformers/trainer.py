@@ -118,6 +118,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
                 loop.check_resumption(f"resume_from_checkpoint={self._resumed_checkpoint!r}")
                 logger.warning("the job's state replaces resume_from_checkpoint")
             first_index = loop.completed_index
+            loop.begin_epoch(0)
             while True:
                 with suppress(StepUndoneError):
                     self._run_steps(loop, model)
@@ -185,8 +186,9 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         if not loop.is_warmup and epoch != self._started_epoch:
             self._load_progress(loop)
             self._started_epoch = epoch
-            self._call_callbacks("on_epoch_begin")
-            loop.begin_epoch()
+            with loop.undo_changes():  # The saved step has this call's changes already.
+                self._call_callbacks("on_epoch_begin")
+            loop.begin_epoch(epoch)
         while True:
             self._load_progress(loop)
             if loop.has_epilogue:
@@ -208,7 +210,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         if epoch and not offset and not loop.is_warmup:
             self._started_epoch = epoch
             call_callbacks("on_epoch_begin")
-            loop.begin_epoch()
+            loop.begin_epoch(epoch)
         batches, item_count = self.get_batch_samples(
             iter(loop.load_batches()), args.gradient_accumulation_steps, args.device
         )
@@ -295,7 +297,14 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
     def log(self, logs: dict[str, float], start_time: float | None = None) -> None:
         loop = self._loop
         if loop and loop.step and (loop.is_repeated or loop.is_warmup):
-            self.control.should_log = False
+            # Loggers have this entry, but its effect on a callback's saved state was undone.
+            handler, callbacks = self.callback_handler, self.callback_handler.callbacks
+            handler.callbacks = self._list_stateful_callbacks()
+            try:
+                super().log(logs, start_time)
+            finally:
+                handler.callbacks = callbacks
+            self.state.log_history.pop()
             return
         super().log(logs, start_time)
         if loop and loop.step:
