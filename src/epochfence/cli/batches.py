@@ -6,7 +6,8 @@ from typing import Annotated
 import typer
 
 from epochfence.cli import options
-from epochfence.cli.requests import execute_request
+from epochfence.cli.errors import CommandError, ExitCode
+from epochfence.cli.requests import execute_request, fetch_recovered_status
 from epochfence.errors import ConfigurationError
 
 POLL_SECONDS = 0.05
@@ -38,17 +39,14 @@ def manage_batches(
     """List the batches that are quarantined after repeated failures, or issue them again."""
     import msgspec
 
-    from epochfence.protocol.records import parse_addresses
     from epochfence.protocol.service_messages import RequeueBatches
     from epochfence.quorum.quarantine import describe_batch
-    from epochfence.transport.client import fetch_status
-    from epochfence.transport.handshake import load_token
 
     options.require_positive("--timeout", timeout)
     if bool(requeue) + requeue_all + as_json > 1:
         raise ConfigurationError("--requeue, --requeue-all and --json exclude each other")
-    service = (parse_addresses(quorum), load_token(token_file=token_file))
-    batches = fetch_status(*service).quarantined_batches
+    status = fetch_recovered_status(quorum, token_file)
+    batches = status.quarantined_batches
     if as_json:
         print(msgspec.json.encode(batches).decode())
     elif not (requeue or requeue_all):
@@ -58,7 +56,16 @@ def manage_batches(
         deadline = time.monotonic() + timeout
         text = execute_request(quorum, token_file, request, timeout)
         pending = {batch for batch in batches if not requeue or batch.batch_index in requeue}
-        while pending.intersection(fetch_status(*service).quarantined_batches):
+        while True:
+            current = fetch_recovered_status(quorum, token_file)
+            if current.job_id != status.job_id:
+                raise CommandError(
+                    f"job {current.job_id} replaced job {status.job_id} before the requeue was "
+                    "confirmed",
+                    ExitCode.REFUSED,
+                )
+            if pending.isdisjoint(current.quarantined_batches):
+                break
             if time.monotonic() > deadline:
                 raise TimeoutError(f"no epoch recorded the requeue within --timeout={timeout:g} s")
             time.sleep(POLL_SECONDS)

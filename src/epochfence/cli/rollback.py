@@ -49,7 +49,8 @@ def roll_back_job(
         int | None, typer.Option(min=0, help="The step of a retained checkpoint.")
     ] = None,
     skip_batches: Annotated[
-        str | None, typer.Option(metavar="FIRST-LAST", help="Leave out these batch indexes.")
+        list[str] | None,  # The parser would keep only the last value of a single-valued option.
+        typer.Option(metavar="FIRST-LAST", help="Leave out this one range of batch indexes."),
     ] = None,
     is_listing: Annotated[
         bool, typer.Option("--list", help="Only list the retained checkpoints.")
@@ -75,7 +76,12 @@ def roll_back_job(
         raise ConfigurationError("--to-step excludes --list and --json")
     if to_step is None and (skip_batches is not None or is_confirmed):
         raise ConfigurationError("--skip-batches and --yes need --to-step")
-    skipped = (0, 0) if skip_batches is None else _parse_batch_range(skip_batches)
+    if skip_batches and len(skip_batches) > 1:
+        raise ConfigurationError(
+            f"--skip-batches is given {len(skip_batches)} times, expected one range; roll back "
+            "once for each range, since earlier ranges stay skipped"
+        )
+    skipped = _parse_batch_range(skip_batches[0]) if skip_batches else (0, 0)
     status = fetch_recovered_status(quorum, token_file)
     points = status.retained_checkpoints
     if to_step is None:

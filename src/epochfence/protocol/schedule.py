@@ -6,6 +6,7 @@ followed by all integers from `next_index` that are not `skipped`, to `contribut
 """
 
 from bisect import bisect_left
+from collections.abc import Iterable
 from itertools import chain, count, pairwise
 
 from msgspec.structs import replace
@@ -14,6 +15,8 @@ from epochfence.protocol.records import FailedBatch, Record, Schedule
 
 MAX_BATCH_COUNT = 1 << 62
 MAX_SUSPECT_ROW_COUNT = 64
+BatchRanges = tuple[tuple[int, int], ...]
+"""Ascending, disjoint, half-open ranges of batch indexes."""
 
 
 class BatchPosition(Record, frozen=True):
@@ -157,18 +160,37 @@ def truncate_schedule(schedule: Schedule, step: int) -> Schedule:
     )
 
 
-def skip_batches(truncated: Schedule, start: int, stop: int) -> Schedule:
-    """Leave out the unconsumed batches from `start` to `stop`, which is excluded."""
-    ranges = [*truncated.skipped, (max(start, truncated.next_index), stop)]
-    ranges += ((index, index + 1) for index in truncated.returned if start <= index < stop)
+def merge_ranges(ranges: Iterable[tuple[int, int]]) -> BatchRanges:
     merged: list[tuple[int, int]] = []
-    for first, end in sorted(each for each in ranges if each[0] < each[1]):
-        if merged and first <= merged[-1][1]:
-            merged[-1] = (merged[-1][0], max(merged[-1][1], end))
+    for start, stop in sorted(each for each in ranges if each[0] < each[1]):
+        if merged and start <= merged[-1][1]:
+            merged[-1] = (merged[-1][0], max(merged[-1][1], stop))
         else:
-            merged.append((first, end))
-    returned = tuple(index for index in truncated.returned if not start <= index < stop)
-    return replace(truncated, returned=returned, skipped=tuple(merged))
+            merged.append((start, stop))
+    return tuple(merged)
+
+
+def create_fork_schedule(truncated: Schedule, parent: Schedule, ranges: BatchRanges) -> Schedule:
+    """Return a restore point's schedule without the unconsumed batches of `ranges`.
+
+    `parent` is the abandoned history's last schedule, whose skips and requeues stay in effect.
+    """
+    ranges = merge_ranges((*ranges, *parent.skipped))
+    pending = {*truncated.returned, *list_quarantined_batches(truncated)}
+    omitted = {index for index in pending if any(start <= index < stop for start, stop in ranges)}
+    skipped = chain(
+        truncated.skipped,
+        ((index, index + 1) for index in omitted),
+        ((max(start, truncated.next_index), stop) for start, stop in ranges),
+    )
+    quarantined = set(list_quarantined_batches(truncated)) - omitted
+    quarantined.intersection_update(list_quarantined_batches(parent))
+    return replace(
+        truncated,
+        returned=tuple(sorted(pending - omitted - quarantined)),
+        quarantined=tuple(b for b in truncated.quarantined if b.batch_index in quarantined),
+        skipped=merge_ranges(skipped),
+    )
 
 
 def select_warmup_batch(schedule: Schedule, step: int) -> int:

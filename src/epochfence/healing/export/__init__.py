@@ -160,6 +160,7 @@ class _Lease:
         self._timeout = timeout
         self._lock = threading.Lock()
         self._rank = 0
+        self._is_fetching = False
         self._error: Exception | None = None
         self._thread = threading.Thread(target=self._follow_grants, daemon=True)
         self._scope = FetchScope(threading.Event())
@@ -199,7 +200,7 @@ class _Lease:
             self._fetcher.transfer = Transfer(TransferTag(grant.job_id, grant.epoch, ""), addresses)
 
     def _follow_grants(self) -> None:
-        available_time = time.monotonic()
+        idle_poll_count = received_bytes = 0  # Counting polls excludes a pause of this process.
         try:
             # The thread waits on the event and not in the socket, so that `close` wakes it.
             while not self._scope.cancelled.wait(POLL_SECONDS):
@@ -211,16 +212,25 @@ class _Lease:
                         raise _SnapshotReplacedError
                     self._grant = grant
                     self._select_sources()
-                if not (missing := list(self._fetcher.missing.copy().values())):
-                    available_time = time.monotonic()
-                elif time.monotonic() - available_time > self._timeout:
-                    raise StorageError(missing[0])
+                missing = next(iter(self._fetcher.missing.copy().values()), None)
+                previous_bytes, received_bytes = received_bytes, self._fetcher.state_bytes
+                is_idle = self._is_fetching and received_bytes == previous_bytes
+                idle_poll_count = idle_poll_count + 1 if missing or is_idle else 0
+                if idle_poll_count * POLL_SECONDS > self._timeout:
+                    raise StorageError(missing or self._describe_timeout())
         except Exception as error:
             self._error = error
             self._scope.cancelled.set()
 
+    def _describe_timeout(self) -> str:
+        addresses = [str(members[self._rank]) for members in self._grant.sources.values()]
+        return (
+            f"no source has sent data of rank {self._rank} within timeout={self._timeout:g} s; "
+            f"check that this host reaches the members' ports, such as {addresses[:3]}"
+        )
+
     def export_rank(self, directory: Path, rank: int, info: ExportInfo) -> None:
-        self._rank = rank
+        self._rank, self._is_fetching = rank, True
         self._select_sources()
         try:
             state, manifest = _fetch_state(
@@ -233,6 +243,7 @@ class _Lease:
         except DownloadCancelledError:
             assert self._error is not None
             raise self._error from None
+        self._is_fetching = False
         write_rank_file(directory, rank, state, manifest.tensors, info)
 
     def close(self) -> None:
@@ -279,7 +290,7 @@ def export_from_service(
 ) -> ExportInfo:
     """Export a recent saved step of a running job, which keeps stepping.
 
-    `timeout` bounds the wait for a snapshot, and the wait for chunks that no source has.
+    `timeout` bounds the wait for a snapshot, and the wait for chunks that no source sends.
     """
 
     def choose_output(info: ExportInfo) -> Path:

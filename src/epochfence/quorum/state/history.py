@@ -18,7 +18,7 @@ from epochfence.protocol.records import (
     ScheduleRevision,
     find_newest_revision,
 )
-from epochfence.protocol.schedule import skip_batches
+from epochfence.protocol.schedule import create_fork_schedule
 
 HISTORY_LENGTH = 32
 
@@ -67,9 +67,10 @@ class JobHistory:
         return self.rollback.parent_commit if self.rollback else self.commit
 
     def begin_rollback(self, point: RestorePoint, skipped_batches: tuple[int, int]) -> None:
-        assert self.commit is not None
+        assert self.commit is not None and self.epoch is not None
         parent_step = (self.adopted or self.commit).value.step
-        schedule = skip_batches(point.schedule, *skipped_batches)
+        parent = (self.revision or self.epoch).schedule
+        schedule = create_fork_schedule(point.schedule, parent, (skipped_batches,))
         self.rollback = PendingRollback(schedule, self.commit, parent_step, skipped_batches)
         self.commit, self.adopted = point.commit, None
 
