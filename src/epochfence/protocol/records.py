@@ -91,6 +91,8 @@ class Fork(Record, frozen=True):
     """The last step that the parent may have saved."""
     skipped_batches: tuple[int, int] = (0, 0)
     """The half-open range that the operator asked to leave out."""
+    lineage_skipped_batches: tuple[tuple[int, int], ...] = ()
+    """The merged ranges of all rollbacks, with the batches that were consumed at their steps."""
 
 
 def format_job_id(job_id: str, fork_epoch: int) -> str:
@@ -228,6 +230,8 @@ class Schedule(Record, frozen=True):
     """Batches below `next_index` that are in no step."""
     skipped: tuple[tuple[int, int], ...] = ()
     """The ascending, disjoint, half-open ranges of batches that rollbacks have left out."""
+    checkpoint_positions: tuple[tuple[int, str], ...] = ()
+    """The step and the batch position of recent checkpoints that precede this schedule."""
 
 
 class RestorePoint(Record, frozen=True):

@@ -516,6 +516,13 @@ class Drain(Message, frozen=True):
     """If set, the command is refused unless this launcher started the group's rank 0."""
 
 
+class PendingDrain(Message, frozen=True):
+    """An operator's drain, or its cancellation. The group's leader repeats it in each session."""
+
+    is_forced: bool = False
+    is_cancelled: bool = False
+
+
 class Recover(Message, frozen=True):
     """Without `force`, only reports what the recovery waits for."""
 
@@ -593,6 +600,7 @@ class SnapshotGrant(Message, frozen=True):
     inputs: dict[str, str] | None = None
     quarantined_batch_indexes: tuple[int, ...] = ()
     fork_epoch: int = 0
+    skipped_batches: tuple[tuple[int, int], ...] = ()
 
 
 ToService = (
@@ -600,7 +608,7 @@ ToService = (
     | Hello | Report | Heartbeat | KeepAlive | ProposalSynced | Acknowledge | ReduceFailed
     | GradientRejected | StorageFailed | CheckpointWritten | TensorDigests | Position
     | GradientLayouts | TransferFailed | Leave | GroupBroken | Superseded | GetStatus
-    | Subscribe | Drain
+    | Subscribe | Drain | PendingDrain
     | ProcessExited | RankRefused | Recover | ClaimExports
     | RequestSnapshot | UpdateAbsent | LinksProbed | Declaration
     | Resize | RollBackJob | StripeCopied | RequeueBatches | StateModified
@@ -612,5 +620,5 @@ FromService = (
     | Welcome | Redirect | Refusal | Ping | Propose | Directive | Exclude | OpenTransfer | Follow
     | AbortTransfers | WriteCheckpoint | Retain | DescribeState | Release | Status | LauncherStatus
     | ConfirmReport | CommandResult | SnapshotGrant | PrepareSource | ProbeLinks | LogWarning
-    | Stop | PackedProposal | RestorePoints | CopyCheckpoint
+    | Stop | PackedProposal | RestorePoints | CopyCheckpoint | PendingDrain
 )  # fmt: skip
