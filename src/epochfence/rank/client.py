@@ -36,6 +36,7 @@ from epochfence.protocol.service_messages import (
     Stop,
 )
 from epochfence.storage.group_directories import find_stored_sibling
+from epochfence.system.run_file import read_run
 from epochfence.transport.connection import Connection
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import Channel
@@ -44,6 +45,7 @@ from epochfence.transport.sockets import connect_async, create_listener, extend_
 
 logger = logging.getLogger(__name__)
 LEADER_SILENCE_SECONDS = 2.0
+RUN_CHECK_SECONDS = 1.0
 PROBE_TIMEOUT_SECONDS = 1.5
 REDIRECT_TIMEOUT_SECONDS = 3.0
 LEAVE_WITHOUT_LEADER_SECONDS = 5.0
@@ -100,6 +102,7 @@ class MemberClient:
         """What every new link repeats, with the time at which it was first sent."""
         self._declaration = Declaration()
         self._is_released = False
+        self._run_check_at = 0.0
         # Of a rank above 0.
         self._link: Connection[ranks.RankCommand] | None = None
         self._services = ServiceAddresses(settings.quorum)
@@ -227,7 +230,9 @@ class MemberClient:
     def _send_heartbeat(self) -> None:
         # A timer callback costs half as much as a task that sleeps.
         self._heartbeat_timer = self._loop.call_later(HEARTBEAT_SECONDS, self._send_heartbeat)
-        self.send_reply(self._executor.create_heartbeat())
+        self.send_reply(heartbeat := self._executor.create_heartbeat())
+        if heartbeat.is_blocked and time.monotonic() > self._run_check_at:
+            self._release_if_abandoned()
         if self._leader:
             self._on_heartbeat(self._leader.service_address)
             self._leader.advance()
@@ -236,6 +241,17 @@ class MemberClient:
         if self.history and (counts := self._executor.count_stale_messages()) != self._stale_counts:
             self._stale_counts = counts
             self.history.write_event("counters", counts)
+
+    def _release_if_abandoned(self) -> None:
+        self._run_check_at = time.monotonic() + RUN_CHECK_SECONDS
+        path = self._settings.run_file_path
+        if self._is_released or not (path and (run := read_run(path)) and run.is_abandoned):
+            return
+        reason = f"run {run.number} has finished without group {self._settings.group}"
+        if self._leader:
+            self._leader.release_from_run(run.number, reason)
+        elif not self._is_leader_responsive and self._executor.describe_rank().epoch_number:
+            self._handle_command(Release(reason))
 
     # The link of a rank above 0 to its leader.
 

@@ -1,0 +1,42 @@
+"""A member that opens one Replica for each list of final steps, and works after each loop."""
+
+import json
+import sys
+import time
+
+import numpy as np
+from program import apply_update, has_flag, record_event
+
+from epochfence import Replica
+
+
+def wait_for_flag_removal(name):
+    while has_flag(name):
+        time.sleep(0.01)
+
+
+def record_saved_step(saved):
+    record_event("saved", index=saved.index)
+
+
+def train_stages(stages):
+    state = {"weights": np.zeros(16, np.float32)}
+    for final_steps in stages:
+        with Replica(state, apply_update, on_saved=record_saved_step) as replica:
+            record_event("opened", final_steps=final_steps)
+            for final_step in final_steps:
+                for _ in replica.iter_steps(final_step):
+                    if has_flag("stop"):
+                        replica.request_stop()
+                    time.sleep(0.02)
+                    replica.submit_gradients({"weights": np.ones(16, np.float32)})
+                with replica.use_saved_state() as index:
+                    record_event("loop_ended", final_step=final_step, index=index)
+                    wait_for_flag_removal(f"hold-step-{final_step}")
+                    record_event("evaluated", final_step=final_step)
+        record_event("closed")
+    wait_for_flag_removal("hold-exit")
+
+
+if __name__ == "__main__":
+    train_stages(json.loads(sys.argv[1]))
