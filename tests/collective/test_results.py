@@ -1,6 +1,7 @@
 """Fault-free operations against NumPy."""
 
 import random
+from collections.abc import Sequence
 from contextlib import closing
 
 import ml_dtypes
@@ -147,3 +148,20 @@ def test_half_precision_inputs_that_become_ready_in_any_order(topology, mean_dty
     assert {output.tobytes() for output in outputs.values()} == {
         expected.astype(mean_dtype).tobytes()
     }
+
+
+@pytest.mark.parametrize("groups", [range(3), range(7), [*range(5), *range(6, 20)]], ids=len)
+def test_mean_does_not_depend_on_the_position_or_the_size(groups: Sequence[int]) -> None:
+    """Pipeline stages hold a shared weight at different offsets of different layouts."""
+    values = np.random.default_rng(0).standard_normal((len(groups), 100))
+    means = set()
+    with closing(Cluster(groups)) as cluster:
+        cluster.set_epoch(1)
+        for step, copy_count in enumerate((1, 500)):
+            arrays = Round(groups, (100 * copy_count,))
+            for inputs, row in zip(arrays.inputs.values(), values, strict=True):
+                inputs[0][:] = np.tile(row, copy_count)
+            for future in cluster.start_round(arrays, step).futures.values():
+                future.result(TIMEOUT_SECONDS)
+            means |= {copy.tobytes() for copy in arrays.outputs[0][0].reshape(-1, 100)}
+    assert len(means) == 1

@@ -230,3 +230,15 @@ def test_flushing_denormals_after_the_loop_began_is_refused():
             program.run_loop(1)
     finally:
         torch.set_flush_denormal(False)
+
+
+def test_writes_to_optimizer_state_through_data_are_refused():
+    model = torch.nn.Linear(1024, 1024, bias=False)
+    optimizer = optim.SGD(model.parameters(), momentum=0.5)
+    message = "momentum_buffer.* was modified outside the update"
+    with pytest.raises(ConfigurationError, match=message), Replica(model, optimizer) as replica:
+        for _ in replica.iter_steps(6):
+            for state in optimizer.state.values():
+                state["momentum_buffer"].data[512] = 0  # This row shares no chunk with the model.
+            model.weight.sum().backward()
+            replica.submit_gradients()

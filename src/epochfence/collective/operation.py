@@ -222,7 +222,7 @@ class Operation:
         plan, index = progress.block.plan, progress.stage_index
         operands = list(map(progress.get_region, plan.operands[index]))
         if stage.local_operand is not None:
-            operands.insert(0, progress.get_elements(stage.local_operand, span))
+            operands.insert(stage.local_index, progress.get_elements(stage.local_operand, span))
         if not stage.is_final_sum:
             progress.partial_sum = (span.start, progress.get_region(plan.partial_sums[index]))
             plan.encoding.sum_operands(operands, progress.partial_sum[1], None)

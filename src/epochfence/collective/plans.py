@@ -39,11 +39,12 @@ class Hop(NamedTuple):
 class Stage:
     receives: list[Hop] = field(default_factory=list)
     sum_span: range | None = None
-    """If set, `local_operand` and `receives` are summed, in this order."""
+    """If set, `receives` are summed in order, with `local_operand` inserted at `local_index`."""
     local_operand: Source | None = None
     is_final_sum: bool = False
     """The sum covers all contributors, and is divided by their count."""
     sends: list[Hop] = field(default_factory=list)
+    local_index: int = 0
 
 
 def split_range(whole: range, part_count: int) -> list[range]:
@@ -140,13 +141,15 @@ def build_grid_plan(
             if column >= len(slices) or not (owned := slices[column]):
                 continue
             gathers[-1][0].extend(Hop(row[i], Kind.RESULT, owned) for i in others)
+            # Ascending order makes a mean independent of its slice, as tied weights require.
             operands = [
                 Hop(p, Kind.CONTRIBUTION, owned, Source.PARTIAL if p in summers else Source.INPUT)
-                for p in map(row.__getitem__, others)
+                for p in sorted(map(row.__getitem__, others))
                 if p in contributors
             ]
             if operands or len(rows) == 1:
                 stages.append(Stage(operands, owned, operand, is_final_sum=len(rows) == 1))
+                stages[-1].local_index = sum(hop.peer < group for hop in operands)
                 local = Source.PARTIAL
             else:
                 stages.append(Stage())

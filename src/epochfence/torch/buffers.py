@@ -14,7 +14,7 @@ from torch import Tensor, nn
 from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.protocol.records import MAX_GROUP_COUNT
 from epochfence.state.memory import Array
-from epochfence.torch.parameters import MODEL_PREFIX
+from epochfence.torch.parameters import MODEL_PREFIX, strip_wrappers
 from epochfence.torch.tensors import validate_tensor, view_as_array
 
 FLOAT_BUFFERS_KEY = "float_buffers"
@@ -95,8 +95,9 @@ class ModelBuffers:
                 self._buffers.append(_Buffer(name, module, attribute, tensor, live, live.copy()))
         self.arrays = {MODEL_PREFIX + buffer.name: buffer.saved for buffer in self._buffers}
         self._large = [b for b in self._buffers if b.saved.size > MAX_SMALL_ELEMENT_COUNT]
-        floats = [buffer for buffer in self._buffers if not buffer.is_integer]
-        integers = [buffer for buffer in self._buffers if buffer.is_integer and buffer.saved.size]
+        by_name = sorted(self._buffers, key=lambda buffer: strip_wrappers(buffer.name))
+        floats = [buffer for buffer in by_name if not buffer.is_integer]
+        integers = [buffer for buffer in by_name if buffer.is_integer and buffer.saved.size]
         self._float_entries = _assign_keys(FLOAT_BUFFERS_KEY, floats)
         self._integer_entries = _assign_keys(INTEGER_BUFFERS_KEY, integers)
         self._legacy_entries = _assign_keys(BUFFERS_KEY, self._buffers)

@@ -15,7 +15,7 @@ from epochfence.healing.export.loaded import record_loaded_export
 from epochfence.protocol.inputs import describe_conflicts, find_conflicts
 from epochfence.torch.assignments import read_scalars
 from epochfence.torch.buffers import ModelBuffers
-from epochfence.torch.layout_inputs import ModelLayout, strip_wrappers
+from epochfence.torch.layout_inputs import ModelLayout
 from epochfence.torch.loaded_values import (
     LoadedValues,
     ReplacedScalar,
@@ -24,7 +24,7 @@ from epochfence.torch.loaded_values import (
     take_loaded_values,
 )
 from epochfence.torch.optimizers import OptimizerArgument, Optimizers
-from epochfence.torch.parameters import MODEL_PREFIX, ModelParameters, unwrap_model
+from epochfence.torch.parameters import MODEL_PREFIX, ModelParameters, strip_wrappers, unwrap_model
 from epochfence.torch.requires_grad import REQUIRES_GRAD_KEY
 from epochfence.torch.resharding import (
     TensorAssembly,

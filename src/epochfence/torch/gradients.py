@@ -13,6 +13,7 @@ from torch import Tensor
 from epochfence.errors import ConfigurationError
 from epochfence.state.gradients import Gradients
 from epochfence.state.memory import Array, map_parallel
+from epochfence.torch.parameters import sort_parameters
 from epochfence.torch.sparse import ROWS_PREFIX, SparseParameter
 from epochfence.torch.tensors import (
     count_shards,
@@ -25,6 +26,8 @@ from epochfence.torch.tensors import (
     wrap_local_tensor,
 )
 
+FORMAT_KEY = "format.5"
+"""An update without it was logged before 0.5.0, and must replay to that version's checksum."""
 PRESENCE_KEY = "presence"
 DENSITY_KEY = "density"
 """Per sparse parameter, whether its gradient was dense, as after a use outside its embedding."""
@@ -158,6 +161,8 @@ class GradientBuckets:
         group_size: int,
         sparse_names: frozenset[str] = frozenset(),
         masked_names: Collection[str] = (),
+        *,
+        is_sorted: bool = True,
     ) -> None:
         """The gradients of `sparse_names` travel as rows, those of `masked_names` with a mask."""
         if not parameters:
@@ -166,8 +171,8 @@ class GradientBuckets:
         members: dict[object, dict[str, Tensor]] = {}
         self._group_size, self._sparse_names = group_size, sparse_names
         self._sparse: list[SparseParameter] = []
-        self._other_layouts: dict[frozenset[str], GradientBuckets] = {}
-        for name, parameter in parameters.items():
+        self._other_layouts: dict[tuple[frozenset[str], bool], GradientBuckets] = {}
+        for name, parameter in (sort_parameters(parameters) if is_sorted else parameters).items():
             if name in sparse_names:
                 self._sparse.append(SparseParameter(name, parameter, has_mask=name in masked_names))
                 continue
@@ -189,18 +194,22 @@ class GradientBuckets:
         return keys + [each.key for each in self._sparse if each.parameter.dtype == torch.bfloat16]
 
     def _find_layout(self, update: Gradients) -> "GradientBuckets":
-        """Return the buckets that packed `update`. Before 0.4.0, every gradient was dense."""
+        """Return the buckets that packed `update`.
+
+        Before 0.4.0, every gradient was dense. Before 0.5.0, they were in registration order.
+        """
         keys = (
             [key for key in update if key.startswith(ROWS_PREFIX)] if DENSITY_KEY in update else []
         )
         names = frozenset(key.removeprefix(ROWS_PREFIX) for key in keys)
-        if names == self._sparse_names:
+        is_sorted = FORMAT_KEY in update
+        if names == self._sparse_names and is_sorted:
             self._other_layouts = {}  # Their buffers may be as large as the tables.
             return self
-        layout = self._other_layouts.get(names) or GradientBuckets(
-            self.parameters, self._group_size, names
+        layout = self._other_layouts.get((names, is_sorted)) or GradientBuckets(
+            self.parameters, self._group_size, names, is_sorted=is_sorted
         )
-        self._other_layouts = {names: layout}
+        self._other_layouts = {(names, is_sorted): layout}
         return layout
 
     @torch.no_grad()

@@ -155,6 +155,7 @@ class Hyperparameters:
         self._optimizers, self._objects = optimizers, dict(objects)
         self.schedulers = Schedulers(scheduler, optimizers.members, self._objects.values())
         group_count = len(optimizers.param_groups)
+        self._constructed_paths = list(read_scalars(optimizers, self.schedulers.members))
         self.proposals = Proposals(group)
         self._proposal_bytes = BASE_PROPOSAL_BYTES + GROUP_PROPOSAL_BYTES * group_count
         self._array = np.zeros(BASE_CAPACITY_BYTES + GROUP_CAPACITY_BYTES * group_count, np.uint8)
@@ -343,7 +344,7 @@ class Hyperparameters:
             self._load_encoding(self._loaded_encoding)
         if ASSIGNMENTS_KEY in update:  # Logged by 0.3.0.
             owners = (self._optimizers, self.schedulers.members)
-            scalars = unpack_assignments(list(read_scalars(*owners)), update[ASSIGNMENTS_KEY])
+            scalars = unpack_assignments(self._constructed_paths, update[ASSIGNMENTS_KEY])
             write_scalars(*owners, scalars)
             for path in (path for path in scalars if path.key == "initial_lr"):
                 self.schedulers.set_base_lr(self._optimizers.param_groups[path.group_index])

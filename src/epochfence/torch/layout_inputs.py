@@ -9,19 +9,13 @@ from torch import Tensor, nn
 
 from epochfence.protocol.inputs import LAYOUT_PREFIX
 from epochfence.torch.optimizers import OptimizerArgument, Optimizers
-from epochfence.torch.parameters import MODEL_PREFIX, unwrap_model
+from epochfence.torch.parameters import MODEL_PREFIX, strip_wrappers, unwrap_model
 from epochfence.torch.sharding import Sharding, describe_sharding
 
 MAX_LISTED_PARAMETER_GROUPS = 8
 _SHARDING_PREFIX = f"{LAYOUT_PREFIX}sharding."
-_WRAPPER_ATTRIBUTES = ("_orig_mod", "_checkpoint_wrapped_module")
-"""torch.compile and checkpoint_wrapper insert these into the tensor names of a submodule."""
 _Encoding = tuple[list[Sharding], list[tuple[int, int]]]
 """The distinct shardings, and runs of (sharding index, tensor count) in name order."""
-
-
-def strip_wrappers(name: str) -> str:
-    return ".".join(part for part in name.split(".") if part not in _WRAPPER_ATTRIBUTES)
 
 
 def _compute_digest(value: object) -> str:

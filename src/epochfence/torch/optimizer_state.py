@@ -19,6 +19,7 @@ from epochfence.errors import create_unsaved_change_error
 from epochfence.state.memory import Array
 from epochfence.torch.heap import trim_heap
 from epochfence.torch.optimizer_probe import create_refusal, probe_state
+from epochfence.torch.parameters import strip_wrappers
 from epochfence.torch.tensors import (
     TensorBindings,
     allocate_zeros,
@@ -30,6 +31,8 @@ from epochfence.torch.tensors import (
 )
 
 _ABSENT, _TENSOR = 0, 1
+_SORTED_BIT = 0x80
+"""Marks the kinds of a state in name order. Before 0.5.0, slots were in registration order."""
 _SCALAR_KINDS: dict[type, int] = {bool: 2, int: 3, float: 4}
 TRIM_INTERVAL_BYTES = 16 << 20
 """A first step allocates the state on the heap. Without trims, it would be resident twice."""
@@ -120,7 +123,18 @@ class OptimizerState:
         self._parameter_ids = list(map(id, parameters.values()))
         all_slots = (slot for *_, slots in self._slots for slot in slots.values())
         self.bindings = TensorBindings(s.tensor for s in all_slots if s.tensor is not None)
-        self._store_entries()
+        by_name = sorted(self._slots, key=lambda entry: strip_wrappers(entry[0]))
+        indexes = [slot.index for *_, slots in by_name for slot in slots.values()]
+        self._sorted_indexes = np.array(indexes, np.intp)
+        self._store_entries(is_sorted=True)
+
+    def _is_stored_sorted(self) -> bool:
+        return bool((self._kinds & _SORTED_BIT).any())
+
+    def _decode_entries(self) -> tuple[Array, Array]:
+        """Return copies of the kinds and the scalars, by slot index."""
+        order = self._sorted_indexes.argsort() if self._is_stored_sorted() else slice(None)
+        return self._kinds[order] % _SORTED_BIT, self._scalars[order].copy()
 
     def _encode_entries(self) -> bytes:
         return self._kinds.tobytes() + self._scalars.tobytes()
@@ -161,15 +175,16 @@ class OptimizerState:
                 ):
                     state[key] = value.detach().clone()
 
-    def store_state(self) -> None:
+    def store_state(self, *, is_sorted: bool = True) -> None:
         """Record which entries exist, and move new tensors into their slots."""
-        if self._entries.has_same_objects(self._read_entries()):
+        has_same_order = is_sorted == self._is_stored_sorted() or not self._kinds.any()
+        if has_same_order and self._entries.has_same_objects(self._read_entries()):
             self._versions = self._list_versions()
         else:
-            self._store_entries()
+            self._store_entries(is_sorted=is_sorted)
 
-    def _store_entries(self) -> None:
-        kinds = bytearray(len(self._kinds))
+    def _store_entries(self, *, is_sorted: bool) -> None:
+        kinds, scalars = bytearray(len(self._kinds)), self._decode_entries()[1]
         states = self._optimizer.state
         for name, parameter, slots in self._slots:
             for key, value in states.get(parameter, {}).items():
@@ -177,23 +192,26 @@ class OptimizerState:
                 if slot is None or slot.tensor is None or value is not slot.tensor:
                     self._move_tensors(name, parameter, slots)
                     slot = slots[key]
-                kind = kinds[slot.index] = _SCALAR_KINDS.get(type(value), _TENSOR)
+                kind = _SCALAR_KINDS.get(type(value), _TENSOR)
+                kinds[slot.index] = kind | _SORTED_BIT * is_sorted
                 if kind != _TENSOR:
-                    self._scalars[slot.index] = value
-        self._kinds[:] = np.frombuffer(kinds, np.uint8)
+                    scalars[slot.index] = value
+        order = self._sorted_indexes if is_sorted else slice(None)
+        self._kinds[:], self._scalars[:] = np.frombuffer(kinds, np.uint8)[order], scalars[order]
         self._record_entries()
 
     def load_state(self) -> None:
         """Rebuild `optimizer.state` if a rollback or a heal has changed which entries exist."""
         if self._encode_entries() == self._loaded_entries:
             return
+        kinds, scalars = self._decode_entries()
         for _, parameter, slots in self._slots:
             self._optimizer.state.pop(parameter, None)
             for key, slot in slots.items():
-                if (kind := self._kinds[slot.index]) == _TENSOR:
+                if (kind := kinds[slot.index]) == _TENSOR:
                     self._optimizer.state[parameter][key] = slot.tensor
                 elif kind != _ABSENT:
-                    scalar = _SCALAR_TYPES[kind](self._scalars[slot.index])
+                    scalar = _SCALAR_TYPES[kind](scalars[slot.index])
                     self._optimizer.state[parameter][key] = scalar
         self._record_entries()
 

@@ -1,8 +1,9 @@
 """A model's parameters, whose memory is the core's state."""
 
 import sys
+from collections.abc import Mapping
 
-from torch import nn
+from torch import Tensor, nn
 
 from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.torch.tensors import (
@@ -13,6 +14,17 @@ from epochfence.torch.tensors import (
 )
 
 MODEL_PREFIX = "model."
+_WRAPPER_ATTRIBUTES = ("_orig_mod", "_checkpoint_wrapped_module")
+"""torch.compile and checkpoint_wrapper insert these into the tensor names of a submodule."""
+
+
+def strip_wrappers(name: str) -> str:
+    return ".".join(part for part in name.split(".") if part not in _WRAPPER_ATTRIBUTES)
+
+
+def sort_parameters(parameters: Mapping[str, Tensor]) -> dict[str, Tensor]:
+    """Return the order of states and updates, since that of registration may differ by process."""
+    return {name: parameters[name] for name in sorted(parameters, key=strip_wrappers)}
 
 
 def unwrap_model(model: nn.Module) -> nn.Module:

@@ -10,16 +10,21 @@ from torch import Tensor
 from epochfence.errors import ConfigurationError
 from epochfence.state.memory import Array
 from epochfence.torch.loaded_values import ExportedFlag
+from epochfence.torch.parameters import sort_parameters
 
 logger = logging.getLogger(__name__)
 REQUIRES_GRAD_KEY = "requires_grad"
+SORTED_PREFIX = "sorted:"
+"""Of a mask in name order. Before 0.5.0, masks were in registration order."""
 
 
 class RequiresGradFlags:
     """A mask has one bit per parameter, in hexadecimal. It is None until an update records it."""
 
     def __init__(self, parameters: dict[str, Tensor]) -> None:
-        self._parameters = parameters
+        self._parameters = sort_parameters(parameters)
+        indexes = {name: index for index, name in enumerate(parameters)}
+        self._registration_indexes = np.array([indexes[name] for name in self._parameters])
         self._initial_flags = self.read_flags()
         """Those of step 0, whose state has no mask."""
         self._unreported_flags: list[bool] = []
@@ -30,12 +35,16 @@ class RequiresGradFlags:
     def find_changed_name(self, expected: list[bool]) -> str:
         return list(self._parameters)[np.not_equal(self.read_flags(), expected).argmax()]
 
-    def encode_mask(self) -> str:
-        return np.packbits(self.read_flags()).tobytes().hex()
+    def encode_mask(self, *, is_sorted: bool = True) -> str:
+        flags = np.array(self.read_flags())
+        if not is_sorted:
+            flags = flags[self._registration_indexes.argsort()]
+        return SORTED_PREFIX * is_sorted + np.packbits(flags).tobytes().hex()
 
     def _decode_mask(self, mask: str) -> Array:
-        packed = np.frombuffer(bytes.fromhex(mask), np.uint8)
-        return np.unpackbits(packed, count=len(self._parameters)).astype(bool)
+        packed = np.frombuffer(bytes.fromhex(mask.removeprefix(SORTED_PREFIX)), np.uint8)
+        flags = np.unpackbits(packed, count=len(self._parameters)).astype(bool)
+        return flags if mask.startswith(SORTED_PREFIX) else flags[self._registration_indexes]
 
     def _write_flags(self, flags: list[bool]) -> None:
         if flags == self.read_flags():
@@ -77,9 +86,11 @@ class RequiresGradFlags:
         flags = np.array(self.read_flags())
         return np.array([flags, ~flags], np.float32)
 
-    def apply_changes(self, fractions: Array, mask: str | None) -> None:
+    def apply_changes(self, fractions: Array, mask: str | None, *, is_sorted: bool) -> None:
         """Invert each flag of `mask` that at least one contributor has changed."""
-        is_trained, is_frozen = fractions > 0
+        is_trained, is_frozen = (
+            fractions if is_sorted else fractions[:, self._registration_indexes]
+        ) > 0
         if mask is not None:
             is_trained = np.where(self._decode_mask(mask), ~is_frozen, is_trained)
         elif (is_mixed := is_trained & is_frozen).any():

@@ -11,8 +11,8 @@ from torch import Tensor
 from epochfence.errors import ConfigurationError
 from epochfence.healing.export.file import ExportInfo, read_export
 from epochfence.state.memory import Array
-from epochfence.torch.layout_inputs import ModelLayout, strip_wrappers
-from epochfence.torch.parameters import MODEL_PREFIX
+from epochfence.torch.layout_inputs import ModelLayout
+from epochfence.torch.parameters import MODEL_PREFIX, strip_wrappers
 from epochfence.torch.sharding import Sharding, infer_sharding, locate_local_shard, locate_shard
 
 logger = logging.getLogger(__name__)

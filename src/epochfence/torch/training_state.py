@@ -22,7 +22,7 @@ from epochfence.torch.determinism import (
     limit_threads,
 )
 from epochfence.torch.extra_state import ExtraState, compute_value_digest
-from epochfence.torch.gradients import GradientBuckets
+from epochfence.torch.gradients import FORMAT_KEY, GradientBuckets
 from epochfence.torch.hyperparameters import Hyperparameters
 from epochfence.torch.loaded_values import ExportedFlag
 from epochfence.torch.loss_scaling import OVERFLOW_KEY, OVERFLOW_SUMMAND, LossScaling
@@ -33,8 +33,6 @@ from epochfence.torch.requires_grad import REQUIRES_GRAD_KEY, RequiresGradFlags
 
 CLIPPING_EPSILON = 1e-6
 """As in torch.nn.utils.clip_grad_norm_."""
-FORMAT_KEY = "format.5"
-"""An update without it was logged before 0.5.0, and must replay to that version's checksum."""
 
 
 class TrainingState:
@@ -270,18 +268,18 @@ class TrainingState:
             self.clear_gradients()
         return ChangedRows(changed)
 
-    def _store_tensors(self, *, restores_memory: bool) -> None:
+    def _store_tensors(self, *, has_format_key: bool) -> None:
         """Move what the optimizers and hooks have allocated or rebound into `arrays`."""
         states = [step.state for step in self._steps]
-        if restores_memory:
+        if has_format_key:
             self.parameters.bindings.isolate_values()
             for state in states:
                 state.isolate_values()
             for state in states:
                 state.bindings.restore_memory()
         for state in states:
-            state.store_state()
-        if restores_memory:  # Last, since an entry may hold a parameter's previous memory.
+            state.store_state(is_sorted=has_format_key)
+        if has_format_key:  # Last, since an entry may hold a parameter's previous memory.
             self.parameters.bindings.restore_memory()
 
     def apply_update(
@@ -299,7 +297,11 @@ class TrainingState:
         # An update logged by 0.2.0 has no flags, and must replay to that version's checksum.
         if is_current_format := REQUIRES_GRAD_KEY in update:
             self.buffers.load_buffers()
-            self._flags.apply_changes(update[REQUIRES_GRAD_KEY], hyperparameters.requires_grad_mask)
+            self._flags.apply_changes(
+                update[REQUIRES_GRAD_KEY],
+                hyperparameters.requires_grad_mask,
+                is_sorted=FORMAT_KEY in update,
+            )
         scale = self._find_gradient_scale(update)
         changed_rows = ChangedRows({})
         # Flushing denormals is a flag of the calling thread, which torch's other threads may lack.
@@ -313,8 +315,10 @@ class TrainingState:
         if is_current_format:
             self._extra_state.check_unmodified()
             self.buffers.store_buffers()
-            hyperparameters.requires_grad_mask = self._flags.encode_mask()
-        self._store_tensors(restores_memory=FORMAT_KEY in update)
+            hyperparameters.requires_grad_mask = self._flags.encode_mask(
+                is_sorted=FORMAT_KEY in update
+            )
+        self._store_tensors(has_format_key=FORMAT_KEY in update)
         hyperparameters.metrics = dict(metrics or {})
         hyperparameters.store_state()
         self.parameters.record_versions()

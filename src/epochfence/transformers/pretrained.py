@@ -10,7 +10,8 @@ import transformers
 from epochfence.errors import ConfigurationError
 from epochfence.healing.export.file import ExportInfo, read_metadata
 from epochfence.torch.export import load_export
-from epochfence.torch.layout_inputs import ModelLayout, strip_wrappers
+from epochfence.torch.layout_inputs import ModelLayout
+from epochfence.torch.parameters import strip_wrappers
 
 
 def _create_model(config_source: str, class_name: str | None) -> Any:
