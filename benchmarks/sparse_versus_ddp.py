@@ -70,9 +70,9 @@ def run_worker(arguments: argparse.Namespace) -> None:
             optimizer.zero_grad()
     if arguments.worker == "checksums":
         state = TrainingState(model, optimizer)
-        for name in state.update_only_names:
+        for name in (name for name in state.arrays if name.startswith("optimizer")):
             state.arrays[name].fill(1)  # Pages that were never written share one cache entry.
-        shard = Shard(state.arrays, state.update_only_names)
+        shard = Shard(state.arrays)
         torch.distributed.barrier()
         for step_index in range(1, step_count + 1):
             counters[step_index] = read_counters()

@@ -119,11 +119,11 @@ class Replica:
         self._seed, self._on_saved = seed, on_saved
         self._on_rollback = on_rollback
         exports = add_destinations([*model.modules()], [*training.arrays.values()])
+        # No tensor is `update_only`, since only a checksum reveals a write through `data`.
         self._core = CoreReplica(
             training.arrays,
             self._apply_update,
             weighted=training.gradients.list_gradient_keys(),
-            update_only=training.update_only_names,
             rounded_means=training.gradients.list_bfloat16_keys(),
             compressible=[b.key for b in training.gradients.buckets if len(b.parameters) == 1],
             on_saved=self._announce_saved_step if on_saved else None,

@@ -79,7 +79,6 @@ class TrainingState:
             **optimizer_arrays,
             **self.hyperparameters.arrays,
         }
-        self.update_only_names = list(optimizer_arrays)
         self._optimized = optimized
         self._unowned: dict[str, Tensor] = {
             n: p for n, p in self.parameters.named.items() if n not in optimized
