@@ -1,0 +1,15 @@
+# A restart trained past a refused change
+
+**Found by.** The model that fixed the changes between loops, by reading the launcher's restart policy.
+
+**Symptom.** As read from the code, a program that changes its rate after some steps raises the error, is
+restarted, and finishes with the old rate.
+
+**Cause.** The step before the change is saved, so the new process never reaches the change, and progress resets
+the failure count.
+
+**Fix.** These errors start with `unsaved change:`, and the launcher exits with 8 on the first one.
+
+**Cost.** Another supervisor that restarts a member or a launcher still continues without the change.
+
+**Test.** `tests/torch_adapter/test_refused_job.py`.
