@@ -14,6 +14,7 @@ from jobs.support import iter_free_ports
 from jobs.trainer import Trainer
 from monitoring.monitored_job import run_command
 
+from epochfence.collective.collective import Collective
 from epochfence.monitoring.advice import STALL_TITLES
 from epochfence.monitoring.summary import STALL_KINDS
 from epochfence.protocol.service_messages import RollBackJob
@@ -22,14 +23,20 @@ from epochfence.transport.client import connect_service
 
 class FaultyTrainer(Trainer):
     def create_replica(self):
-        write_vectors = os.pwritev
+        write_vectors, accept_connection = os.pwritev, Collective.accept
 
         def write_unless_full(*arguments):
             if self.has_flag("full_disk"):
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
             return write_vectors(*arguments)
 
-        os.pwritev = write_unless_full
+        def accept_unless_isolated(collective, connection):
+            if self.has_flag("isolated"):
+                connection.close()
+            else:
+                accept_connection(collective, connection)
+
+        os.pwritev, Collective.accept = write_unless_full, accept_unless_isolated
         return super().create_replica()
 
     def compute_gradients(self, step):
@@ -153,6 +160,27 @@ def delay_rollback(create_job):
         assert client.receive_message(60).is_successful
 
 
+def isolate_groups(create_job):
+    job = start_training(create_job(group_count=2))
+    job.set_flag("isolated", *job.get_all_members())
+    job.record_fault("fault", "partition", *job.get_all_members())
+    job.restart(*job.get_members(1))
+    yield job
+    job.clear_flag("isolated", *job.get_all_members())
+
+
+def crash_repeatedly(create_job):
+    job = start_training(create_job(group_count=2))
+    (member,) = job.get_members(1)
+    job.block_trainer("compute", member)
+    for _ in range(3):
+        epoch = job.require_status().epoch
+        job.restart(member)
+        job.wait_until(lambda status, epoch=epoch: status.epoch > epoch)
+    yield job
+    job.clear_flag("compute", member)
+
+
 SCENARIOS = {
     "recovering": (stall_recovery, "Forcing can discard saved steps"),
     "below_minimum": (freeze_learner, "Restart, resume or reconnect"),
@@ -165,6 +193,8 @@ SCENARIOS = {
     "no_storage": (fill_disk, "Free space"),
     "blocked": (hang_group, "restart their processes"),
     "rolling_back": (delay_rollback, "Nothing."),
+    "failed_links": (isolate_groups, "Check the firewalls"),
+    "repeated_failures": (crash_repeatedly, "Read the tracebacks"),
 }
 
 

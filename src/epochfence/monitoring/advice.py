@@ -18,6 +18,8 @@ STALL_TITLES: dict[StallKind, str] = {
     "no_storage": "Too few disks can be written",
     "blocked": "The step waits for slow or hung groups",
     "rolling_back": "A rollback is loading its checkpoint",
+    "failed_links": "The groups cannot reach each other",
+    "repeated_failures": "Groups fail in every attempt of a step",
 }
 STALL_ADVICE: dict[StallKind, str] = {
     "recovering": f"Start the named groups with their data directories. {_FORCE_WARNING}",
@@ -62,6 +64,15 @@ STALL_ADVICE: dict[StallKind, str] = {
         "wait sooner, restart their processes."
     ),
     "rolling_back": "Nothing. Training continues once enough groups have loaded the checkpoint.",
+    "failed_links": (
+        "These groups reach the service, but not all of each other. Check the firewalls, routes "
+        "and MTU between their machines, and the hosts that they advertise. Training continues by "
+        "itself once min_replicas groups are connected."
+    ),
+    "repeated_failures": (
+        "The job keeps retrying. Read the tracebacks or stacks in the failed groups' logs, then "
+        "fix the program or drain the faulty machines."
+    ),
 }
 _REASON_ADVICE: dict[StallKind, dict[str, str]] = {
     "recovering": {

@@ -14,6 +14,7 @@ GroupState = Literal[
 StallKind = Literal[
     "recovering", "below_minimum", "missing_data", "unconfirmed_epoch", "checksum_mismatch",
     "non_finite_gradients", "no_storage", "blocked", "bad_batches", "standby", "rolling_back",
+    "failed_links", "repeated_failures",
 ]  # fmt: skip
 FINAL_STATUS_SECONDS = 1.3
 """A service outlives its finished job by this long after a viewer's last poll."""

@@ -24,6 +24,10 @@ def choose_adopted_step(state: JobState, members: list[Group]) -> bool:
         return True
     if state.commit is None or state.epoch is None or state.epoch.job != state.job:
         return True
+    # The members could not fetch this epoch's update, so its holder is of no use to the next one.
+    dropped = state.epoch.adopted if state.adopted is None else None
+    if dropped and dropped.value.step > state.saved_step:
+        return True
     survivors = {group.id for group in members}
     held = next((value for value, groups in tally.results.items() if groups & survivors), None)
     # A member may hang in `apply_update`, which only the next epoch detects.

@@ -17,7 +17,7 @@ from epochfence.protocol.service_messages import (
 )
 from epochfence.quorum import checkpoints, restore_points, transfers
 from epochfence.quorum.boundary import plan_hold
-from epochfence.quorum.detector import remove_link_cover
+from epochfence.quorum.links import remove_link_cover
 from epochfence.quorum.removal import (
     remove_member,
     require_epoch_change,

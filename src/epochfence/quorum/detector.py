@@ -1,21 +1,16 @@
 """Failure detection: silent groups, hung groups and broken links."""
 
-from collections import Counter
-from collections.abc import Mapping
-
-from epochfence.protocol.service_messages import ProbeLinks
 from epochfence.quorum.hangs import remove_hung_groups
+from epochfence.quorum.links import is_reduce_advancing, remove_link_cover, review_links
 from epochfence.quorum.membership import get_ready_learners
 from epochfence.quorum.removal import remove_member
-from epochfence.quorum.state import Group, JobState, format_groups
+from epochfence.quorum.state import Group, JobState
 
 GRACE_SECONDS = 2.0
 TAKEOVER_GRACE_SECONDS = 0.25
 """Groups that vote are already dialing the standby."""
 MAX_GRACE_SECONDS = 20.0
 SETTLE_LIMIT_TIMEOUTS = 3
-LINK_RETRY_SECONDS = 5.0
-LINK_PROBE_SECONDS = 2.0
 
 
 def start_grace_period(state: JobState, *, is_takeover: bool = False) -> None:
@@ -58,15 +53,6 @@ def _describe_silence(state: JobState, group: Group) -> str:
     return f"was silent for more than {state.settings.heartbeat_timeout:g} s"
 
 
-def _is_reduce_advancing(state: JobState, members: list[Group]) -> bool:
-    timeout = state.settings.heartbeat_timeout * state.suspicion.timeout_factor
-    return any(
-        group.session.heartbeat.is_receiving
-        and state.now - group.session.heartbeat_at < timeout / 2
-        for group in members
-    )
-
-
 def _extend_grace_period(state: JobState, members: list[Group]) -> None:
     """While groups arrive after a recovery, the others may be in the listener's backlog."""
     recovery = state.recovery
@@ -93,7 +79,7 @@ def _remove_silent_groups(state: JobState, members: list[Group], is_any_waiting:
     is_epoch_lost = all(state.get_silence(g) > state.settings.progress_timeout for g in members)
     is_blocking = state.change.causes or is_any_waiting or is_commit_blocked or is_epoch_lost
     # A dead member soon stops the all-reduce everywhere. A busy link only delays its heartbeats.
-    is_reducing = bool(silent) and _is_reduce_advancing(state, members)
+    is_reducing = bool(silent) and is_reduce_advancing(state, members)
     # A removal that leaves too few groups gains nothing, and the epoch may still go on.
     if (
         not (silent and is_blocking)
@@ -115,25 +101,6 @@ def _remove_silent_groups(state: JobState, members: list[Group], is_any_waiting:
             remove_member(state, group, _describe_silence(state, group), rank=rank)
 
 
-def remove_link_cover(state: JobState, links: Mapping[tuple[int, int], str]) -> None:
-    """Greedily remove the fewest groups that leave none of the failed `links` in the epoch."""
-    reasons = {tuple(sorted(link)): reason for link, reason in links.items()}
-    while reasons:
-        degrees = Counter(group for link in reasons for group in link)
-        chosen = max(degrees, key=lambda g: (degrees[g], state.groups[g].failures.failed_at, g))
-        covered = [link for link in reasons if chosen in link]
-        peers = {group for link in covered for group in link} - {chosen}
-        partner = f" with {format_groups(peers)}" if peers else ""
-        cause = f"cannot all-reduce{partner}: {reasons[covered[0]]}"
-        removed = state.groups[chosen]
-        remove_member(state, removed, cause)
-        # It still holds the head, so the epoch that removes it would admit it again.
-        removed.failures.delay_admission(state.now + LINK_RETRY_SECONDS)
-        removed.failures.record_unreachable_peers(peers)
-        for link in covered:
-            del reasons[link]
-
-
 def _remove_unreachable_groups(state: JobState, members: list[Group], waiting: set[int]) -> None:
     # A peer that is busy or frozen is also unreachable, so both ends must be waiting.
     reported = [
@@ -143,7 +110,7 @@ def _remove_unreachable_groups(state: JobState, members: list[Group], waiting: s
         if group.id in waiting and peer in waiting
     ]
     # Other flows can starve a link only while they run, and a failed link soon stops them all.
-    if reported and _is_reduce_advancing(state, members):
+    if reported and is_reduce_advancing(state, members):
         reported = []
     state.suspicion.record_unreachable_links(reported, state.now)
     # A group that is about to be removed as silent explains its links, and spares their other ends.
@@ -159,25 +126,12 @@ def _remove_unreachable_groups(state: JobState, members: list[Group], waiting: s
         state.suspicion.record_unreachable_links((), state.now)
 
 
-def _probe_failed_links(state: JobState) -> None:
-    """Keep a group out of the epoch until it reaches the members that it could not reach."""
-    for group in state.groups:
-        failures = group.failures
-        if not (failures.unreachable_peers and state.has_reached(failures.probe_at)):
-            continue
-        peers = [state.groups[p] for p in failures.unreachable_peers if state.groups[p].is_member]
-        failures.record_unreachable_peers({peer.id for peer in peers})
-        failures.schedule_probe(state.now + LINK_PROBE_SECONDS)
-        if peers:
-            state.send_message([group], ProbeLinks(state.get_directory(peers)))
-
-
 def detect_failures(state: JobState) -> None:
     members = state.get_members()
     waiting = {group.id for group in members if state.is_waiting(group)}
-    _probe_failed_links(state)
     if members:
         _remove_silent_groups(state, members, bool(waiting))
     remove_hung_groups(state, members, waiting)
     if not state.change.causes and state.change.hold is None:
         _remove_unreachable_groups(state, members, waiting)
+    review_links(state, members)

@@ -58,7 +58,8 @@ def _is_ready(state: JobState, group: Group) -> bool:
 
 def get_ready_learners(state: JobState, group_count: int | None = None) -> list[Group]:
     groups = state.groups[: group_count or state.settings.group_count]
-    ready = [group for group in groups if _is_ready(state, group)]
+    excluded = state.suspicion.links.excluded
+    ready = [group for group in groups if _is_ready(state, group) and group.id not in excluded]
     eligible = [group for group in ready if group.failures.is_eligible(state.now)]
     return ready if len(eligible) < len(ready) and transfers.is_below_minimum(state) else eligible
 

@@ -48,6 +48,7 @@ def remove_member(
     state.attempt.remove_group(group.id)
     if is_failure:
         state.count_events(Counter.REMOVALS)
+        state.suspicion.record_failed_epoch(state.epoch_number, f"group {group.id} {cause}")
         state.add_incident("fault", cause, group, rank)
     elif cause == DRAIN_CAUSE:
         state.add_incident("drain", cause, group)

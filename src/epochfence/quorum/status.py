@@ -32,6 +32,7 @@ from epochfence.quorum.state.group import Role
 
 REPORT_DELAY_SECONDS = 2.0
 OVERDUE_STEP_COUNT = 3
+REPEATED_FAILURE_COUNT = 3
 
 
 def _is_finished(state: JobState) -> bool:
@@ -97,8 +98,12 @@ def _is_step_overdue(state: JobState, members: list[Group]) -> bool:
     step_seconds = state.history.get_step_seconds()
     if step_seconds is None or any(map(state.is_extended, members)):
         return False
-    elapsed = state.now - max(state.history.commit_times[-1], state.history.epoch_started_at)
-    return elapsed > state.settings.progress_timeout + OVERDUE_STEP_COUNT * step_seconds
+    timeout = state.settings.progress_timeout
+    # After a failure, the time before this epoch was spent on the same step.
+    epoch_timeout = REPORT_DELAY_SECONDS if state.suspicion.failed_epoch_count else timeout
+    history = state.history
+    deadline = max(history.commit_times[-1] + timeout, history.epoch_started_at + epoch_timeout)
+    return state.now > deadline + OVERDUE_STEP_COUNT * step_seconds
 
 
 def _get_known_saved_step(state: JobState) -> int | None:
@@ -112,6 +117,26 @@ def _is_past_final_step(state: JobState, group: Group) -> bool:
     return state.is_responsive(group) and 0 <= group.session.final_step <= state.saved_step
 
 
+def _describe_failed_links(state: JobState) -> str | None:
+    suspicion, earliest = state.suspicion, state.now - 2 * REPORT_DELAY_SECONDS
+    links = [link for link, since in suspicion.unreachable_since.items() if since < earliest]
+    if suspicion.links.failure_count + bool(suspicion.unreachable_since) > 1:
+        links += suspicion.links.failed_at
+    if not links:
+        return None
+    groups = format_groups({group for link in links for group in link})
+    return f"the all-reduce of step {state.saved_step + 1} fails on links between {groups}"
+
+
+def _find_failure_loop(state: JobState) -> tuple[StallKind, str] | None:
+    if text := _describe_failed_links(state):
+        return "failed_links", text
+    if (count := state.suspicion.failed_epoch_count) >= REPEATED_FAILURE_COUNT:
+        text = f"step {state.saved_step + 1} has failed in {count} epochs"
+        return "repeated_failures", f"{text}; in the last one, {state.suspicion.last_failure}"
+    return None
+
+
 def find_stall(state: JobState) -> tuple[StallKind, str] | None:
     """Return why no step can be saved, or None if the job can progress or has finished."""
     if not state.is_recovered:
@@ -119,6 +144,14 @@ def find_stall(state: JobState) -> tuple[StallKind, str] | None:
     members = state.get_members()
     if _is_finished(state) or (members and all(_is_past_final_step(state, g) for g in members)):
         return None
+    stall = _find_epoch_stall(state, members)
+    # These are the phases of each round of a loop, and none of them shows that the rounds fail.
+    if stall is None or stall[0] == "blocked" or stall[1].startswith(STARTING_REASON):
+        return _find_failure_loop(state) or stall
+    return stall
+
+
+def _find_epoch_stall(state: JobState, members: list[Group]) -> tuple[StallKind, str] | None:
     if state.epoch and (text := describe_blocking_batch(state.schedule, state.saved_step + 1)):
         return "bad_batches", text
     healthy = {g.id for g in members if state.is_responsive(g)}

@@ -205,7 +205,9 @@ def _needs_transfer(state: JobState, group: Group) -> bool:
             return False
     if not state.has_reached(group.heal.retry_at):
         return False
-    return group.failures.is_eligible(state.now) or is_below_minimum(state)
+    # After a link has failed, the next step may need this group in place of a member.
+    may_be_needed = state.suspicion.links.failure_count > 0 and not state.is_at_head(group)
+    return group.failures.is_eligible(state.now) or may_be_needed or is_below_minimum(state)
 
 
 def _is_silent(state: JobState, group: Group) -> bool:

@@ -99,7 +99,9 @@ function renderFigures(sample) {
 
 function renderSample(sample) {
   const { status, summary, stalls } = sample;
-  const seconds = summary.advice && Math.floor(status.uptime_seconds - stalls.at(-1).started_at);
+  // A stall that changes its kind has several adjacent entries.
+  const first = stalls.findLast((stall, index) => stalls[index - 1]?.ended_at !== stall.started_at);
+  const seconds = summary.advice && Math.floor(status.uptime_seconds - first.started_at);
   const duration = seconds ? `for ${formatDuration(seconds)}` : "";
   lastSummary = summary;
   main.hidden = false;

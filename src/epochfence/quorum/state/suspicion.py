@@ -4,6 +4,8 @@ import math
 from collections import deque
 from collections.abc import Iterable
 
+from epochfence.quorum.state.links import LinkEvidence
+
 MAX_TIMEOUT_FACTOR = 8.0
 TIMEOUT_DECAY = 0.9
 RECENT_STEP_COUNT = 64
@@ -20,6 +22,11 @@ class Suspicion:
         self.resumed_at = -math.inf
         """The end of the service's last pause."""
         self.unreachable_since: dict[tuple[int, int], float] = {}
+        self.links = LinkEvidence()
+        self.failed_epoch_count = 0
+        """The epochs that a group's failure has ended since the last saved step."""
+        self._failed_epoch = -1
+        self.last_failure = ""
         self._removable_since: float | None = None
         self.tolerated_seconds = 0.0
         """Twice the longest delay after which a late group woke up."""
@@ -47,6 +54,11 @@ class Suspicion:
         self._computations.append(slowest_seconds)
         self.job_hang_factor = 1.0
         self.timeout_factor = max(1.0, TIMEOUT_DECAY * self.timeout_factor)
+        self.links, self.failed_epoch_count = LinkEvidence(), 0
+
+    def record_failed_epoch(self, epoch_number: int, cause: str) -> None:
+        self.failed_epoch_count += epoch_number != self._failed_epoch
+        self._failed_epoch, self.last_failure = epoch_number, cause
 
     def record_first_computation(self, seconds: float) -> None:
         self.first_computation_seconds = max(self.first_computation_seconds, seconds)
