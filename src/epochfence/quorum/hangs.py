@@ -169,7 +169,9 @@ def _remove_hung_majority(state: JobState, members: list[Group]) -> None:
 def _is_hung_outside_epoch(state: JobState, group: Group) -> bool:
     """It may hang in a replay or a warm-up, or be removed for another fault during a hang."""
     session, timeout = group.session, state.settings.progress_timeout
-    if not group.is_learner or session.final_step <= state.saved_step:
+    # A restarted program may still be in an iteration that the job has passed.
+    is_iterating = session.final_step >= 0 and not session.heartbeat.has_finished_iteration
+    if not (group.is_learner and is_iterating) or state.run_end.has_run_ended(group.run.number):
         return False
     seconds = min(_get_busy_seconds(state, group), state.now - group.heal.marker_changed_at)
     replay_seconds = group.position.replay_seconds if group.position else 0.0

@@ -56,6 +56,10 @@ class WorkloadSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     compute_seconds: float = 0.2
     compute_jitter: float = 0.0
     """Each computation takes `compute_seconds` times a random factor of 1 +- this value."""
+    iteration_length: int = 0
+    """If positive, the steps of each `iter_steps` call."""
+    evaluation_seconds: float = 0.0
+    """The time that group 0 spends in `use_saved_state` after each call."""
     seed: int = 0
     distinct_initial_states: bool = False
     gradient_compression: str | None = None
@@ -68,6 +72,8 @@ class WorkloadSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
             "state_bytes": 1 if self.tensor_sizes else self.group_size * self.tensor_count,
             "gradient_bytes": 4 * self.group_size,
             "compute_seconds": 0,
+            "iteration_length": 0,
+            "evaluation_seconds": 0,
             "seed": 0,
         }
         for name, minimum in minimums.items():

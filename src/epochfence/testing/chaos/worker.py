@@ -6,6 +6,8 @@ of WorkloadSettings; default: the defaults) and EPOCHFENCE_FINAL_STEP (default: 
 
 import logging
 import os
+import time
+from itertools import chain
 from pathlib import Path
 
 import msgspec
@@ -48,8 +50,14 @@ def run_worker() -> None:
     with Replica(
         workload.state, trainer.apply_update, gradient_compression=settings.gradient_compression
     ) as replica:
-        for step in replica.iter_steps(final_step):
-            replica.submit_gradients(trainer.compute_gradients(step))
+        length = settings.iteration_length or MAX_STEP
+        for target_step in chain(range(length, final_step, length), [final_step]):
+            for step in replica.iter_steps(target_step):
+                replica.submit_gradients(trainer.compute_gradients(step))
+            with replica.use_saved_state() as saved_step:
+                time.sleep(settings.evaluation_seconds if member.group == 0 else 0)
+            if saved_step < target_step:  # The run was stopped.
+                break
 
 
 if __name__ == "__main__":

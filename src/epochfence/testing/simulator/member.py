@@ -18,6 +18,7 @@ from epochfence.testing.simulator import data_model
 from epochfence.testing.simulator.invariants import InvariantError
 from epochfence.testing.simulator.leader import LeaderShell
 from epochfence.testing.simulator.peers import HealModel, ReduceModel, copy_stripe
+from epochfence.testing.simulator.program import select_program
 from epochfence.testing.simulator.world import Endpoint, Process, connect_processes
 
 if TYPE_CHECKING:
@@ -25,6 +26,8 @@ if TYPE_CHECKING:
 
 FIRST_COMPUTATION_SECONDS = 0.5
 """Added in every second seed, which makes learners warm up."""
+MAX_EXIT_ATTEMPTS = 4
+"""A write to a full disk may have failed."""
 FLIPPED_PREFIX = "flipped-"
 
 
@@ -53,6 +56,11 @@ class MemberProcess(Process):
         self.machine = RankMachine(rank, has_summand=job.world.seed % 3 == 0)
         self._runner = RankRunner(self.machine, self._execute_effect, self.send_reply)
         self.complete = self._runner.handle_completion
+        self._program, self._final_step = select_program(job.world.seed, group), job.final_step
+        self._target_step = self._program.get_next_target(0, job.final_step)
+        self._evaluated_at, self._exit_attempt_count = 0.0, 0
+        self.finished_step: int | None = None
+        """Where its last iteration has ended."""
         self._is_computing = False
         self._submission: Callable[[], None] | None = None
         """Ends the computation once the previous step is saved or restored."""
@@ -75,7 +83,7 @@ class MemberProcess(Process):
             self.disk.job_id,
             "layout",
             1000,
-            job.final_step,
+            self._target_step,
             self._has_computed,
             gradient_layout=self.machine.computed_layout or "",
             epoch_number=self.epoch.epoch if self.epoch else 0,
@@ -97,7 +105,14 @@ class MemberProcess(Process):
         self.run_trainer()
         is_blocked = not (self._is_computing or self.is_hung)
         progress = self._healer.advance() or self._reducer.get_download_progress()
-        self.send_reply(ranks.RankHeartbeat(is_blocked, 0.0, self._reducer.advance(), progress))
+        self.send_reply(
+            ranks.RankHeartbeat(
+                is_blocked,
+                max(0.0, self._evaluated_at - self.world.now),
+                self._reducer.advance(),
+                progress,
+            )
+        )
         if self.leader:
             self.leader.advance()
         elif self._link is None and self._leave:
@@ -120,6 +135,15 @@ class MemberProcess(Process):
     def _exit_cleanly(self) -> None:
         self.has_exited_cleanly = True
         self.kill()
+
+    def _exit_after_writes(self) -> None:
+        """Closing a Replica waits for the leader's records."""
+        progress = self.leader.machine.context.progress if self.leader else self.disk.progress
+        if progress == self.disk.progress or self._exit_attempt_count >= MAX_EXIT_ATTEMPTS:
+            self._exit_cleanly()
+        else:
+            self._exit_attempt_count += 1
+            self.schedule_action(self.world.max_delay_seconds, self._exit_after_writes)
 
     def execute_command(self, command: ranks.RankCommand) -> None:
         if isinstance(command, messages.Ping):
@@ -191,7 +215,7 @@ class MemberProcess(Process):
                 release = partial(self.job.operations.release_group, self.group)
                 self.schedule_action(self.world.draw_delay(), release)
             case messages.Release():
-                self.schedule_action(self.world.draw_delay(), self._exit_cleanly)
+                self.schedule_action(self.world.draw_delay(), self._exit_after_writes)
 
     # The training thread.
 
@@ -210,8 +234,8 @@ class MemberProcess(Process):
                     return
                 case ranks.Compute() as command:
                     self._start_compute(command)
-                case ranks.Finish(step=step):
-                    self._finish(step)
+                case ranks.Finish() as finish:
+                    self._finish(finish)
                 case work.ApplyUpdate() as effect:
                     self._apply_update(effect)
                 case work.RestoreState() as effect:
@@ -349,6 +373,22 @@ class MemberProcess(Process):
         is_copied = self.state != self._initial_state
         self.complete(work.StateRestored(effect.request_id, self.saved_step, self.state, is_copied))
 
-    def _finish(self, step: int) -> None:
-        self.job.invariants.check_final_state(self.name, self.rank, step, self.saved_state)
-        self.send_reply(messages.Leave(can_step=False))
+    def _finish(self, finish: ranks.Finish) -> None:
+        self.job.invariants.check_final_state(self.name, self.rank, finish.step, self.saved_state)
+        if finish.step < self._target_step and not finish.is_stopped:
+            return  # It belongs to an earlier call.
+
+        def continue_program() -> None:
+            self._is_computing = False
+            if finish.is_stopped or finish.step >= self._final_step:
+                self.finished_step = finish.step
+                self.send_reply(messages.Leave(can_step=False))
+            else:
+                self._target_step = self._program.get_next_target(finish.step, self._final_step)
+                self.send_reply(ranks.SetFinalStep(self._target_step))
+
+        if (seconds := self._program.evaluation_seconds) and self.finished_step is None:
+            self._is_computing, self._evaluated_at = True, self.world.now + seconds
+            self.schedule_action(seconds, continue_program)
+        else:
+            continue_program()
