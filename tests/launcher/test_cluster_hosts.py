@@ -87,3 +87,18 @@ def test_advertised_address_if_the_host_name_resolves_to_loopback(
         pytest.skip("this machine has no IPv4 route")
     address = start_script(DEBIAN_HOSTS + MEMBER, host, token).wait_for_address()
     assert ip_address(address.partition(":")[0]).is_loopback == is_loopback
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        MEMBER.replace("group=0", "group=0, advertise_host='node1'"),
+        SERVICE.replace("127.0.0.1", "node1"),
+    ],
+    ids=["advertise_host", "listen"],
+)
+def test_own_host_name_is_reachable_by_peers_if_it_resolves_to_loopback(start_script, script):
+    if len(Path("/proc/net/route").read_text().splitlines()) < 2:
+        pytest.skip("this machine has no IPv4 route")
+    process = start_script(DEBIAN_HOSTS + script, token="the-token-of-this-test")
+    assert not ip_address(process.wait_for_address().partition(":")[0]).is_loopback

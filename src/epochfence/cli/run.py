@@ -34,6 +34,11 @@ def _choose_position(index: int | None, count: int | None, has_quorum: bool) -> 
             f"this is launcher {position.index} (from {position.source}), so it needs --quorum; "
             "pass --launcher-index 0 for a job of its own"
         )
+    if count not in (None, 1):
+        raise ConfigurationError(
+            f"--launcher-count={count} needs --quorum on every launcher; on launcher 0, pass the "
+            "address at which the others reach --listen"
+        )
     return LauncherPosition()
 
 
@@ -119,7 +124,7 @@ def run_members(
         typer.Option(
             envvar="EPOCHFENCE_CONNECT_TIMEOUT",
             metavar="SECONDS",
-            help="How long the start of a stored job waits for a service. Default: 45.",
+            help="How long the start of a stored job waits for a service. Default: no limit.",
         ),
     ] = None,
     drain_timeout: Annotated[
@@ -173,7 +178,7 @@ def run_members(
     from epochfence.member.settings import MAX_GROUP_SIZE, parse_port_range
     from epochfence.monitoring.access import load_tls_context
     from epochfence.monitoring.logs import LOG_FORMAT_VARIABLE, configure_logging
-    from epochfence.protocol.member_settings import DEFAULT_DATA_DIRECTORY
+    from epochfence.protocol.member_settings import DEFAULT_DATA_DIRECTORY, get_default_directory
     from epochfence.protocol.records import MAX_GROUP_COUNT, Address, parse_address, parse_addresses
     from epochfence.transport.credentials import find_run_id
     from epochfence.transport.handshake import load_token
@@ -240,7 +245,7 @@ def run_members(
     standby = None
     index = find_standby_index(position, selected_groups or (), standbys)
     if index and not service:
-        directory = (data_directory or DEFAULT_DATA_DIRECTORY) / f"standby-{index}"
+        directory = (data_directory or get_default_directory(addresses)) / f"standby-{index}"
         service_options += ["--standby", f"--quorum={quorum}", f"--data-dir={directory}"]
         service_options += [f"--groups={groups}"] if groups else []
         host = parse_address(listen).host if listen else ""

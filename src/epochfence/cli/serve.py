@@ -24,16 +24,16 @@ GC_THRESHOLD = 100_000
 def _create_standby_settings(
     listen: "Address", quorum: str | None, advertise_host: str | None, token: str
 ) -> "StandbySettings":
-    from epochfence.group.dialer import find_local_host
+    from epochfence.group.dialer import LocalHostFinder
     from epochfence.protocol.records import parse_address, parse_addresses
     from epochfence.quorum.service import StandbySettings
 
     addresses = () if quorum is None else parse_addresses(quorum)
     host = advertise_host or listen.host
-    if host in ("0.0.0.0", "::"):
-        if not addresses:
-            raise ConfigurationError(f"a standby on {listen} needs --quorum or --advertise-host")
-        host = find_local_host(addresses, token)
+    is_wildcard = host in ("0.0.0.0", "::")
+    if is_wildcard and not addresses:
+        raise ConfigurationError(f"a standby on {listen} needs --quorum or --advertise-host")
+    host = LocalHostFinder(addresses, token, None if is_wildcard else host).wait_for_host()
     return StandbySettings(parse_address(f"{host}:{listen.port}"), addresses)
 
 
@@ -81,7 +81,7 @@ def run_service(
     from epochfence.protocol.records import parse_address
     from epochfence.transport.credentials import find_run_id
     from epochfence.transport.handshake import load_token
-    from epochfence.transport.sockets import create_listener
+    from epochfence.transport.sockets import create_listener, is_loopback_alias
 
     if groups is None and not is_standby:
         raise ConfigurationError("--groups is required without --standby")
@@ -95,8 +95,10 @@ def run_service(
     tls_context = load_tls_context(certificate_file, key_file, has_http=http is not None)
     configure_logging(log_format.value)
     run_id = find_run_id(run_id, {})
+    # This machine reaches such a name on loopback, and its peers on another interface.
+    host = "0.0.0.0" if is_loopback_alias(address.host, token) else address.host
     # The groups' retry delays and TCP handshakes overlap with the imports and the log's check.
-    with create_listener(address.host, [address.port], token) as listener:
+    with create_listener(host, [address.port], token) as listener:
         import uvloop
 
         from epochfence.quorum.server import QuorumServer

@@ -1,5 +1,6 @@
 """An integration's keywords, and what it knows of the job without a Replica."""
 
+import logging
 import math
 import time
 from collections.abc import Iterator, Mapping
@@ -15,9 +16,11 @@ from epochfence.protocol.status import Status
 from epochfence.storage import RecordFile
 from epochfence.transport.client import fetch_status
 
+logger = logging.getLogger(__name__)
 WORLD_SIZE_INPUT = "world_size"
 EVALUATION_TIMEOUT_SECONDS = 3600.0
 _RETRY_SECONDS = 0.2
+_WARNING_SECONDS = 10.0
 
 
 class JobOptions:
@@ -81,12 +84,16 @@ class JobOptions:
 
     def _wait_for_status(self) -> Status:
         deadline = time.monotonic() + self.settings.connect_timeout
+        warn_at = time.monotonic() + _WARNING_SECONDS
         while True:
             try:
                 return fetch_status(self.settings.quorum, self.settings.token)
-            except OSError:
+            except OSError as error:
                 if time.monotonic() > deadline:
                     raise
+                if time.monotonic() > warn_at:
+                    warn_at = time.monotonic() + _WARNING_SECONDS
+                    logger.warning("waiting for the quorum service: %s", error)
                 time.sleep(_RETRY_SECONDS)
 
     def count_epoch_steps(self, batch_count: int, micro_batch_count: int) -> int:

@@ -2,28 +2,46 @@
 
 import asyncio
 import fcntl
+import logging
 import math
 import random
 import socket
 import time
+from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from ipaddress import ip_address
 from pathlib import Path
 
-from epochfence.errors import ConfigurationError, ProgramRefusedError, RefusedError, WrongPortError
-from epochfence.protocol.records import Address
+from epochfence.errors import (
+    ConfigurationError,
+    ForeignJobError,
+    ProgramRefusedError,
+    RefusedError,
+    WrongPortError,
+)
+from epochfence.protocol.records import Address, Term
 from epochfence.protocol.service_messages import FromService, Hello, Refusal
 from epochfence.transport.connection import request_answer
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import Channel
-from epochfence.transport.sockets import connect_async, get_family, resolve_addresses
+from epochfence.transport.sockets import (
+    connect_async,
+    get_family,
+    is_loopback,
+    is_loopback_alias,
+    resolve_addresses,
+)
 
+logger = logging.getLogger(__name__)
 FIRST_RETRY_SECONDS = 0.02
 MAX_RETRY_SECONDS = 0.15
 DUPLICATE_TIMEOUT_SECONDS = 5.0
 MAX_HANDSHAKE_REFUSALS = 3
+REFUSAL_TIMEOUT_SECONDS = 10.0
+"""After one listed address has refused a new process, the others have this long to accept it."""
 RESOLVE_TIMEOUT_SECONDS = 10.0
+"""A scheduler may publish the service's name this long after it starts the members."""
+ROUTE_WARNING_SECONDS = 10.0
 _SIOCGIFADDR = 0x8915
 _IFREQ_BYTES, _IFREQ_ADDRESS = 40, slice(20, 24)
 _generator = random.Random()
@@ -53,36 +71,53 @@ def _find_interface_host() -> str | None:
     return None
 
 
-def _is_loopback(host: str) -> bool:
-    try:
-        return ip_address(host).is_loopback
-    except ValueError:
-        return "localhost" in host.lower()
+class LocalHostFinder:
+    """Finds the host to advertise: `advertise_host`, or the address on the route to `quorum`."""
 
+    def __init__(self, quorum: Sequence[Address], token: str, advertise_host: str | None) -> None:
+        self._quorum, self._token, self._advertise_host = quorum, token, advertise_host
+        self._started_at = self._warned_at = time.monotonic()
 
-def find_local_host(quorum: Sequence[Address], token: str) -> str:
-    """Return this machine's IP address on the route to the service.
-
-    Debian resolves a machine's own name to 127.0.1.1, which no peer can use. Only a job without
-    a `token`, or one that names loopback explicitly, is known to have no other machine.
-    """
-    deadline = time.monotonic() + RESOLVE_TIMEOUT_SECONDS
-    while True:
-        host = None
-        for address in quorum:
+    def _find_host(self, resolve_timeout: float) -> str | None:
+        if (host := self._advertise_host) and not is_loopback_alias(host, self._token):
+            return host
+        host = None if self._quorum else host
+        errors: dict[Address, OSError] = {}
+        for address in self._quorum:
             try:
                 host = _find_source_host(resolve_addresses(address))
             except OSError as error:
-                failure = f"no route to the quorum service at {address}: {error}"
+                errors[address] = error
                 continue
-            if not token or _is_loopback(address.host) or not _is_loopback(host):
+            is_local_job = not self._token or is_loopback(address.host)
+            if not is_loopback(host) or (is_local_job and not self._advertise_host):
                 return host
         if host:
             return _find_interface_host() or host
-        # A scheduler may publish the service's name a little after it starts the members.
-        if time.monotonic() > deadline:
+        causes = "; ".join(f"{address}: {error}" for address, error in errors.items())
+        failure, now = f"no route to the quorum service at {causes}", time.monotonic()
+        is_unresolved = all(isinstance(error, socket.gaierror) for error in errors.values())
+        if is_unresolved and now - self._started_at > resolve_timeout:
             raise ConfigurationError(failure)
-        time.sleep(MAX_RETRY_SECONDS)
+        if now - self._warned_at > ROUTE_WARNING_SECONDS:
+            self._warned_at = now
+            logger.warning("waiting for the network: %s", failure)
+        return None
+
+    def wait_for_host(
+        self, resolve_timeout: float = RESOLVE_TIMEOUT_SECONDS, connect_timeout: float = math.inf
+    ) -> str:
+        """Raises ConfigurationError if no name of `quorum` resolves within `resolve_timeout`."""
+        while (host := self._find_host(resolve_timeout)) is None:
+            if time.monotonic() - self._started_at > connect_timeout:
+                raise create_connect_error(connect_timeout, "this machine has no route to it")
+            time.sleep(MAX_RETRY_SECONDS)
+        return host
+
+    async def wait_for_host_async(self) -> str:
+        while (host := await asyncio.to_thread(self._find_host, math.inf)) is None:
+            await asyncio.sleep(MAX_RETRY_SECONDS)
+        return host
 
 
 async def sleep_with_jitter(attempt_count: int) -> None:
@@ -114,18 +149,25 @@ class RefusalPolicy:
         fail: Callable[[BaseException], None],
         connect_timeout: float = math.inf,
         quorum: Sequence[Address] = (),
+        *,
+        has_verified_settings: bool = False,
     ) -> None:
+        """`has_verified_settings`: a launcher has reached the job with this token and `quorum`."""
         self._fail, self._connect_timeout = fail, connect_timeout
         self._connect_deadline = time.monotonic() + connect_timeout
         self._was_accepted = False
+        self._has_verified_settings, self._has_connected = has_verified_settings, False
         self._quorum, self._wrong_addresses = set(quorum), set[Address]()
+        self._refusing_addresses: set[Address] = set()
+        self._handshake_deadline = math.inf
+        self._first_refused_steps: dict[Term, int] = {}
         self._first_refused_at = self._last_refused_at = -DUPLICATE_TIMEOUT_SECONDS
 
     def record_acceptance(self) -> None:
         self._was_accepted = True
 
     def record_connection(self) -> None:
-        self._connect_deadline = math.inf
+        self._connect_deadline, self._has_connected = math.inf, True
 
     def handle_unreachable_service(self, failure: str) -> None:
         if time.monotonic() > self._connect_deadline:
@@ -133,12 +175,30 @@ class RefusalPolicy:
 
     def handle_wrong_port(self, address: Address, failure: str) -> None:
         self._wrong_addresses.add(address)
-        if not self._was_accepted and self._wrong_addresses >= self._quorum:
+        is_verified = self._has_connected or self._has_verified_settings
+        if not is_verified and self._wrong_addresses >= self._quorum:
             self._fail(create_wrong_port_error(failure))
+
+    def handle_handshake_refusal(self, address: Address, error: RefusedError) -> None:
+        """Another job may listen at `address`, and only a ForeignJobError is authenticated."""
+        is_authenticated = isinstance(error, ForeignJobError)
+        if self._has_connected or (self._has_verified_settings and not is_authenticated):
+            return
+        now = time.monotonic()
+        self._refusing_addresses.add(address)
+        self._handshake_deadline = min(self._handshake_deadline, now + REFUSAL_TIMEOUT_SECONDS)
+        if self._refusing_addresses >= self._quorum or now > self._handshake_deadline:
+            self._fail(RefusedError(f"{address}: {error}"))
 
     def handle_refusal(self, refusal: Refusal) -> None:
         is_fatal = refusal.is_fatal or not self._was_accepted
-        if refusal.is_retryable:
+        if refusal.saved_progress:
+            term, saved_step = refusal.saved_progress
+            is_current = saved_step > self._first_refused_steps.setdefault(term, saved_step)
+            is_fatal = is_fatal and is_current and not refusal.is_retryable
+            if refusal.is_retryable:  # A recovery finds saved steps, but saves none.
+                self._first_refused_steps.pop(term)
+        elif refusal.is_retryable:
             now = time.monotonic()
             if now - self._last_refused_at > DUPLICATE_TIMEOUT_SECONDS / 2:
                 self._first_refused_at = now
@@ -152,7 +212,7 @@ class RefusalPolicy:
 class Dialer:
     def __init__(self, credentials: Credentials, refusals: RefusalPolicy) -> None:
         self._token, self._refusals = credentials, refusals
-        self._handshake_refusal_count = 0
+        self._handshake_refusal_counts = Counter[Address]()
         self.failure = "not connected yet"
 
     async def connect_service(self, address: Address) -> socket.socket | None:
@@ -166,11 +226,11 @@ class Dialer:
         except RefusedError as error:
             self.failure = f"{address}: {error}"
             # One refusal may be a flipped bit in the handshake.
-            self._handshake_refusal_count += 1
-            if self._handshake_refusal_count >= MAX_HANDSHAKE_REFUSALS:
-                self._refusals.handle_refusal(Refusal(self.failure))
+            self._handshake_refusal_counts[address] += 1
+            if self._handshake_refusal_counts[address] >= MAX_HANDSHAKE_REFUSALS:
+                self._refusals.handle_handshake_refusal(address, error)
         else:
-            self._handshake_refusal_count = 0
+            self._handshake_refusal_counts.clear()
             self._refusals.record_connection()
             return connected
         return None

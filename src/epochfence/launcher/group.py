@@ -9,8 +9,8 @@ from collections.abc import Mapping
 from contextlib import AsyncExitStack, closing, suppress
 from enum import Enum, auto
 
-from epochfence.errors import RefusedError
-from epochfence.group.dialer import find_local_host
+from epochfence.errors import ConfigurationError, RefusedError
+from epochfence.group.dialer import LocalHostFinder
 from epochfence.launcher.environment import LOOPBACK_HOST, create_rank_environment, reserve_port
 from epochfence.launcher.output import STDERR, STDOUT, ExceptionRecorder, create_line_writer
 from epochfence.launcher.placement import Assignment
@@ -20,8 +20,10 @@ from epochfence.launcher.rendezvous import RendezvousClient
 from epochfence.launcher.saved_copies import SavedCopyFile
 from epochfence.launcher.settings import LauncherSettings, PrefixMode, RestartScope
 from epochfence.launcher.watcher import REQUEST_TIMEOUT_SECONDS, StatusWatcher
+from epochfence.protocol.member_settings import get_default_directory, get_rank_directory
 from epochfence.protocol.records import Address
 from epochfence.protocol.service_messages import CommandResult, Drain
+from epochfence.system.directory_lock import is_directory_locked
 from epochfence.system.memory_file import (
     RECORD_DIGESTS_FILE_NAME,
     create_memory_file,
@@ -144,7 +146,9 @@ class GroupSupervisor:
             has_left = watcher.get_group_state(self.group) == "finished"
             return Outcome.FAILED_AFTER_LEAVING if has_left else Outcome.STOPPED
         # The job may need the stripes of a surplus group that it has accepted.
-        if watcher.is_surplus(self.group) and not self.health.has_connected:
+        # A stalled service may be superseded, and so have missed a growth.
+        is_stalled = watcher.status is not None and watcher.status.stall_kind is not None
+        if watcher.is_surplus(self.group) and not (self.health.has_connected or is_stalled):
             self._log_event(
                 logging.WARNING, f"{cause}; not restarting, since it is outside the job"
             )
@@ -159,19 +163,23 @@ class GroupSupervisor:
         self.health = HealthMonitor(self._settings.silence_timeout)
         self._raising_rank, self._has_left = None, False
         async with AsyncExitStack() as stack:
-            master = await self._agree_on_master(stack)
             try:
+                master = await self._agree_on_master(stack)
                 for rank in self._assignment.ranks:
                     self._processes[rank] = await self._start_rank(rank, master, stack)
                 pids = ", ".join(f"rank {r} (pid {p.pid})" for r, p in self._processes.items())
                 self._log_event(logging.INFO, f"started {pids}")
                 cause = await self._wait_for_failure()
-                if cause and self.rendezvous:
-                    self.rendezvous.leave_round()
-                return cause
+            except ConfigurationError as error:
+                if not self.failures.total_count:
+                    raise
+                cause = str(error)  # The command and --port-range were valid at the first start.
             finally:
                 self._signal_ranks(signal.SIGKILL)
                 self._processes.clear()
+            if cause and self.rendezvous:
+                self.rendezvous.leave_round()
+            return cause
 
     async def _agree_on_master(self, stack: AsyncExitStack) -> Address | None:
         settings, master = self._settings, None
@@ -180,9 +188,9 @@ class GroupSupervisor:
         if self._assignment.ranks.start == 0:
             host = LOOPBACK_HOST
             if self.rendezvous:
-                host = settings.advertise_host or await asyncio.to_thread(
-                    find_local_host, self._watcher.quorum, settings.token
-                )
+                quorum = self._watcher.quorum
+                finder = LocalHostFinder(quorum, settings.token, settings.advertise_host)
+                host = await finder.wait_for_host_async()
             reservation = stack.enter_context(reserve_port(settings.ports))
             master = Address(host, reservation.getsockname()[1])
         if self.rendezvous is None:
@@ -241,6 +249,9 @@ class GroupSupervisor:
                 state = watcher.get_group_state(self.group)
                 if fault := self.health.find_fault(state, watcher.requested_at):
                     return fault
+                # A restarted service also lists a program that has closed its Replica as absent.
+                if self.health.is_reconnection_overdue and await self._has_open_replica():
+                    return f"it did not reconnect within {self._settings.silence_timeout:g} s"
                 if self.health.has_connected and state == "finished":
                     self._has_left = watcher.has_group_left(self.group)
             has_exited_rank = len(running) < len(self._processes)
@@ -254,6 +265,12 @@ class GroupSupervisor:
                 await self.drain_ranks()
             await asyncio.wait(running, timeout=CHECK_SECONDS, return_when=asyncio.FIRST_COMPLETED)
 
+    async def _has_open_replica(self) -> bool:
+        """An open Replica holds the lock on its rank's data directory."""
+        root = self._settings.data_directory or get_default_directory(self._watcher.quorum)
+        paths = [get_rank_directory(root, self.group, rank) for rank in self._assignment.ranks]
+        return await asyncio.to_thread(any, map(is_directory_locked, paths))
+
     def _signal_ranks(self, signal_number: int) -> None:
         for process in self._processes.values():
             process.send_signal(signal_number)
@@ -266,6 +283,9 @@ class GroupSupervisor:
         """
         self._is_stopping = True
         if self.rendezvous:
+            if self.rendezvous.is_refused:  # A drain could reach the replacement's group.
+                self._signal_ranks(signal.SIGKILL)
+                return
             self.rendezvous.announce_stop()
         if not self.is_running:
             return

@@ -37,12 +37,11 @@ from epochfence.launcher.settings import LauncherSettings, RestartScope
 from epochfence.launcher.shutdown import wait_for_drains
 from epochfence.launcher.standby import StandbySupervisor
 from epochfence.launcher.watcher import StatusWatcher
-from epochfence.protocol.discovery import CONNECT_TIMEOUT_SECONDS
 from epochfence.protocol.records import Address
 from epochfence.protocol.status import LauncherStatus
 from epochfence.system.run_file import RunFile
 from epochfence.transport.credentials import Credentials
-from epochfence.transport.sockets import raise_file_limit
+from epochfence.transport.sockets import is_loopback_alias, raise_file_limit
 
 logger = logging.getLogger(__name__)
 LATE_GROUP_SECONDS = 3.0
@@ -129,9 +128,12 @@ class Launcher:
             except StorageError as error:
                 logger.error("%s", error)
                 return
-            export = self._start_task(export_final_step(settings, status))
-            with suppress(_SignalReceivedError):
-                await self._wait_until(export.done, handled_signal_count=1)
+            export = self._start_task(export_final_step(settings, status, "was stopped"))
+            try:
+                with suppress(_SignalReceivedError):
+                    await self._wait_until(export.done, handled_signal_count=1)
+            except (CommandError, ConfigurationError) as error:
+                logger.error("%s", error)  # The exit code remains that of the signal.
         logger.info(
             "stopped at saved step %d; to resume, repeat the command with --data-dir %s",
             saved_step,
@@ -176,6 +178,8 @@ class Launcher:
             service_task = self._start_task(run_service())
             await self._wait_until(service.listening.is_set)
             host, port = service.address.host, service.address.port
+            if is_loopback_alias(settings.service.listen.host, settings.token):
+                host = settings.service.listen.host  # Members then advertise no loopback address.
             quorum = settings.quorum or (Address(_WILDCARD_HOSTS.get(host, host), port),)
             watcher.locator = ServiceLocator(quorum, self._credentials)
         if self._standby:
@@ -221,7 +225,7 @@ class Launcher:
 
     async def _wait_for_service(self) -> None:
         """Only a stored job can have finished, so a new one waits without a timeout."""
-        watcher, timeout = self._watcher, self._settings.connect_timeout or CONNECT_TIMEOUT_SECONDS
+        watcher, timeout = self._watcher, self._settings.connect_timeout or math.inf
         deadline = time.monotonic() + timeout if self._credentials.find_job_id() else math.inf
         await self._wait_until(lambda: watcher.status is not None or time.monotonic() > deadline)
         if watcher.status is None:

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Sequence
-from contextlib import suppress
 
 from epochfence.errors import RefusedError, WrongPortError
 from epochfence.group.dialer import create_wrong_port_error
@@ -22,6 +21,7 @@ class ServiceLocator:
         self.known, self._token = ServiceAddresses(quorum), token
         self.address = quorum[0] if quorum else None
         """The preferred one of the services that answered last. It may be a standby."""
+        self._has_found_job = False
 
     async def has_standby(self) -> bool:
         addresses = self.known.get_addresses()
@@ -48,13 +48,16 @@ class ServiceLocator:
         if len(self.known.get_addresses()) == 1:
             return
         answers: dict[Address, ServiceInfo] = {}
+        refusing_addresses: list[Address] = []
         tasks: dict[Address, asyncio.Task[None]] = {}
 
         async def query_service(address: Address) -> None:
-            with suppress(RefusedError):  # The caller's own request reports that.
+            try:
                 if info := await fetch_service_info(address, self._token, GetServiceInfo()):
                     answers[address] = info
                     self.known.learn_addresses(info.addresses)
+            except RefusedError:
+                refusing_addresses.append(address)
 
         try:
             while not any(info.is_working for info in answers.values()):
@@ -72,6 +75,11 @@ class ServiceLocator:
         finally:
             for task in tasks.values():
                 task.cancel()
+        # A standby that knows no job, such as this launcher's own, does not confirm the token.
+        self._has_found_job |= any(info.is_active or info.job_id for info in answers.values())
+        if refusing_addresses and not self._has_found_job:
+            self.address = refusing_addresses[0]  # The caller's own request reports the refusal.
+            return
         # One service may have two addresses, and a change would interrupt the rendezvous.
         self.address = max(
             answers, key=lambda a: (answers[a].preference, a == self.address), default=self.address

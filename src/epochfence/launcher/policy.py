@@ -8,6 +8,8 @@ from epochfence.protocol.status import GroupState
 
 STACK_LOG_SECONDS = 2.0
 """A group that was removed as hung has this long to log its stack."""
+MAX_STATUS_INTERVAL_SECONDS = 3.0
+"""A longer interval between two statuses of a faulty group is an outage of the service."""
 FIRST_BACKOFF_SECONDS = 0.1
 MAX_BACKOFF_SECONDS = 15.0
 STABLE_SECONDS = 60.0
@@ -25,13 +27,15 @@ class HealthMonitor:
     def __init__(self, silence_timeout: float) -> None:
         self._silence_timeout = silence_timeout
         self._state: GroupState = "absent"
-        self._changed_at = 0.0
+        self._changed_at = self._checked_at = 0.0
         self.has_connected = False
 
     def find_fault(self, state: GroupState, now: float) -> str | None:
         """Return why the group must be killed, given its `state` at time `now`."""
-        if state != self._state:
+        is_after_outage = now - self._checked_at > MAX_STATUS_INTERVAL_SECONDS
+        if state != self._state or (state == "absent" and is_after_outage):
             self._state, self._changed_at = state, now
+        self._checked_at = now
         self.has_connected |= state in CONNECTED_STATES
         duration = now - self._changed_at
         if state == "hung" and duration >= STACK_LOG_SECONDS:
@@ -40,6 +44,12 @@ class HealthMonitor:
         if state == "silent" and self.has_connected and duration >= self._silence_timeout:
             return f"it was silent for {self._silence_timeout:g} s"
         return None
+
+    @property
+    def is_reconnection_overdue(self) -> bool:
+        """Whether the group has been absent for `silence_timeout`, as after a service restart."""
+        is_overdue = self._checked_at - self._changed_at >= self._silence_timeout
+        return self.has_connected and self._state == "absent" and is_overdue
 
 
 @dataclass

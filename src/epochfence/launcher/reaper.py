@@ -7,6 +7,7 @@ This file runs as a script without site-packages, so that it starts in milliseco
 """
 
 import ctypes
+import fcntl
 import json
 import os
 import signal
@@ -35,6 +36,18 @@ def _signal_process_group(pid: int, signal_number: int) -> None:
         os.killpg(pid, signal_number)
 
 
+def _kill_process_group_at_exit(pid: int) -> None:
+    """Have the kernel kill process group `pid` when this process ends, even by SIGKILL.
+
+    PR_SET_PDEATHSIG reaches only the child, which may be a shell. The end of a pipe with O_ASYNC
+    signals its owner once the other end closes, and either end may close first.
+    """
+    for descriptor in os.pipe():
+        fcntl.fcntl(descriptor, fcntl.F_SETOWN, -pid)
+        fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGKILL)
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_ASYNC)
+
+
 def _forward_signals(pid: int) -> None:
     with suppress(OSError):
         while data := os.read(CONTROL_DESCRIPTOR, 1):
@@ -59,6 +72,7 @@ def _run_command() -> None:
     # A scheduler signals every process of a job. Unlike SIG_IGN, a handler is not inherited.
     for signal_number in JOB_SIGNALS:
         signal.signal(signal_number, lambda *_: None)
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # An inherited SIG_IGN discards exit codes.
     signal.pthread_sigmask(signal.SIG_UNBLOCK, JOB_SIGNALS)
     _set_process_option(PR_SET_CHILD_SUBREAPER, 1)
     if not (request := sys.stdin.buffer.readline()).endswith(b"\n"):
@@ -75,6 +89,7 @@ def _run_command() -> None:
     except OSError as error:
         _send_reply(error.strerror or str(error))
         return
+    _kill_process_group_at_exit(child.pid)
     _send_reply(child.pid)
     threading.Thread(target=_forward_signals, args=(child.pid,), daemon=True).start()
     while (result := os.wait())[0] != child.pid:

@@ -44,6 +44,8 @@ class LauncherState(Message, frozen=True):
     master: Address | None = None
     """Launcher 0's address for the next round."""
     is_stopping: bool = False
+    uptime_seconds: float = 0.0
+    """When the launcher opened this connection. The machines' clocks need not agree."""
 
 
 class StartRound(Message, frozen=True):
@@ -65,6 +67,18 @@ ServerMessage = StartRound | EndRound | Refusal
 class _Peer:
     connection: Connection[LauncherState]
     state: LauncherState
+    started_at: float
+    """The launcher's start on the server's clock."""
+
+
+def _is_replacement(arrival: _Peer, previous: _Peer, peers: dict[int, _Peer]) -> bool:
+    """Of two launchers with one index, the one that started later replaces the other."""
+    rounds = {peer.state.round_id for peer in peers.values()}
+    has_current_round = len(peers) > 1 and len(rounds) == 1 and None not in rounds
+    # The uptime of a suspended virtual machine stops, but its round shows that it was replaced.
+    if has_current_round and arrival.state.round_id is not None:
+        return False
+    return arrival.started_at > previous.started_at
 
 
 class RendezvousServer:
@@ -74,10 +88,11 @@ class RendezvousServer:
 
     async def attach_launcher(self, client: socket.socket) -> None:
         reported: list[LauncherState] = []
+        connected_at = time.monotonic()
 
         def handle_state(state: LauncherState) -> None:
             reported[:] = [state]
-            self._handle_state(connection, state)
+            self._handle_state(_Peer(connection, state, connected_at - state.uptime_seconds))
 
         def handle_close() -> None:
             for state in reported:
@@ -94,7 +109,8 @@ class RendezvousServer:
         self._on_refusal(connection.peer_host, reason)
         connection.send_message(Refusal(reason))
 
-    def _handle_state(self, connection: Connection[LauncherState], state: LauncherState) -> None:
+    def _handle_state(self, arrival: _Peer) -> None:
+        connection, state = arrival.connection, arrival.state
         peers = self._groups.setdefault(state.group, {})
         name = f"launcher {state.index} of group {state.group}"
         if any(peer.state.count != state.count for peer in peers.values()):
@@ -103,10 +119,14 @@ class RendezvousServer:
             connection.close()
             return
         if (previous := peers.get(state.index)) and previous.connection is not connection:
+            replaced = previous
             if previous.state.launcher_id != state.launcher_id:
-                self._send_refusal(previous.connection, f"another process replaced {name}")
-            previous.connection.close()
-        peers[state.index] = _Peer(connection, state)
+                replaced = previous if _is_replacement(arrival, previous, peers) else arrival
+                self._send_refusal(replaced.connection, f"another process replaced {name}")
+            replaced.connection.close()
+            if replaced is arrival:
+                return
+        peers[state.index] = arrival
         self._advance_group(peers, state.count)
 
     @staticmethod
@@ -138,6 +158,11 @@ class RendezvousClient:
         self._starts: asyncio.Queue[StartRound] = asyncio.Queue()
         self._refusal: Refusal | None = None
         self.round_end: EndRound | None = None
+        self._started_at = time.clock_gettime(time.CLOCK_BOOTTIME)
+
+    @property
+    def is_refused(self) -> bool:
+        return self._refusal is not None
 
     async def maintain_connection(self, locator: ServiceLocator, token: Token) -> None:
         """Run until cancelled. Raises RefusedError if the server refuses this launcher."""
@@ -173,7 +198,8 @@ class RendezvousClient:
             connected = await connect_async(address, Channel.RENDEZVOUS, token)
             await connection.attach_socket(enable_keepalive(connected))
             self._connection = connection
-            self._report_state(self._state)
+            uptime_seconds = time.clock_gettime(time.CLOCK_BOOTTIME) - self._started_at
+            self._report_state(replace(self._state, uptime_seconds=uptime_seconds))
             await closed.wait()
         except (OSError, RefusedError) as error:
             logger.debug("no rendezvous at %s: %r", address, error)

@@ -19,11 +19,15 @@ logger = logging.getLogger(__name__)
 GROWTH_WAIT_SECONDS = 4.0
 """A new term learns of a growth within this time, from the reports or the repeated command."""
 MAX_RECOVERY_WAIT_SECONDS = 30.0
-"""The wait is bounded, since the recovery may need another group of this launcher."""
+"""Bounds the wait of a launcher whose options contradict those of a new job."""
 
 
 class _UnknownGroupError(ConfigurationError):
     pass
+
+
+class _AddedGroupError(_UnknownGroupError):
+    """The service knows none of the launcher's groups, so it can save steps without them."""
 
 
 def assign_ranks(settings: LauncherSettings, group_count: int) -> list[Assignment]:
@@ -43,6 +47,7 @@ class GroupSelection:
         self._leaving: set[int] = set()
         self._wait_started_at: float | None = None
         self._wait_seconds = GROWTH_WAIT_SECONDS
+        self._first_saved_step: int | None = None
 
     def _get_marker_path(self, group: int) -> Path:
         return self._directory / f"group-{group}" / "released"
@@ -72,17 +77,29 @@ class GroupSelection:
         except _UnknownGroupError as error:
             if self._wait_started_at is None:
                 self._wait_started_at = time.monotonic()
-                logger.warning("waiting briefly for the service to learn of a resize: %s", error)
+                logger.warning("waiting for the service to learn of a resize: %s", error)
             elapsed_seconds = time.monotonic() - self._wait_started_at
             if status.has_epoch and status.stall_kind in ("recovering", "standby"):
                 self._wait_seconds = elapsed_seconds + GROWTH_WAIT_SECONDS
-            if elapsed_seconds > min(self._wait_seconds, MAX_RECOVERY_WAIT_SECONDS):
+            if isinstance(error, _AddedGroupError):
+                if self._is_service_current(status) and elapsed_seconds > self._wait_seconds:
+                    raise
+            elif elapsed_seconds > min(self._wait_seconds, MAX_RECOVERY_WAIT_SECONDS):
                 raise
             return None
 
+    def _is_service_current(self, status: LauncherStatus) -> bool:
+        """A recovering or superseded service may have missed a growth, but saves no step."""
+        if status.saved_step is None or self._first_saved_step is None:
+            self._first_saved_step = status.saved_step
+            return False
+        return status.has_run_ended or status.saved_step > self._first_saved_step
+
     def _assign_initial_groups(self, status: LauncherStatus) -> list[Assignment]:
         settings, count = self._settings, self._settings.group_count
-        if count and count > status.waiting_group_limit and not status.has_epoch:
+        # A stored job may have grown, which a service without its log has yet to learn.
+        is_new_job = not (status.has_epoch or self._watcher.credentials.find_job_id())
+        if count and count > status.waiting_group_limit and is_new_job:
             raise _UnknownGroupError(
                 f"--groups={count}, but the quorum service has {status.group_count} groups"
             )
@@ -106,20 +123,28 @@ class GroupSelection:
         count = settings.group_count or (
             MAX_GROUP_COUNT if has_fixed_groups else status.group_limit
         )
-        for assignment in assign_ranks(settings, count):
+        candidates = assign_ranks(settings, count)
+        has_known_group = any(each.group < status.waiting_group_limit for each in candidates)
+        # The recovery may need the stored groups, and the members of the others wait for it.
+        has_stored_job = self._watcher.credentials.find_job_id() is not None
+        is_needed = has_known_group and has_stored_job and status.saved_step is None
+        for assignment in candidates:
             group, marker_path = assignment.group, self._get_marker_path(assignment.group)
             if self._watcher.is_surplus(group) and exists(marker_path):
                 logger.warning("group %d: not starting, since a resize has released it", group)
-            elif group < status.waiting_group_limit or group in self._list_stored_groups():
+            elif (
+                is_needed
+                or group < status.waiting_group_limit
+                or group in self._list_stored_groups()
+            ):
                 assignments.append(assignment)
             else:
                 subject = (
                     f"--group={group}" if settings.groups else f"this launcher's group {group}"
                 )
                 advice = "; to add groups, run `epochfence resize` first" * status.has_epoch
-                raise _UnknownGroupError(
-                    f"{subject} is outside 0..{status.group_limit - 1}{advice}"
-                )
+                error_type = _UnknownGroupError if has_known_group else _AddedGroupError
+                raise error_type(f"{subject} is outside 0..{status.group_limit - 1}{advice}")
         return assignments
 
     def select_added_groups(self, status: LauncherStatus) -> list[Assignment]:

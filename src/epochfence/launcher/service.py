@@ -29,8 +29,6 @@ logger = logging.getLogger(__name__)
 LISTENING_PREFIX = "listening on "
 DASHBOARD_PREFIX = "dashboard on "
 STOP_TIMEOUT_SECONDS = 2.0
-MAX_SERVICE_FAILURES = 10
-"""Consecutive starts that end before the service listens."""
 
 
 async def _wait_or_terminate(process: ChildProcess, stop_signal: int = signal.SIGTERM) -> int:
@@ -51,14 +49,12 @@ class ServiceSupervisor:
         self._settings, self._arguments = settings, service.arguments
         self.address, self._http = service.listen, service.http
         self.listening = asyncio.Event()
-        self._failed_start_count = 0
 
     def _parse_output(self, lines: bytes) -> None:
         """Keep the ports of the first start for all later starts."""
         for line in lines.decode(errors="replace").splitlines():
             if line.startswith(LISTENING_PREFIX):
                 self.address = parse_address(line.removeprefix(LISTENING_PREFIX))
-                self._failed_start_count = 0
                 self.listening.set()
             elif line.startswith(DASHBOARD_PREFIX):
                 self._http = parse_address(line.partition("://")[2])
@@ -85,14 +81,13 @@ class ServiceSupervisor:
             return await _wait_or_terminate(process, SERVICE_STOP_SIGNAL)
 
     async def supervise_service(self) -> None:
-        """Restart the service whenever it exits. Cancelling this stops it."""
+        """Once the service has listened, restart it whenever it exits. Cancelling this stops it."""
         failures = FailureHistory()
         while True:
             started_at = time.monotonic()
-            self._failed_start_count += 1
             exit_code = await self._run_service()
             cause = f"the {self._name} {describe_exit(exit_code)}"
-            if not self.listening.is_set() or self._failed_start_count >= MAX_SERVICE_FAILURES:
+            if not self.listening.is_set():
                 raise CommandError(f"{cause} before it listened", max(exit_code, ExitCode.FAILURE))
             backoff = failures.record_failure(cause, time.monotonic() - started_at)
             logger.warning("%s; restarting in %g s", cause, backoff)
@@ -147,7 +142,9 @@ async def supervise_exports(
         await asyncio.sleep(backoff)
 
 
-async def export_final_step(settings: LauncherSettings, status: LauncherStatus) -> None:
+async def export_final_step(
+    settings: LauncherSettings, status: LauncherStatus, outcome: str = "finished"
+) -> None:
     if settings.export_directory is None or settings.data_directory is None:
         return
     from epochfence.healing import export  # It imports numpy.
@@ -164,10 +161,10 @@ async def export_final_step(settings: LauncherSettings, status: LauncherStatus) 
         export.rename_abandoned_export(output, export.read_head_info([settings.data_directory]))
     arguments = [f"--data-dir={settings.data_directory}", f"--output={output}"]
     if not output.exists() and (exit_code := await _run_export(settings, arguments)):
-        message = f"the job finished, but the export to {output} failed"
+        message = f"the job {outcome}, but the export to {output} failed"
         raise CommandError(message, max(exit_code, ExitCode.FAILURE))
     if get_lineage_id(stored_id or "") != get_lineage_id(status.job_id or ""):
         raise ConfigurationError(
-            f"the job finished, but {default_output} is not an export of job {status.job_id}; "
+            f"the job {outcome}, but {default_output} is not an export of job {status.job_id}; "
             f"its final step is in {output}"
         )

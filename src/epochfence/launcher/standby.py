@@ -1,11 +1,10 @@
 """The standby that a launcher runs, so that the job outlives the machine of its service."""
 
-import asyncio
 import logging
 from contextlib import ExitStack, suppress
 
 from epochfence.errors import ConfigurationError, RefusedError
-from epochfence.group.dialer import find_local_host
+from epochfence.group.dialer import LocalHostFinder
 from epochfence.launcher.environment import reserve_port
 from epochfence.launcher.errors import CommandError
 from epochfence.launcher.service import ServiceSupervisor
@@ -31,9 +30,8 @@ class StandbySupervisor:
         """Run until cancelled. The job goes on without a standby that cannot start."""
         settings, listen = self._settings, self._standby.listen
         try:
-            host = settings.advertise_host or await asyncio.to_thread(
-                find_local_host, settings.quorum, settings.token
-            )
+            finder = LocalHostFinder(settings.quorum, settings.token, settings.advertise_host)
+            host = await finder.wait_for_host_async()
             with ExitStack() as stack:
                 port = self._address.port if self._address else listen.port
                 if not port:

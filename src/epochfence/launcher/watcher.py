@@ -9,6 +9,7 @@ from collections.abc import Iterable, Sequence
 from contextlib import closing, suppress
 
 from epochfence.errors import RefusedError, WrongPortError
+from epochfence.group.dialer import REFUSAL_TIMEOUT_SECONDS
 from epochfence.launcher.locator import ServiceLocator
 from epochfence.launcher.runs import RunTracker
 from epochfence.protocol.records import Address, get_lineage_id, parse_address
@@ -30,10 +31,12 @@ class StatusWatcher:
         self.locator, self.credentials = ServiceLocator(quorum, credentials), credentials
         self.status: LauncherStatus | None = None
         """The last status. It is kept while the service is unreachable."""
+        self.saved_step = 0
+        """The last one that a service reported. A recovering service reports none."""
         self.requested_at = -math.inf
         self._groups: tuple[int, ...] = ()
         self._connection: Connection[FromService] | None = None
-        self._refusal = ""
+        self._refusal, self._refusal_deadline = "", math.inf
         self._standby_status: LauncherStatus | None = None
         self.run = RunTracker()
 
@@ -41,10 +44,6 @@ class StatusWatcher:
     def quorum(self) -> tuple[Address, ...]:
         """The configured addresses, and those of the standbys."""
         return self.locator.known.get_addresses()
-
-    @property
-    def saved_step(self) -> int:
-        return (self.status.saved_step or 0) if self.status else 0
 
     @property
     def refresh_seconds(self) -> float:
@@ -101,8 +100,10 @@ class StatusWatcher:
         try:
             answer = await self.send_command(Subscribe(self._groups), REQUEST_TIMEOUT_SECONDS)
         except RefusedError as error:
-            if self.status is None:
+            deadline = min(self._refusal_deadline, requested_at + REFUSAL_TIMEOUT_SECONDS)
+            if self.status is None and (len(self.quorum) == 1 or requested_at > deadline):
                 raise
+            self._refusal_deadline = deadline
             # The address has a service of another job, or with a wrong token. Members wait, too.
             if str(error) != self._refusal:
                 logger.warning("waiting for the job's quorum service: %s", error)
@@ -125,6 +126,8 @@ class StatusWatcher:
                     "standbys of the quorum service: %s", ", ".join(answer.standbys) or "none"
                 )
             self.status, self.requested_at = answer, requested_at
+            if answer.saved_step is not None:
+                self.saved_step = answer.saved_step
             if answer.job_id and answer.has_epoch:
                 self.credentials.learn_job_id(get_lineage_id(answer.job_id))
             self.run.record_status(answer)

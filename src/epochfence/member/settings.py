@@ -7,9 +7,12 @@ from pathlib import Path
 from typing import TypedDict, TypeVar, Unpack
 
 from epochfence.errors import ConfigurationError
-from epochfence.protocol.discovery import CONNECT_TIMEOUT_SECONDS
 from epochfence.protocol.inputs import INPUT_NAME_PATTERN
-from epochfence.protocol.member_settings import DEFAULT_DATA_DIRECTORY, MemberSettings
+from epochfence.protocol.member_settings import (
+    MemberSettings,
+    get_default_directory,
+    get_rank_directory,
+)
 from epochfence.protocol.records import MAX_GROUP_COUNT, parse_addresses
 from epochfence.protocol.schedule import BatchPosition, parse_batch_position
 from epochfence.state.quantization import QUANTIZED_ENCODINGS
@@ -106,14 +109,14 @@ def load_settings(**keywords: Unpack[SettingKeywords]) -> MemberSettings:
         raise ConfigurationError(
             f"rank={rank} and group_size={group_size} violate rank < group_size <= {MAX_GROUP_SIZE}"
         )
-    default_root = DEFAULT_DATA_DIRECTORY / f"{quorum[0].host}-{quorum[0].port}"
+    default_root = get_default_directory(quorum)
     root = read_setting("data_dir", Path) or default_root
     return MemberSettings(
         quorum,
         group,
         rank,
         group_size,
-        root.absolute() / f"group-{group}" / f"rank-{rank}",
+        get_rank_directory(root.absolute(), group, rank),
         load_token(keywords.get("token"), keywords.get("token_file")),
         read_setting("advertise_host", str),
         read_setting("port_range", parse_port_range) or range(1),
@@ -127,7 +130,7 @@ def load_settings(**keywords: Unpack[SettingKeywords]) -> MemberSettings:
         read_setting("saved_copy", Path),
         find_run_id(keywords.get("run_id"), os.environ),
         root is default_root,
-        connect_timeout=read_setting("connect_timeout", _parse_positive) or CONNECT_TIMEOUT_SECONDS,
+        connect_timeout=read_setting("connect_timeout", _parse_positive) or math.inf,
         record_digests_path=read_setting("record_digests", Path),
         has_exclusive_service=read_setting("exclusive_quorum", parse_addresses) == quorum,
         run_file_path=read_setting("run_file", Path),

@@ -5,8 +5,6 @@ from collections.abc import Iterable
 from epochfence.protocol.records import Address, Message, Term
 
 MAX_LEARNED_ADDRESSES = 8
-CONNECT_TIMEOUT_SECONDS = 45.0
-"""A process that starts with a stored job exits if no service answers for this long."""
 RELAY_DELAY_SECONDS = 5.0
 """A member that has not reached the active service for this long asks standbys for a relay."""
 

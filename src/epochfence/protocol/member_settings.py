@@ -1,13 +1,22 @@
 """The settings of one member."""
 
+import math
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from epochfence.protocol.discovery import CONNECT_TIMEOUT_SECONDS
 from epochfence.protocol.records import Address
 from epochfence.protocol.schedule import BatchPosition
 
 DEFAULT_DATA_DIRECTORY = Path(".epochfence")
+
+
+def get_default_directory(quorum: tuple[Address, ...]) -> Path:
+    """Jobs that share a working directory differ in their service's address."""
+    return DEFAULT_DATA_DIRECTORY / f"{quorum[0].host}-{quorum[0].port}"
+
+
+def get_rank_directory(root: Path, group: int, rank: int) -> Path:
+    return root / f"group-{group}" / f"rank-{rank}"
 
 
 @dataclass(frozen=True)
@@ -36,7 +45,7 @@ class MemberSettings:
     """The launcher's memory file, in which the saved copy outlives this process."""
     run_id: str = ""
     has_default_data_directory: bool = False
-    connect_timeout: float = CONNECT_TIMEOUT_SECONDS
+    connect_timeout: float = math.inf
     record_digests_path: Path | None = None
     """The launcher's memory file, in which the digests of rank 0's records outlive this process."""
     has_exclusive_service: bool = False

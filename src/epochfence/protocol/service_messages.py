@@ -347,6 +347,9 @@ class Refusal(Message, frozen=True):
     is_retryable: bool = False
     is_fatal: bool = False
     """The fault is the member's, even if the job has accepted it before."""
+    saved_progress: tuple[Term, int] | None = None
+    """The term and saved step of a service that may have missed a growth. Its refusal is final
+    only once it has saved a further step, which a superseded service cannot."""
 
 
 class Ping(Message, frozen=True):

@@ -83,6 +83,16 @@ def may_add_group(state: JobState, group: int) -> bool:
     return is_new_term and state.waiting_group_limit <= group < MAX_GROUP_COUNT
 
 
+def create_refusal(state: JobState, hello: Hello, reason: str) -> Refusal:
+    """Return the answer to a `hello` for which `check_hello` returned `reason`."""
+    refusal = Refusal(reason, is_retryable=may_add_group(state, hello.group))
+    is_added = hello.job_id is None and state.waiting_group_limit <= hello.group < MAX_GROUP_COUNT
+    if not is_added or (state.is_recovered and state.commit and state.commit.is_final):
+        return refusal
+    saved_step = state.commit.value.step if state.commit else 0
+    return replace(refusal, saved_progress=(state.term, saved_step))
+
+
 def is_duplicate(state: JobState, group: Group, hello: Hello) -> bool:
     """Return whether another live process leads the group."""
     return (

@@ -14,7 +14,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from epochfence.errors import RefusedError
-from epochfence.group.dialer import Dialer, RefusalPolicy, find_local_host, sleep_with_jitter
+from epochfence.group.dialer import Dialer, LocalHostFinder, RefusalPolicy, sleep_with_jitter
 from epochfence.group.leader import Leader, RecordStore
 from epochfence.group.machine import HEARTBEAT_SECONDS
 from epochfence.group.session import ImplicitData, LeaderIdentity
@@ -87,15 +87,22 @@ class MemberClient:
         """Rank 0 needs `memory`. `on_heartbeat` gets the receiver of this member's heartbeats."""
         self._settings, self._executor, self._on_heartbeat = settings, executor, on_heartbeat
         self.process_id = secrets.randbits(62)
-        host = settings.advertise_host or find_local_host(settings.quorum, settings.token)
+        has_launcher = settings.launcher_id is not None
+        has_job = executor.describe_rank().job_id is not None
+        # A launcher knows whether its job has finished, and a new member has no job.
+        connect_timeout = settings.connect_timeout if has_job and not has_launcher else math.inf
+        finder = LocalHostFinder(settings.quorum, settings.token, settings.advertise_host)
+        is_new = not (has_job or has_launcher)  # Only its `quorum` may never have been valid.
+        host = finder.wait_for_host() if is_new else finder.wait_for_host(math.inf, connect_timeout)
         self._listener = create_listener(host, settings.ports, settings.token)
         self.address = Address(*self._listener.getsockname()[:2])
         name = f"group-{settings.group}-rank-{settings.rank}-{self.process_id:016x}"
         self.history = HistoryWriter.create(settings.history_directory, name)
-        # A launcher knows whether its job has finished, and a new member has no job.
-        is_bounded = settings.launcher_id is None and executor.describe_rank().job_id is not None
         self._refusals = RefusalPolicy(
-            executor.fail, settings.connect_timeout if is_bounded else math.inf, settings.quorum
+            executor.fail,
+            connect_timeout,
+            settings.quorum,
+            has_verified_settings=has_launcher and has_job,
         )
         self._stale_counts: dict[str, int] = {}
         self._requests: dict[Leave | Stop, float] = {}

@@ -81,6 +81,17 @@ class DirectoryLock:
             os.close(self._descriptors.popitem()[1])
 
 
+def is_directory_locked(directory: Path) -> bool:
+    """Return whether another process holds the exclusive lock on `directory`."""
+    try:
+        DirectoryLock(directory, is_shared=True, is_blocking=False).release()
+    except DirectoryLockedError:
+        return True
+    except OSError:
+        pass  # A missing or unreadable directory shows no lock.
+    return False
+
+
 _held_locks: set[DirectoryLock] = set()
 
 

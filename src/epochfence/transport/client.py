@@ -64,7 +64,7 @@ class ServiceConnection:
 
 def connect_service(addresses: Sequence[Address], token: Token) -> ServiceConnection:
     """Connect to the working service, else to the best one that `addresses` lead to."""
-    known, failures = ServiceAddresses(addresses), dict[Address, OSError]()
+    known, failures = ServiceAddresses(addresses), dict[Address, OSError | RefusedError]()
     reached: dict[Address, tuple[ServiceInfo, ServiceConnection]] = {}
     opened: list[ServiceConnection] = []
     try:
@@ -72,7 +72,7 @@ def connect_service(addresses: Sequence[Address], token: Token) -> ServiceConnec
             try:
                 opened.append(ServiceConnection(untried[0], token))
                 info = opened[-1].fetch_info()
-            except OSError as error:
+            except (OSError, RefusedError) as error:  # Another job may listen at one address.
                 failures[untried[0]] = error
                 continue
             reached[untried[0]] = (info, opened[-1])
@@ -80,6 +80,9 @@ def connect_service(addresses: Sequence[Address], token: Token) -> ServiceConnec
                 break
             known.learn_addresses(info.addresses)
         if not reached:
+            for failure in failures.values():
+                if isinstance(failure, RefusedError):
+                    raise failure
             causes = "; ".join(f"{address}: {error}" for address, error in failures.items())
             raise ConnectionError(f"cannot reach the quorum service ({causes})")
         _, chosen = max(reached.values(), key=lambda entry: entry[0].preference)

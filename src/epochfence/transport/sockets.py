@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import ipaddress
 import math
 import os
 import resource
@@ -106,6 +107,27 @@ def resolve_addresses(address: Address) -> list[Address]:
 
 def resolve_address(address: Address) -> Address:
     return resolve_addresses(address)[0]
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return "localhost" in host.lower()
+
+
+def is_loopback_alias(host: str, token: str) -> bool:
+    """Return whether `host` is a machine's name that resolves only to loopback on that machine.
+
+    Debian resolves a machine's own name to 127.0.1.1, which no peer can use. Only a job without
+    a `token`, or one that names loopback explicitly, is known to have no other machine.
+    """
+    if not token or is_loopback(host):
+        return False
+    try:
+        return all(is_loopback(each.host) for each in resolve_addresses(Address(host, 0)))
+    except OSError:
+        return False  # The caller's use of `host` reports that.
 
 
 def get_family(ip_address: str) -> socket.AddressFamily:
