@@ -7,6 +7,8 @@ removed group used up the next injected NaN in a discarded computation. The test
 
 **Standby advice.** The service was killed just before the members, which could vote in between. The standby's
 reason then changed between the page and `status`. The members are now killed first.
+That alone did not end it: groups also vote at the job's start, and the page's sample could precede those votes.
+The test now waits until they have expired.
 
 **Burst of clients.** The test sent its first messages only after all 2,048 handshakes. Under load that took over 10
 s, after which the service closes a silent connection, as documented; its log showed that. Each client now sends at

@@ -6,6 +6,7 @@ from contextlib import closing
 import numpy as np
 import pytest
 from healing.healing_cluster import JOB_ID, apply_gradients, wait_until
+from msgspec.structs import replace
 
 from epochfence.errors import ReplayMismatchError
 from epochfence.healing import session, spool
@@ -281,3 +282,17 @@ def test_update_above_the_memory_budget_is_served_from_disk(create_job, monkeypa
     learner = job.add_member(9)
     learner.healer.start_heal(job.create_command())
     learner.wait_for_step(value)
+
+
+@pytest.mark.parametrize(("is_job_running", "expected_steps"), [(True, [1]), (False, [])])
+def test_learner_replays_to_a_checkpoint_at_the_head_only_in_a_running_job(
+    create_job, is_job_running, expected_steps
+):
+    job = create_job(3)
+    learner = job.add_member(9, seed=0)
+    learner.shard.save_initial_state()
+    job.run_steps(1)
+    command = job.create_command(checkpoint=job.write_checkpoint())
+    learner.healer.start_heal(replace(command, is_job_running=is_job_running))
+    learner.wait_for_step(job.value)
+    assert learner.applied_steps == expected_steps

@@ -129,6 +129,8 @@ def leave_only_standby(create_job):
     job.services[0].command = [a for a in job.services[0].command if not a.startswith("--http")]
     start_training(job).kill(*job.get_all_members())  # One that outlived the service would vote.
     job.kill(job.services[0])
+    # Groups that started before the service have voted, and a vote lasts 2 s.
+    job.wait_until(lambda status: "no group asks" in (status.stall_reason or ""))
     yield job
     job.start(job.services[0], *job.get_all_members())
 

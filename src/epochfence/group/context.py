@@ -1,6 +1,5 @@
 """State and outputs that the parts of the group leader's state machine share."""
 
-import statistics
 from collections import deque
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
@@ -8,10 +7,6 @@ from typing import Generic, TypeVar
 from epochfence.protocol.rank_messages import Computed, Finish, RankCommand, RankReply
 from epochfence.protocol.records import NO_STEP, HardState, ProgressRecord, Record
 from epochfence.protocol.service_messages import Stop, ToService
-
-SLOW_START_SECONDS = 0.1
-SLOW_START_FACTOR = 1.1
-RECENT_COMPUTATION_COUNT = 9
 
 ReplyT = TypeVar("ReplyT", bound=RankReply)
 
@@ -63,34 +58,23 @@ class Gather(Generic[ReplyT]):
 
 
 class ComputeTimes:
-    """The durations of a group's first computation and of its recent ones."""
+    """The durations of a group's first computation and of its last one."""
 
     def __init__(self) -> None:
         self._first: float | None = None
-        self._recent: deque[float] = deque(maxlen=RECENT_COMPUTATION_COUNT)
+        self.last_seconds = 0.0
+        """Zero until the second computation."""
 
     def record_computation(self, replies: list[Computed]) -> None:
         seconds = max(reply.compute_seconds for reply in replies)
         if self._first is None:
             self._first = seconds
         else:
-            self._recent.append(seconds)
+            self.last_seconds = seconds
 
     @property
     def first_seconds(self) -> float:
         return self._first or 0.0
-
-    @property
-    def last_seconds(self) -> float:
-        """Zero until the second computation."""
-        return self._recent[-1] if self._recent else 0.0
-
-    @property
-    def has_slow_start(self) -> bool:
-        if self._first is None or not self._recent:
-            return False
-        usual = statistics.median(self._recent)
-        return self._first > max(usual + SLOW_START_SECONDS, usual * SLOW_START_FACTOR)
 
 
 class GroupContext:

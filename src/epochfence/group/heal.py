@@ -106,6 +106,7 @@ class HealDriver:
                 opening.environment,
                 opening.gradient_layouts[rank] if opening.gradient_layouts else "",
                 fork_epoch=opening.fork_epoch,
+                is_job_running=opening.warmup is not None,
             )
             context.send_command(rank, command)
 

@@ -393,7 +393,6 @@ class StepDriver:
                 max(durations),
                 durations.index(max(durations)),
                 max(reply.sync_seconds for reply in replies),
-                self._context.compute_times.has_slow_start,
                 not self._context.compute_times.last_seconds,
                 apply_seconds=max(reply.apply_seconds for reply in replies),
                 reduce_wait_seconds=wait_seconds,

@@ -57,6 +57,7 @@ def choose_plan(
     checkpoint: StateVersion | None,
     target: HistoryEntry,
     unusable: Collection[StateVersion],
+    is_job_running: bool,
 ) -> HealPlan:
     """`unusable` bases are not in the job's history, or lack chunks or updates."""
     step, checksum = position
@@ -72,7 +73,7 @@ def choose_plan(
         plans.append(inherited)
     older = {(f.step, f.checksum) for f in local_files if not f.is_update and f.step < snapshot[0]}
     plans += _find_checkpoint_plans(fetcher, older.difference(unusable), checkpoint)
-    if snapshot == checkpoint == target[:2]:
+    if snapshot == checkpoint == target[:2] and not is_job_running:
         # A run may have ended here, and the next one may have other update code. Only a saved step
         # in memory belongs to this run: an initial state or a checkpoint file may be older.
         plans = [p for p in plans if p.base[0] > 0 and (p is inherited or p.manifest is None)]

@@ -244,6 +244,7 @@ class HealSession:
             position=position,
             snapshot=snapshot,
             checkpoint=self._get_base(command.checkpoint) if command.checkpoint else None,
+            is_job_running=command.is_job_running,
             target=history.target,
             unusable=self._unusable,
         )

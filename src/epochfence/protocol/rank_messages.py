@@ -147,6 +147,7 @@ class Heal(Message, frozen=True):
     environment: dict[str, str]
     gradient_layout: str = ""
     fork_epoch: int = 0
+    is_job_running: bool = False
 
 
 class WriteStripe(Message, frozen=True):

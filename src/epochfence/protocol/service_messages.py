@@ -193,8 +193,6 @@ class Acknowledge(Message, frozen=True):
     compute_seconds: float = 0.0
     slowest_rank: int = 0
     sync_seconds: float = 0.0
-    has_slow_start: bool = False
-    """The group's first computation took much longer than its later ones."""
     is_first_computation: bool = False
     apply_seconds: float = 0.0
     reduce_wait_seconds: float = 0.0

@@ -87,13 +87,13 @@ class StepStatistics:
 
     def __init__(self) -> None:
         self.compute_seconds = self.sync_seconds = self.reduce_wait_seconds = 0.0
-        self.has_slow_start = self.is_first_computation = False
+        self.is_first_computation = False
         self.slowest_rank = 0
         self.rejected_gradient_count = 0
 
     def record_step(self, message: Acknowledge) -> None:
         self.compute_seconds, self.slowest_rank = message.compute_seconds, message.slowest_rank
-        self.sync_seconds, self.has_slow_start = message.sync_seconds, message.has_slow_start
+        self.sync_seconds = message.sync_seconds
         self.reduce_wait_seconds = message.reduce_wait_seconds
         self.is_first_computation = message.is_first_computation
         if message.acknowledgement.batch_index is not None:
