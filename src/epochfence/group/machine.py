@@ -71,6 +71,7 @@ class GroupMachine:
         self._is_broken = False
         """The role belongs to an earlier incarnation."""
         self._leave: Leave | None = None
+        self._pending_drain: messages.PendingDrain | None = None
         self._checkpoints = GroupCheckpoints(self.context)
         self._probes: Gather[messages.LinksProbed] | None = None
         self._digests: dict[int, dict[str, str]] = {}
@@ -217,6 +218,8 @@ class GroupMachine:
                 context.broadcast_command(message)
             case messages.Stop():
                 self._handle_stop(message)
+            case messages.PendingDrain():
+                self._pending_drain = None if message.is_cancelled else message
             case messages.LogWarning():
                 context.send_command(0, message)
             case messages.ProbeLinks():
@@ -237,6 +240,8 @@ class GroupMachine:
             self.role.repeat_position()
         if context.stop.is_requested:
             context.send_message(context.stop)
+        if self._pending_drain:
+            context.send_message(self._pending_drain)
         if self._leave:
             context.send_when_durable(self._leave)
 

@@ -6,6 +6,7 @@ from epochfence.protocol.records import LAST_CHECKPOINT_TIMEOUT_SECONDS, STRIPE_
 from epochfence.protocol.service_messages import (
     CommandResult,
     Drain,
+    PendingDrain,
     Position,
     PrepareSource,
     Release,
@@ -31,8 +32,37 @@ def remove_at_head(state: JobState, group: Group, cause: str) -> None:
         state.send_message([group], PrepareSource())
 
 
+def _find_drain_error(state: JobState, group: Group) -> str | None:
+    """Learners replace no member, but are all that a job has during a recovery or a rollback."""
+    available = [
+        g
+        for g in state.configured_groups
+        if state.is_responsive(g) and (g.is_member or (g.is_learner and not group.is_member))
+    ]
+    if not group.is_member and (group not in available or state.run_end.has_ended):
+        return None
+    remaining_count = sum(g is not group and not g.departure.is_drain for g in available)
+    if remaining_count >= state.settings.min_replicas:
+        return None
+    return (
+        f"draining group {group.id} would leave {remaining_count} groups, below "
+        f"min_replicas={state.settings.min_replicas}; use --force to stall the job"
+    )
+
+
+def _cancel_unsafe_drain(state: JobState, group: Group) -> bool:
+    """Return whether the drain was cancelled, because other groups have failed since its start."""
+    if group.departure.is_forced or (error := _find_drain_error(state, group)) is None:
+        return False
+    group.departure.cancel_drain()
+    state.add_notice(text := f"the drain was cancelled: {error}")
+    state.send_message([group], PendingDrain(is_cancelled=True))
+    answer_drains(state, group, CommandResult(False, text))
+    return True
+
+
 def start_leaving(state: JobState, group: Group, cause: str) -> None:
-    if group.departure.has_started:
+    if group.departure.has_started or (cause == DRAIN_CAUSE and _cancel_unsafe_drain(state, group)):
         return
     group.departure.start_leaving(state.now)
     remove_at_head(state, group, cause)
@@ -43,7 +73,6 @@ def start_leaving(state: JobState, group: Group, cause: str) -> None:
 
 def handle_drain(state: JobState, connection: int, command: Drain) -> None:
     group = state.groups[command.group] if 0 <= command.group < len(state.groups) else None
-    remaining = [g for g in state.get_members() if g is not group and not g.departure.is_drain]
     if group:
         group.run.record_drain_command(is_from_launcher=command.launcher_id is not None)
     if group is None:
@@ -58,19 +87,17 @@ def handle_drain(state: JobState, connection: int, command: Drain) -> None:
         failure = f"group {group.id} was not started by launcher {command.launcher_id}"
         state.send_reply(connection, CommandResult(False, failure, is_foreign_group=True))
         return
+    elif not command.force and (error := _find_drain_error(state, group)):
+        failure = error
     elif not state.is_recovered:
         # No step is running, and the group's report stays with the recovery.
         group.record_cause(DRAIN_CAUSE)
         group.departure.request_drain(connection)
         release_group(state, group)
         return
-    elif group.is_member and len(remaining) < state.settings.min_replicas and not command.force:
-        failure = (
-            f"draining group {group.id} would leave {len(remaining)} groups, below "
-            f"min_replicas={state.settings.min_replicas}; use --force to stall the job"
-        )
     else:
-        group.departure.request_drain(connection)
+        group.departure.request_drain(connection, is_forced=command.force)
+        state.send_message([group], PendingDrain(group.departure.is_forced))
         state.request_advance()
         return
     state.send_reply(connection, CommandResult(False, failure))

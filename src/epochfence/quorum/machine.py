@@ -326,6 +326,9 @@ class QuorumMachine:
                 self._handle_storage_failure(state, group, message)
             case messages.TransferFailed():
                 self._handle_transfer_failure(state, group, message)
+            case messages.PendingDrain():
+                group.departure.request_drain(is_forced=message.is_forced)
+                state.request_advance()
             case messages.Leave():
                 stopping.handle_leave(state, group, message)
             case messages.Stop():

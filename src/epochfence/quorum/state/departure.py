@@ -17,6 +17,7 @@ class DeparturePhase(Enum):
 
 class DepartureEvent(Enum):
     DRAIN_REQUEST = auto()
+    DRAIN_CANCELLATION = auto()
     LEAVE = auto()
     RELEASE = auto()
     SESSION_END = auto()
@@ -31,6 +32,7 @@ _TRANSITIONS = {
         _Phase.NONE: _Phase.DRAIN_REQUESTED,
         _Phase.FINISHING: _Phase.DRAINING,
     },
+    DepartureEvent.DRAIN_CANCELLATION: {_Phase.DRAIN_REQUESTED: _Phase.NONE},
     DepartureEvent.LEAVE: {_Phase.NONE: _Phase.FINISHING, _Phase.DRAIN_REQUESTED: _Phase.DRAINING},
     DepartureEvent.RELEASE: {
         **_LEFT,
@@ -62,6 +64,8 @@ class Departure:
         self.leaving_since = math.inf
         self.drain_connections: list[int] = []
         """The operators that wait for the release."""
+        self.is_forced = False
+        """The requested drain may take the job below its minimum."""
 
     @property
     def is_drain(self) -> bool:
@@ -82,7 +86,11 @@ class Departure:
         self.leaving_since = now
         self.handle_event(DepartureEvent.LEAVE)
 
-    def request_drain(self, connection: int | None = None) -> None:
+    def cancel_drain(self) -> None:
+        self.handle_event(DepartureEvent.DRAIN_CANCELLATION)
+
+    def request_drain(self, connection: int | None = None, *, is_forced: bool = True) -> None:
+        self.is_forced = is_forced or (self.is_drain and self.is_forced)
         self.handle_event(DepartureEvent.DRAIN_REQUEST)
         if connection is not None:
             self.drain_connections.append(connection)
