@@ -1,11 +1,16 @@
 """What rollbacks have skipped, and what the operator has requeued, stays in effect."""
 
+import pytest
+
 from epochfence.protocol.planning import plan_schedule
 from epochfence.protocol.records import FailedBatch, Schedule
 from epochfence.protocol.schedule import (
     create_fork_schedule,
+    create_initial_schedule,
+    find_batch_position,
     get_batch_index,
     list_quarantined_batches,
+    parse_batch_position,
 )
 
 
@@ -26,3 +31,19 @@ def test_fork_skips_quarantined_batches_and_keeps_requeues():
     fork = create_fork_schedule(point, parent, ((5, 12),))
     assert list_quarantined_batches(fork) == (4,)
     assert list_issued_batches(fork, 4) == [2, 4, 12, 13]
+
+
+def test_chain_of_jobs_issues_no_skipped_batch():
+    text, issued = "2:1/3-4,7-9", []
+    for _ in range(5):
+        initial = create_initial_schedule(parse_batch_position(text))
+        schedule = plan_schedule(initial, 1, [0], lookahead=2)
+        issued.append(get_batch_index(schedule, 1, 0))
+        text = str(find_batch_position(schedule, 2))
+    assert (issued, text) == ([1, 5, 6, 10, 11], "12")
+
+
+@pytest.mark.parametrize("text", ["5/", "5/4-6", "5/9-7", "5/a", "5/6/7"])
+def test_invalid_skipped_range_is_refused(text):
+    with pytest.raises(ValueError, match=r"expected|FIRST-LAST"):
+        parse_batch_position(text)

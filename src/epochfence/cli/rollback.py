@@ -1,6 +1,5 @@
 """`epochfence rollback`: returns a running job to a retained checkpoint."""
 
-import re
 import sys
 from typing import TYPE_CHECKING, Annotated
 
@@ -16,10 +15,12 @@ if TYPE_CHECKING:
 
 
 def _parse_batch_range(text: str) -> tuple[int, int]:
-    match = re.fullmatch(r"([0-9]{1,18})(?:-([0-9]{1,18}))?", text.strip())
-    if match is None or int(match[1]) > int(match[2] or match[1]):
-        raise ConfigurationError(f"--skip-batches={text!r} is not FIRST-LAST with FIRST <= LAST")
-    return int(match[1]), int(match[2] or match[1]) + 1
+    from epochfence.protocol.schedule import parse_batch_range
+
+    try:
+        return parse_batch_range(text)
+    except ValueError as error:
+        raise ConfigurationError(f"--skip-batches={error}") from None
 
 
 def _format_checkpoints(status: "Status") -> str:

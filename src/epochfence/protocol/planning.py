@@ -1,11 +1,19 @@
 """Derives the next schedule from the previous one."""
 
+from bisect import bisect_left
 from collections import deque
 from collections.abc import Collection, Sequence
 from itertools import chain, product
 
+from msgspec.structs import replace
+
 from epochfence.protocol.records import FailedBatch, Schedule
-from epochfence.protocol.schedule import advance_index, get_batch_indexes, get_remaining_pool
+from epochfence.protocol.schedule import (
+    advance_index,
+    find_batch_position,
+    get_batch_indexes,
+    get_remaining_pool,
+)
 
 MAX_SUSPECT_ROW_COUNT = 64
 BATCH_DISTANCE_PER_HANG = 8
@@ -201,3 +209,38 @@ def plan_schedule(
         quarantined,
         previous.skipped,
     )
+
+
+def close_final_gaps(
+    schedule: Schedule,
+    final_step: int,
+    *,
+    min_contributors: int,
+    failed: set[int],
+    is_first_row_fixed: bool,
+) -> Schedule:
+    """Reorder `schedule` so that no batch is pending after `final_step`, whichever groups fail.
+
+    Batches ascend from the first row that passes over more of them than `min_contributors` groups
+    can consume in the remaining steps. The `failed` batches keep their rows.
+    """
+    issued = chain(schedule.returned, *(row.values() for row in schedule.rows))
+    movable = sorted(set(issued) - failed)
+    position = find_batch_position(schedule, schedule.first_step)
+    end_index = position.batch_count + len(position.pending_batch_indexes)
+    consumed: set[int] = set()
+    for index, row in enumerate(schedule.rows[: max(0, final_step + 1 - schedule.first_step)]):
+        end_index = max(end_index, max(row.values(), default=-1) + 1)
+        batches = set(row.values()) - failed
+        pending_count = bisect_left(movable, end_index) - len(consumed) - len(batches)
+        capacity = min_contributors * (final_step - schedule.first_step - index)
+        if pending_count > capacity and (index or not is_first_row_fixed):
+            pool = (batch for batch in movable if batch not in consumed)
+            rows = tuple(
+                {group: b if b in failed else next(pool) for group, b in sorted(later_row.items())}
+                for later_row in schedule.rows[index:]
+            )
+            returned = (*pool, *(batch for batch in schedule.returned if batch in failed))
+            return replace(schedule, rows=schedule.rows[:index] + rows, returned=returned)
+        consumed |= batches
+    return schedule

@@ -5,6 +5,7 @@ computed and prefetched batches stay valid. Later steps assign the pool, which i
 followed by all integers from `next_index` that are not `skipped`, to `contributors` in order.
 """
 
+import re
 from bisect import bisect_left
 from collections.abc import Iterable
 from itertools import chain, count, pairwise
@@ -25,14 +26,30 @@ class BatchPosition(Record, frozen=True):
     batch_count: int = 0
     pending_batch_indexes: tuple[int, ...] = ()
     """The unconsumed batches below the highest consumed one, in ascending order."""
+    skipped_batches: BatchRanges = ()
+    """What rollbacks have left out above the highest consumed batch."""
 
     def __str__(self) -> str:
         pending = ",".join(map(str, self.pending_batch_indexes))
-        return f"{self.batch_count}:{pending}" if pending else str(self.batch_count)
+        skipped = ",".join(f"{start}-{stop - 1}" for start, stop in self.skipped_batches)
+        text = f"{self.batch_count}:{pending}" if pending else str(self.batch_count)
+        return f"{text}/{skipped}" if skipped else text
+
+
+def parse_batch_range(text: str) -> tuple[int, int]:
+    """Return the half-open range of `FIRST-LAST` or `INDEX`. Raises ValueError."""
+    match = re.fullmatch(r"([0-9]{1,18})(?:-([0-9]{1,18}))?", text.strip())
+    if match is None or int(match[1]) > int(match[2] or match[1]):
+        raise ValueError(f"{text!r} is not FIRST-LAST with FIRST <= LAST")
+    return int(match[1]), int(match[2] or match[1]) + 1
 
 
 def parse_batch_position(text: str) -> BatchPosition:
-    """Parse `COUNT` or `COUNT:PENDING,PENDING,...`. Raises ValueError."""
+    """Parse `COUNT` or `COUNT:PENDING,...`, and an optional `/FIRST-LAST,...`.
+
+    Raises ValueError.
+    """
+    text, slash, skipped_text = text.partition("/")
     count_text, separator, pending_text = text.partition(":")
     numbers = [count_text, *(pending_text.split(",") if separator else ())]
     if not all(number.isdecimal() and int(number) < MAX_BATCH_COUNT for number in numbers):
@@ -41,13 +58,17 @@ def parse_batch_position(text: str) -> BatchPosition:
     end_index = batch_count + len(pending)
     if any(first >= second for first, second in pairwise([*pending, end_index - 1])):
         raise ValueError(f"expected ascending pending batch indexes below {end_index - 1}")
-    return BatchPosition(batch_count, tuple(pending))
+    skipped = merge_ranges(map(parse_batch_range, skipped_text.split(",") if slash else ()))
+    if skipped and skipped[0][0] < end_index:
+        raise ValueError(f"expected skipped batch indexes of at least {end_index}")
+    return BatchPosition(batch_count, tuple(pending), skipped)
 
 
 def create_initial_schedule(position: BatchPosition) -> Schedule:
     """Return the predecessor of a job's first schedule. It issues what `position` lacks."""
     pending = position.pending_batch_indexes
-    return Schedule(returned=pending, next_index=position.batch_count + len(pending))
+    next_index = position.batch_count + len(pending)
+    return Schedule(returned=pending, next_index=next_index, skipped=position.skipped_batches)
 
 
 def advance_index(schedule: Schedule, index: int, offset: int = 0) -> int:
@@ -128,7 +149,10 @@ def find_suspect(schedule: Schedule, batch_index: int | None) -> FailedBatch | N
 
 
 def find_batch_position(schedule: Schedule, step: int) -> BatchPosition:
-    """Return the position before `step` >= `first_step`. Skipped batches count as consumed."""
+    """Return the position before `step` >= `first_step`.
+
+    Skipped batches below the highest consumed one count as consumed.
+    """
     returned, end_index = get_remaining_pool(schedule, step)
     unused_rows = schedule.rows[max(0, step - schedule.first_step) :]
     unused = sorted(
@@ -141,7 +165,26 @@ def find_batch_position(schedule: Schedule, step: int) -> BatchPosition:
     skipped_starts = {stop: start for start, stop in schedule.skipped}
     while end_index in skipped_starts or (unused and unused[-1] == end_index - 1):
         end_index = skipped_starts[end_index] if end_index in skipped_starts else unused.pop()
-    return BatchPosition(end_index - len(unused), tuple(unused))
+    skipped = merge_ranges((max(start, end_index), stop) for start, stop in schedule.skipped)
+    return BatchPosition(end_index - len(unused), tuple(unused), skipped)
+
+
+def find_checkpoint_position(schedule: Schedule, saved_step: int) -> BatchPosition | None:
+    """Return the position after `saved_step`, which may precede `schedule`, if it is known."""
+    if saved_step + 1 >= schedule.first_step:
+        return find_batch_position(schedule, saved_step + 1)
+    text = dict(schedule.checkpoint_positions).get(saved_step)
+    return None if text is None else parse_batch_position(text)
+
+
+def record_checkpoint_positions(
+    schedule: Schedule, previous: Schedule, checkpoint_steps: Iterable[int]
+) -> Schedule:
+    """Add the positions of the `checkpoint_steps` that only `previous` can provide."""
+    steps = sorted({step for step in checkpoint_steps if step + 1 < schedule.first_step})
+    positions = ((step, find_checkpoint_position(previous, step)) for step in steps)
+    known = tuple((step, str(position)) for step, position in positions if position)
+    return replace(schedule, checkpoint_positions=known)
 
 
 def find_pending_batches(schedule: Schedule, step: int) -> tuple[int, ...]:

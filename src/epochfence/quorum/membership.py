@@ -1,10 +1,11 @@
 """Epoch changes: choose the groups, have the proposal synced, then start the epoch."""
 
+import heapq
 from collections.abc import Collection
 
 from msgspec.structs import replace
 
-from epochfence.protocol.planning import plan_schedule
+from epochfence.protocol.planning import close_final_gaps, plan_schedule
 from epochfence.protocol.records import (
     STRIPE_COPY_COUNT,
     EpochRecord,
@@ -15,6 +16,7 @@ from epochfence.protocol.records import (
 from epochfence.protocol.schedule import (
     create_initial_schedule,
     parse_batch_position,
+    record_checkpoint_positions,
 )
 from epochfence.protocol.service_messages import Directive, Propose, Resize
 from epochfence.protocol.status import RESIZE_CAUSE
@@ -135,18 +137,30 @@ def plan_next_schedule(
     first_step = max(1, state.saved_step + 1)
     is_adopted = state.commit is not None and state.adopted is not None
     previous = _get_previous_schedule(state)
-    return plan_schedule(
+    min_replicas = (job or state.settings).min_replicas
+    schedule = plan_schedule(
         quarantine.apply_faults(state, previous, first_step + is_adopted, len(group_ids)),
         first_step,
         group_ids,
         lookahead=state.settings.batch_lookahead,
-        min_contributors=(job or state.settings).min_replicas,
+        min_contributors=min_replicas,
         contributor_limit=state.options.contributors,
         admitted=admitted,
         rejected=state.attempt.rejected_groups,
         is_first_row_fixed=is_adopted,
         requeued=state.change.requeued_batches,
     )
+    final_steps = (state.groups[group_id].session.final_step for group_id in group_ids)
+    schedule = close_final_gaps(
+        schedule,
+        heapq.nlargest(min_replicas, final_steps)[-1],
+        min_contributors=min(min_replicas, len(schedule.contributors)),
+        failed=quarantine.list_deferred_batches(state, previous, schedule),
+        is_first_row_fixed=is_adopted,
+    )
+    table = state.checkpoints
+    snapshots = (state.commit and state.commit.checkpoint, table.complete, table.newest)
+    return record_checkpoint_positions(schedule, previous, (s.step for s in snapshots if s))
 
 
 def _create_record(state: JobState, groups: list[Group], resize: Resize | None) -> EpochRecord:

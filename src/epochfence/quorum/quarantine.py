@@ -3,7 +3,12 @@
 from msgspec.structs import replace
 
 from epochfence.protocol.records import BatchFault, FailedBatch, Schedule
-from epochfence.protocol.schedule import find_suspect, get_batch_index, list_quarantined_batches
+from epochfence.protocol.schedule import (
+    find_suspect,
+    get_batch_index,
+    get_batch_indexes,
+    list_quarantined_batches,
+)
 from epochfence.protocol.service_messages import CommandResult, LogWarning, RequeueBatches
 from epochfence.quorum.removal import require_epoch_change
 from epochfence.quorum.state import Group, JobState, format_groups
@@ -83,6 +88,18 @@ def apply_faults(state: JobState, schedule: Schedule, step: int, group_count: in
         else:
             suspects[index] = replace(batch, is_blocking=True)
     return replace(schedule, suspects=tuple(suspects.values()), quarantined=tuple(quarantined))
+
+
+def list_deferred_batches(state: JobState, previous: Schedule, schedule: Schedule) -> set[int]:
+    """Return the batches that could keep the last steps from being saved if they moved there.
+
+    A first exit is usually the machine's fault, so its batch may move once.
+    """
+    known = {batch.batch_index for batch in previous.suspects}
+    row = get_batch_indexes(previous, schedule.first_step)
+    return {index for group, index in row.items() if group in state.attempt.rejected_groups}.union(
+        b.batch_index for b in schedule.suspects if b.fault != "exited" or b.batch_index in known
+    )
 
 
 def announce_quarantine(state: JobState, schedule: Schedule) -> None:

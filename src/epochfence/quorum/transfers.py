@@ -290,6 +290,7 @@ def renew_leases(state: JobState) -> None:
                 sources={},
                 quarantined_batch_indexes=list_quarantined_batches(schedule),
                 pending_batch_indexes=position.pending_batch_indexes,
+                skipped_batches=position.skipped_batches,
                 inputs=state.epoch.job.inputs,
                 fork_epoch=state.job.fork_epoch,
             )

@@ -54,6 +54,11 @@ def _check_export_offset(export: ExportInfo, first_batch_index: int) -> None:
             "others; pass batch_position=info.batch_position to Replica instead. To resume a job "
             "that has already trained with this offset, omit load_export"
         )
+    if export.skipped_batches and offset and offset == export.batch_count:
+        raise ConfigurationError(
+            f"first_batch_index={first_batch_index} would issue the batches that a rollback of the "
+            "exported job has skipped; pass batch_position=info.batch_position to Replica instead"
+        )
 
 
 def _check_continuation(previous: SampleOrder, order: SampleOrder) -> None:

@@ -183,6 +183,7 @@ class _Lease:
             grant.pending_batch_indexes,
             grant.inputs or {},
             grant.quarantined_batch_indexes,
+            skipped_batches=grant.skipped_batches,
         )
 
     def _receive_grant(self, timeout: float) -> SnapshotGrant | None:

@@ -18,7 +18,7 @@ import xxhash
 from epochfence.errors import ConfigurationError, StorageError
 from epochfence.healing.export.loaded import record_loaded_export
 from epochfence.protocol.records import Record
-from epochfence.protocol.schedule import BatchPosition
+from epochfence.protocol.schedule import BatchPosition, BatchRanges
 from epochfence.state import Manifest, TensorSpec
 from epochfence.state.layout import Layout
 from epochfence.state.manifest import (
@@ -34,8 +34,10 @@ logger = logging.getLogger(__name__)
 FORMAT_VERSION = "2"
 WEIGHTS_FORMAT_VERSION = "3"
 """Holds only the tensors with WEIGHTS_PREFIX, which `weights_checksum` covers."""
+SKIPPING_FORMAT_VERSION = "4"
+"""Format 2 or 3 with `skipped_batches`, which their readers would ignore."""
 WEIGHTS_PREFIX = "model."
-READABLE_VERSIONS = ("1", FORMAT_VERSION, WEIGHTS_FORMAT_VERSION)
+READABLE_VERSIONS = ("1", FORMAT_VERSION, WEIGHTS_FORMAT_VERSION, SKIPPING_FORMAT_VERSION)
 """Version 1 has no header checksum."""
 _CHECKSUM_PLACEHOLDER = b"0" * 32
 """The value of `header_checksum` while the header is hashed."""
@@ -73,6 +75,8 @@ class ExportInfo(Record, frozen=True):
     quarantined_batch_indexes: tuple[int, ...] = ()
     """A job that continues from `batch_position` tries them again."""
     is_weights_only: bool = False
+    skipped_batches: BatchRanges = ()
+    """What rollbacks have left out above the highest consumed batch."""
 
     @property
     def batch_position(self) -> BatchPosition:
@@ -80,8 +84,8 @@ class ExportInfo(Record, frozen=True):
         subject = f"the export of step {self.step} of job {self.job_id}"
         if self.batch_count is None:
             raise ConfigurationError(
-                f"{subject} has no batch position, because it is a checkpoint from before the "
-                "job's last epoch; resume that job and export while it runs"
+                f"{subject} has no batch position, because the disks recorded none for that "
+                "checkpoint; resume that job and export while it runs"
             )
         if self.pending_batch_indexes is None:
             logger.warning(
@@ -89,7 +93,8 @@ class ExportInfo(Record, frozen=True):
                 "change, a job that continues from it skips or repeats some batches",
                 subject,
             )
-        return BatchPosition(self.batch_count, self.pending_batch_indexes or ())
+        pending = self.pending_batch_indexes or ()
+        return BatchPosition(self.batch_count, pending, self.skipped_batches)
 
 
 def get_rank_path(directory: Path, rank: int) -> Path:
@@ -167,6 +172,9 @@ def write_rank_file(
     if info.is_weights_only:
         metadata["epochfence_format"] = WEIGHTS_FORMAT_VERSION
         metadata["weights_checksum"] = _compute_weights_checksum(state, tensors)
+    if info.skipped_batches:
+        metadata["epochfence_format"] = SKIPPING_FORMAT_VERSION
+        metadata["skipped_batches"] = msgspec.json.encode(info.skipped_batches).decode()
     header: dict[str, object] = {METADATA_KEY: metadata}
     by_alignment = sorted(tensors, key=lambda s: -s.item_bytes if s.dtype in _DTYPE_CODES else 0)
     offset = 0
@@ -237,7 +245,8 @@ def _decode_metadata(metadata: dict[str, str]) -> tuple[tuple[TensorSpec, ...], 
         ),
         msgspec.json.decode(metadata.get("inputs", "{}"), type=dict[str, str]),
         msgspec.json.decode(metadata.get("quarantined_batch_indexes", "[]"), type=tuple[int, ...]),
-        metadata["epochfence_format"] == WEIGHTS_FORMAT_VERSION,
+        "weights_checksum" in metadata,
+        msgspec.json.decode(metadata.get("skipped_batches", "[]"), type=BatchRanges),
     )
     return msgspec.json.decode(metadata["tensors"], type=tuple[TensorSpec, ...]), info
 

@@ -22,7 +22,7 @@ from epochfence.protocol.records import (
     find_newest_revision,
 )
 from epochfence.protocol.schedule import (
-    find_batch_position,
+    find_checkpoint_position,
     list_quarantined_batches,
 )
 from epochfence.storage import DiskStore, RecordFile, files
@@ -41,10 +41,7 @@ class StoppedJob:
     """By rank."""
 
     def create_export_info(self, snapshot: Snapshot) -> ExportInfo:
-        """The disks keep only the last schedule, so earlier steps have no position."""
-        schedule, next_step = self.schedule, snapshot.step + 1
-        is_scheduled = next_step >= schedule.first_step
-        position = find_batch_position(schedule, next_step) if is_scheduled else None
+        position = find_checkpoint_position(self.schedule, snapshot.step)
         return ExportInfo(
             self.epoch.job.full_id,
             snapshot.step,
@@ -52,7 +49,8 @@ class StoppedJob:
             position.batch_count if position else None,
             position.pending_batch_indexes if position else None,
             self.epoch.job.inputs,
-            list_quarantined_batches(schedule),
+            list_quarantined_batches(self.schedule),
+            skipped_batches=position.skipped_batches if position else (),
         )
 
 

@@ -181,6 +181,7 @@ class Evidence:
         self.reported_batches: dict[int, list[tuple[int, ReportedBatches]]] = defaultdict(list)
         """By step, each distinct epoch and batches that the training programs were told."""
         self.batch_positions: set[tuple[int, frozenset[int]]] = set()
+        self.inherited_skipped_batches: set[tuple[int, int]] = set()
         """The batch count and the pending batches from which a leader asked the job to start."""
         self.command_contexts: dict[tuple[int, int], tuple[Json, Json | None, Member]] = {}
         """By group and request id: a command, its predecessor, and the first rank seen."""

@@ -39,6 +39,7 @@ class LeaderReader:
             case messages.Hello():
                 position = message.batch_position or messages.BatchPosition()
                 evidence.batch_positions.add((position.batch_count, position.pending_batch_indexes))
+                evidence.inherited_skipped_batches.update(position.skipped_batches)
                 evidence.has_launcher |= message.launcher_id is not None
             case messages.Report():
                 self._read_report(message)

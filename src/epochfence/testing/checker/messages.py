@@ -116,6 +116,7 @@ class TransferRecord(Record, frozen=True):
 class BatchPosition(Record, frozen=True):
     batch_count: int = 0
     pending_batch_indexes: frozenset[int] = frozenset()
+    skipped_batches: tuple[tuple[int, int], ...] = ()
 
 
 class Hello(Record, frozen=True):

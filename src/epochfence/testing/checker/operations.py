@@ -51,7 +51,8 @@ class Branch:
             e.fork_epoch: e for e in evidence.epochs.values() if e.fork_epoch in self.last_steps
         }
         commands = (c for e in ancestors.values() for c in _list_rollback_commands(evidence, e))
-        requested = sorted({command.skipped_batches for command in commands})
+        named = {command.skipped_batches for command in commands}
+        requested = sorted(named | evidence.inherited_skipped_batches)
         for epoch in self.epochs:
             records = (epoch.record, *evidence.revisions.get(epoch.number, ()))
             for index, end in {each for record in records for each in record.schedule.skipped}:
