@@ -2,7 +2,11 @@
 
 import sys
 
+import pytest
 from launcher.commands import workspace as workspace
+from torch_adapter.test_differential import Program
+
+from epochfence import ConfigurationError
 
 PROGRAM = """
 import torch
@@ -24,3 +28,17 @@ def test_launcher_ends_a_job_after_a_refused_change_between_steps(workspace):
     arguments = ("--groups=1", "--data-dir=data", "--", sys.executable, "-c", PROGRAM)
     launcher = workspace.run_command("run", *arguments, exit_code=8)
     assert "a restart would train without a change" in launcher.stderr
+
+
+class SingleLateAssignment(Program):
+    def end_step(self, index):
+        if index == 2:
+            with self.replica.use_saved_state():
+                self.optimizer.param_groups[0]["lr"] /= 2
+
+
+@pytest.mark.xfail(strict=True, reason="the job does not store a refusal, so a rerun skips it")
+def test_rerun_of_a_refused_program_is_refused_too(tmp_path):
+    for _ in range(2):
+        with pytest.raises(ConfigurationError, match="unsaved change"):
+            SingleLateAssignment().run_job(tmp_path, 4)
