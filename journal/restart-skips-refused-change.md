@@ -2,8 +2,8 @@
 
 **Found by.** The model that fixed the changes between loops, by reading the launcher's restart policy.
 
-**Symptom.** As read from the code, a program that changes its rate after some steps raises the error, is
-restarted, and finishes with the old rate.
+**Symptom.** A program that halved its rate after step 2 raised the error, was restarted, and finished with the old
+rate and exit code 0.
 
 **Cause.** The step before the change is saved, so the new process never reaches the change, and progress resets
 the failure count.
