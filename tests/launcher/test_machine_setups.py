@@ -3,8 +3,9 @@
 import os
 import signal
 import sys
+import time
 
-from jobs.support import wait_for_result
+import pytest
 from launcher.commands import EPOCHFENCE, create_program_command, is_alive, wait_for_steps
 
 
@@ -34,12 +35,24 @@ def test_signal_in_a_long_step_gives_the_signal_exit_code_without_an_export(work
     assert "job finished" not in launcher.stderr and "to resume" in launcher.stderr.splitlines()[-1]
 
 
-def test_child_of_a_wrapper_ends_with_a_killed_launcher_and_reaper(workspace):
-    launcher = workspace.start_command("run", "--", "sh", "-c", "sleep 90 & echo $PPID,$!; wait")
+@pytest.mark.parametrize(
+    "prefix",
+    ["", pytest.param("setsid", marks=pytest.mark.xfail(strict=True, reason="it left the group"))],
+)
+def test_child_of_a_wrapper_ends_with_a_killed_launcher_and_reaper(workspace, prefix):
+    script = f"{prefix} sh -c 'echo $0,$$; exec sleep 90' $PPID & wait"
+    launcher = workspace.start_command("run", "--", "sh", "-c", script)
+    launcher.wait_for_matches("started rank 0")
     reaper_pid, child_pid = map(int, launcher.wait_for_matches(r"(?m)^(\d+),(\d+)$")[0])
+    launcher.process.send_signal(signal.SIGSTOP)
     for pid in (reaper_pid, launcher.process.pid):
         os.kill(pid, signal.SIGKILL)
-    wait_for_result(lambda: not is_alive(child_pid), "the exit of the wrapper's child")
+    deadline = time.monotonic() + (2 if prefix else 60)
+    while is_alive(child_pid) and time.monotonic() < deadline:
+        time.sleep(0.02)
+    if has_survived := is_alive(child_pid):
+        os.kill(child_pid, signal.SIGKILL)
+    assert not has_survived
 
 
 def test_launcher_that_inherits_an_ignored_sigchld_reads_exit_codes(workspace):
