@@ -62,7 +62,7 @@ def test_launcher_of_the_whole_job_follows_resizes(workspace, options):
     resize_job(workspace, quorum, 1)
     launcher.wait_for_matches("released by a resize", 2)
     resize_job(workspace, quorum, 2)
-    assert wait_for_steps(quorum, 0, 1).min_replicas == 1
+    assert wait_for_steps(quorum, 0, 1).min_replicas == 2
     assert sorted(event.group for event in workspace.get_events("started", rank=0)) == [0, 1, 1, 2]
 
 
@@ -122,7 +122,7 @@ def test_stopped_job_resumes_on_more_and_then_on_fewer_machines(workspace, addre
     launchers = start_machines(workspace, address, 4, range(4))
     wait_for_steps(address, 0, 1)
     resize_job(workspace, address, 4)
-    wait_for_steps(address, 0, 1, 2, 3)
+    assert wait_for_steps(address, 0, 1, 2, 3).min_replicas == 3
     stop_launchers(*launchers)
     start_machines(workspace, address, 3, range(3))
     assert wait_for_steps(address, 0, 1, 2).group_count == 4
@@ -136,7 +136,7 @@ def test_new_machine_joins_after_the_resize_and_exits_when_released(workspace, a
     wait_for_steps(address, 0)
     join = ("run", f"--quorum={address}", "--group=1", "--data-dir=disk-1", *PROGRAM)
     assert "run `epochfence resize` first" in workspace.run_command(*join, exit_code=2).stderr
-    resize_job(workspace, address, 2)
+    resize_job(workspace, address, 2, "--min-replicas=1")
     added = workspace.start_command(*join)
     wait_for_steps(address, 0, 1)
     resize_job(workspace, address, 1)

@@ -97,6 +97,13 @@ def test_job_resumes_without_its_first_machine_by_the_command_in_the_status(work
         in workspace.run_command("status", "--json", "--quorum", quorum).stdout
     )
     workspace.run_command("recover", "--take-over", "--quorum", quorum)
+
+    def has_both_reports():
+        status = fetch_status(parse_addresses(quorum))
+        return status.stall_kind == "recovering" and "2 of 3 groups" in status.stall_reason
+
+    wait_for_result(has_both_reports, "the reports of a bare majority")
+    workspace.run_command("recover", "--force", "--yes", "--quorum", quorum)
     after = wait_for_steps(quorum, 1, 2)
     assert after.job_id == before.job_id and after.saved_step > before.saved_step
 

@@ -168,7 +168,7 @@ def test_restarted_service_keeps_the_forced_history(tmp_path):
         assert job.wait_for_more_steps(1).saved_step < lost.saved_step
 
 
-def test_empty_disk_majority_waits_for_a_paused_holder(start_job):
+def test_empty_disk_majority_waits_for_a_paused_holder_and_the_operator(start_job):
     job = start_job()
     job.wait_for_more_steps()
     before = job.require_status()
@@ -177,6 +177,8 @@ def test_empty_disk_majority_waits_for_a_paused_holder(start_job):
     status = wait_for_reason(job, "waiting for group 0")
     assert (status.job_id, status.saved_step) == (None, None)
     job.resume(*job.get_members(0))
+    wait_for_reason(job, "not on the disks of groups 1, 2; waiting for their data directories")
+    assert send_recover(job, force=True).is_successful
     job.wait_until(lambda status: status.epoch > before.epoch)
     check_job_continues(job, before, job.all_groups)
 
@@ -254,9 +256,9 @@ def kill_job_after_commit(job: Job) -> int:
 def test_status_never_shows_a_lower_saved_step_after_the_service_loses_its_disk(
     start_job, start_count
 ):
-    job = start_job(group_count=2)
+    job = start_job(min_replicas=3)
     step, shown_steps = kill_job_after_commit(job), set()
-    job.start(*job.get_members(0))
+    job.start(*job.get_members(0, 1))
     for _ in range(start_count):
         job.restart(job.services[0])
         shown_steps.add(job.wait_for_stall("below_minimum").saved_step)

@@ -128,15 +128,17 @@ def test_partition_between_standbys_causes_no_fork_and_no_duel(tmp_path):
 
 
 def test_old_disk_completes_no_proof_of_a_standby(tmp_path):
-    """Groups 0 and 2 both remember epoch 1 as the newest, and only group 1 has the later steps."""
+    """Neither group 0 nor group 2 remembers the last epoch, and only group 1 has its steps."""
     with Job(tmp_path, standby_count=1) as job:
         service, standby = job.services
         start_job(job)
         (restored,) = job.get_members(0)
         job.kill(*job.get_all_members())
         shutil.copytree(restored.data_directory, tmp_path / "copy")
-        job.start(*job.get_members(0, 1))
-        job.wait_for_groups([0, 1])
+        job.start(*job.get_all_members())
+        job.wait_until(lambda status: status.epoch > 1)
+        job.wait_for_groups(job.all_groups)
+        job.remove_group(2)
         before = job.wait_for_more_steps()
         job.kill(*job.nodes)
         job.wipe(restored, standby)

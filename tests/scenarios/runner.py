@@ -11,7 +11,7 @@ import re
 import shlex
 from collections import defaultdict
 from pathlib import Path
-from unittest.mock import MagicMock, patch
+from unittest.mock import patch
 
 import msgspec
 
@@ -150,7 +150,8 @@ class ScenarioRunner:
         """`job group_count=4 min_replicas=2`, and any other field of QuorumSettings.
 
         Optional: `service_count`, `group_size`, `compute_seconds`, `update_seconds`, `copy_speed`,
-        `final_step`, `has_distinct_states`.
+        `final_step`, `has_distinct_states`, `lists_standbys`, `has_launchers`,
+        `has_exclusive_service`.
         """
         values = {name: json.loads(text) for name, text in (o.split("=") for o in options)}
         self.job = job = Job(self.world)
@@ -163,6 +164,9 @@ class ScenarioRunner:
         job.update_seconds = values.pop("update_seconds", 0.0)
         job.final_step = values.pop("final_step", ENDLESS_STEP)
         job.has_distinct_states = values.pop("has_distinct_states", job.has_distinct_states)
+        job.lists_standbys = values.pop("lists_standbys", job.lists_standbys)
+        job.has_launchers = values.pop("has_launchers", False)
+        job.has_exclusive_service = values.pop("has_exclusive_service", False)
         job.settings = settings = QuorumSettings(**values)
         job.disks = [[Disk() for _ in range(job.group_size)] for _ in range(settings.group_count)]
         job.members = [[None] * job.group_size for _ in job.disks]
@@ -372,8 +376,8 @@ class ScenarioRunner:
     # Time and assertions.
 
     def _run_abandon_history(self):
-        """End the invariants, which assume one history, where a scenario loses steps on purpose."""
-        self.job.invariants = MagicMock(last_epoch=None)
+        """Have the invariants continue from the next epoch, which loses steps on purpose."""
+        self.job.invariants.permit_history_loss()
         self.job.reductions.clear()
 
     def _run_allow_refusal(self, groups):

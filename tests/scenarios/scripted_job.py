@@ -51,6 +51,8 @@ def create_epoch(group_count=4, min_replicas=2):
 
 
 def create_report(epoch, commit=COMMIT, acknowledgement=None, **fields):
+    """With `attempt`, the report is that of a running member. Otherwise its group has restarted."""
+    fields.setdefault("has_current_disk", "attempt" in fields)
     return replace(
         EMPTY_REPORT,
         membership=HardState(epoch.term, epoch, has_participated=True, first_epoch=1),

@@ -186,7 +186,8 @@ def test_recovery_adopts_the_acknowledgement_of_the_newest_attempt():
     job = ScriptedJob(3, 2, [epoch, COMMIT])
     for group, value in enumerate((OTHER_UPDATE, NEXT_VALUE)):
         acknowledgement = Acknowledgement(value, 1, attempt=group, batch_index=0)
-        job.connect_group(group, create_report(epoch, COMMIT, acknowledgement))
+        report = create_report(epoch, COMMIT, acknowledgement, has_current_disk=True)
+        job.connect_group(group, report)
     assert job.wait_for_epoch().adopted.value == NEXT_VALUE
 
 

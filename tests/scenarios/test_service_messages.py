@@ -32,9 +32,9 @@ STEP_ZERO = StepValue(0, ("step zero",), ("",))
 
 
 def start_learner(job, group, position=INITIAL_POSITION):
-    """Connect a restarted group, and return its transfer."""
+    """Connect a group that its launcher has restarted, and return its transfer."""
     job.positions[group] = position
-    job.connect_group(group, create_report(job.log[0]))
+    job.connect_group(group, create_report(job.log[0], has_current_disk=True))
     job.wait_until(lambda: job.get_messages(messages.OpenTransfer, group))
     return job.get_messages(messages.OpenTransfer, group)[-1].transfer
 
@@ -280,6 +280,9 @@ def test_unsaved_initial_state_that_only_a_silent_member_holds_is_replaced():
     for group in (1, 2):
         job.positions[group] = INITIAL_POSITION
         job.connect_group(group, EMPTY_REPORT)
+    job.run_for(10)  # Their predecessors may have saved steps with another service.
+    assert "for group 0, or for `epochfence recover --force`" in job.get_status().stall_reason
+    job.send_message(OTHER_CONNECTION, messages.Recover(force=True))
     epoch = job.wait_for_epoch()
     assert (epoch.groups, epoch.adopted.value.checksums) == ((1, 2), INITIAL_POSITION.checksums)
 

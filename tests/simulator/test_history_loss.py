@@ -1,25 +1,67 @@
-"""The simulator attributes lost history to an old disk only under the documented conditions."""
-
-from contextlib import nullcontext
+"""One old group disk loses no saved step, and the simulator reports the loss if several do."""
 
 import pytest
 from scenarios.runner import ScenarioRunner
 
-from epochfence.testing.simulator.invariants import HistoryConflictError
+from epochfence.testing.simulator.invariants import InvariantError
 
 
-@pytest.mark.parametrize(
-    ("service_fault", "restarted_groups", "expected"),
-    [("lose-disk", "1,2", True), ("power-off", "1,2", False), ("lose-disk", "0,1", False)],
+@pytest.mark.parametrize("service_fault", ["lose-disk", "power-off"])
+@pytest.mark.parametrize(("restarted_groups", "absent_group"), [("1,2", 0), ("0,1", 2)])
+def test_bare_majority_with_an_old_disk_waits(service_fault, restarted_groups, absent_group):
+    ScenarioRunner(seed=0).run_script(f"""
+        job group_count=3 min_replicas=2
+        start A,0,1,2
+        save-steps A 0,1,2
+        copy-disk 1
+        kill 2
+        save-steps A 0,1
+        {service_fault} A
+        power-off 0
+        restore-disk 1
+        start A,{restarted_groups}
+        sleep 40
+        expect A stall_kind=recovering 'stall_reason~waiting for group {absent_group},'
+        start {absent_group}
+        save-steps A 0,1,2
+    """)
+
+
+@pytest.mark.parametrize("service_fault", ["lose-disk", "power-off"])
+def test_majority_of_an_even_count_resumes_with_an_old_disk(service_fault):
+    ScenarioRunner(seed=0).run_script(f"""
+        job group_count=4 min_replicas=3
+        start A,0,1,2,3
+        save-steps A 0,1,2,3
+        copy-disk 1
+        kill 3
+        save-steps A 0,1,2
+        {service_fault} A
+        power-off 0,2
+        restore-disk 1
+        start A,1,2,3
+        save-steps A 1,2,3
+    """)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=InvariantError,
+    reason="without a current group or log, several old disks look like a cold start",
 )
-def test_old_history_needs_an_old_service_disk_and_no_current_group(
-    service_fault, restarted_groups, expected
-):
-    runner = ScenarioRunner(seed=0)
-    runner.run_script("job group_count=3 min_replicas=2\nstart A,0,1,2\nsave-steps A 0,1,2")
-    old_disk = runner.job.disks[1][0].copy_disk()
-    runner.run_script(f"kill 2\nsave-steps A 0,1\n{service_fault} A\npower-off 0,1")
-    runner.job.replace_disk(1, 0, old_disk)
-    with pytest.raises(HistoryConflictError) if expected else nullcontext():
-        runner.run_script(f"start A,{restarted_groups}\nsleep 10")
-    assert runner.job.has_resumed_old_history == expected
+def test_two_old_disks_lose_no_step():
+    ScenarioRunner(seed=0).run_script("""
+        job group_count=4 min_replicas=3
+        start A,0,1,2,3
+        save-steps A 0,1,2,3
+        copy-disk 1
+        copy-disk 2
+        kill 3
+        save-steps A 0,1,2
+        lose-disk A
+        power-off 0
+        restore-disk 1
+        restore-disk 2
+        start A,1,2,3
+        sleep 60
+    """)

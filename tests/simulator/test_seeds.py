@@ -12,7 +12,6 @@ def test_quick_seeds_keep_every_promise(first_seed):
     assert {result.seed: result.failure for result in results if result.failure} == {}
     assert sum(result.fault_count for result in results) > 10 * BATCH_SIZE
     assert sum(result.epoch_count for result in results) > 2 * BATCH_SIZE
-    assert sum(result.has_history_loss for result in results) <= 1
     assert sum(result.is_unrecoverable for result in results) < BATCH_SIZE / 10
 
 

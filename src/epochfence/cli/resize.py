@@ -51,7 +51,7 @@ def resize_job(
         typer.Option(
             min=1,
             max=MAX_GROUP_COUNT,
-            help="Default: unchanged, or a majority if it exceeds --groups.",
+            help="Default: a majority if it is one now or exceeds --groups, else unchanged.",
         ),
     ] = None,
     timeout: Annotated[
@@ -68,7 +68,9 @@ def resize_job(
         raise ConfigurationError("pass --groups, --min-replicas or both")
     status = fetch_recovered_status(quorum, token_file)
     groups = groups or status.group_count
-    default = status.min_replicas if status.min_replicas <= groups else get_majority(groups)
+    default = status.min_replicas
+    if default > groups or default == get_majority(status.group_count):
+        default = get_majority(groups)
     if (min_replicas := min_replicas or default) > groups:
         raise ConfigurationError(f"--min-replicas={min_replicas} exceeds the {groups} groups")
     deadline = time.monotonic() + timeout

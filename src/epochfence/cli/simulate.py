@@ -40,7 +40,6 @@ def run_simulation(
         totals["rollbacks"] += result.rollback_count
         totals["forced_recoveries"] += result.forced_recovery_count
         totals["unrecoverable_jobs"] += result.is_unrecoverable
-        totals["history_losses"] += result.has_history_loss
     print(json.dumps(totals))
     if totals["failures"]:
         raise typer.Exit(ExitCode.FAILURE)

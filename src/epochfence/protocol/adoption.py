@@ -77,6 +77,8 @@ def refute_claims(
     first_epoch: int,
     acknowledgement: Acknowledgement | None,
     live_attempt: tuple[int, int] | None,
+    *,
+    may_be_old: bool = False,
 ) -> AdoptedStep | None:
     """Remove the claims that the report of `group`, whose disk is not empty, contradicts.
 
@@ -84,8 +86,8 @@ def refute_claims(
 
     `live_attempt` is the group's (epoch, attempt) if its processes are still a member. Such a
     report, or a conflicting acknowledgement, is certain. A missing acknowledgement on a disk
-    may be an old disk, so it only makes the step optional. Returns None if the last claim is
-    refuted with certainty.
+    only makes the step optional, and if the disk `may_be_old`, only together with a second one.
+    Returns None if the last claim is refuted with certainty.
     """
     step = adopted.value.step
     last_order = acknowledgement.order if acknowledgement else (0, -1, 0)
@@ -109,6 +111,8 @@ def refute_claims(
         elif not claim.is_first_step and last_order[:2] < (claim.epoch, step - 1):
             # The group acknowledged the previous step, so this disk is old.
             claims.append(claim)
+        elif may_be_old and claim.refuting_group in (None, group):
+            claims.append(replace(claim, refuting_group=group))
     if is_certain and len(adopted.claims) == 1:
         return None
     return AdoptedStep(adopted.value, tuple(claims))

@@ -349,6 +349,7 @@ class QuorumMachine:
         if newer := recovery.find_newer_history(state, report):
             state.add_notice(f"remembers {newer}, so the recovery is repeated", group)
             state.recovery.evidence.add_late_report(report)
+            state.recovery.add_report(group.id, report)
             self._raise_term(state.term)
         else:
             sessions.handle_report(state, group, report)
@@ -389,7 +390,7 @@ class QuorumMachine:
         self, state: JobState, group: Group, message: messages.TransferFailed
     ) -> None:
         transfers.handle_failure(state, group, message)
-        recovery.review_initial_state(state)
+        recovery.review_claims(state)
         if (
             state.history.rollback
             and group.heal.failed_snapshot

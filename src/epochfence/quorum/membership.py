@@ -20,7 +20,7 @@ from epochfence.protocol.schedule import (
 )
 from epochfence.protocol.service_messages import Directive, Propose, Resize
 from epochfence.protocol.status import RESIZE_CAUSE
-from epochfence.quorum import adoption, checkpoints, quarantine, restore_points, transfers
+from epochfence.quorum import adoption, ancestry, checkpoints, quarantine, restore_points, transfers
 from epochfence.quorum.quorums import find_missing_confirmation
 from epochfence.quorum.removal import require_epoch_change, send_exclusion
 from epochfence.quorum.resizing import can_resize, resize_job
@@ -193,6 +193,7 @@ def _create_record(state: JobState, groups: list[Group], resize: Resize | None) 
         state.commit,
         state.adopted,
         tuple(point for point in points if point.step <= state.saved_step),
+        ancestry.list_term_ends(state),
     )
 
 
@@ -224,9 +225,9 @@ def _propose_epoch(state: JobState) -> None:
 
 
 def _needs_ineligible_groups(state: JobState, proposal: Proposal) -> bool:
-    """Return whether only a new proposal can use the empty disks that reported after this one.
+    """Return whether only a new proposal can use the groups that restarted after this one.
 
-    The earlier syncs may predate another service's recovery, which such a group has forgotten.
+    The earlier syncs may predate another service's recovery, which an empty or old disk lacks.
     """
     if not proposal.ineligible:
         return False

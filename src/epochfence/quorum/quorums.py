@@ -1,12 +1,15 @@
 """Which groups must sync a proposal, and which reports prove that none is missed.
 
-Each record is judged in its own configuration, so both rules hold across resizes.
+Each record is judged in its own configuration, so both rules hold across resizes. Both tolerate
+fewer than `min_replicas` empty disks, and one disk that is an old copy.
 """
 
 from collections.abc import Set
 
 from epochfence.protocol.records import STRIPE_COPY_COUNT, EpochRecord, JobRecord
 from epochfence.quorum.state import JobState, format_groups
+
+FORCE_COMMAND = "`epochfence recover --force`"
 
 
 def find_participants(state: JobState, job: JobRecord, groups: Set[int]) -> set[int]:
@@ -19,13 +22,44 @@ def find_participants(state: JobState, job: JobRecord, groups: Set[int]) -> set[
     }
 
 
+def _find_restarted_groups(state: JobState, groups: Set[int]) -> set[int]:
+    """Return those of `groups` whose disks may be old copies."""
+    return {group for group in groups if not state.recovery.reports[group].has_current_disk}
+
+
+def _discount_restarted_group(state: JobState, record: EpochRecord, groups: set[int]) -> set[int]:
+    """Return `groups` without one restarted group, which is a member of `record` if possible."""
+    restarted = _find_restarted_groups(state, groups)
+    candidates = restarted.intersection(record.groups) or restarted
+    return groups - {min(candidates)} if candidates else groups
+
+
+def _describe_awaited_groups(
+    state: JobState, job: JobRecord, present: Set[int], participants: set[int]
+) -> str:
+    absent = set(range(job.group_count)) - present
+    empty = set(range(job.group_count)) - absent - participants
+    parts = [f"the job is not on the disks of {format_groups(empty)}"] if empty else []
+    if not absent:
+        awaited = "their data directories, for any group that a resize has added"
+    else:
+        awaited = format_groups(absent)
+        if restarted := _find_restarted_groups(state, participants):
+            parts.append(f"a disk of the restarted {format_groups(restarted)} may be an old copy")
+    return "; ".join([*parts, f"waiting for {awaited}, or for {FORCE_COMMAND}"])
+
+
 def _find_missing_sync(
     state: JobState, previous: EpochRecord, job: JobRecord, confirmers: Set[int]
 ) -> str | None:
     old = previous.job
     synced = {group for group in confirmers if group < old.group_count}
+    # An empty or old disk may have forgotten a promise to another service, if there can be one.
+    is_exclusive = state.recovery.is_exclusive
     participants = find_participants(state, old, synced)
-    if len(synced) == old.group_count and (participants or state.commit is None):
+    empty_limit = old.group_count if is_exclusive else old.min_replicas
+    has_few_empty_disks = old.group_count - len(participants) < empty_limit
+    if len(synced) == old.group_count and (has_few_empty_disks or state.commit is None):
         return None
     absent = format_groups(set(range(old.group_count)) - synced)
     copy_count = 0 if old.has_same_size(job) else min(STRIPE_COPY_COUNT, old.group_count)
@@ -34,14 +68,14 @@ def _find_missing_sync(
             f"{required_count} of the {old.group_count} groups of epoch {previous.number}'s "
             f"configuration must sync it; waiting for {absent}"
         )
-    # A group with an empty disk may have forgotten a promise to a service at another address.
-    reports = state.recovery.reports.values()
-    voters = synced if all(r.has_single_service_address for r in reports) else participants
+    voters = synced if is_exclusive else _discount_restarted_group(state, previous, participants)
     if len(voters) < old.min_replicas <= old.group_count - len(voters):
-        return f"only {len(voters)} groups that remember the job synced it; waiting for {absent}"
-    if voters.isdisjoint(previous.groups):
-        return f"one of {format_groups(previous.groups)} of epoch {previous.number} must sync it"
-    return None
+        reason = f"only {len(participants)} groups that remember the job synced it"
+    elif voters.isdisjoint(previous.groups):
+        reason = f"one of {format_groups(previous.groups)} of epoch {previous.number} must sync it"
+    else:
+        return None
+    return f"{reason}; {_describe_awaited_groups(state, old, synced, participants)}"
 
 
 def find_missing_confirmation(state: JobState, job: JobRecord, confirmers: Set[int]) -> str | None:
@@ -69,16 +103,14 @@ def find_missing_reports(
         for group in find_participants(state, job, reporters)
         if (known := reports[group].membership.epoch) and known.job.job_id == job.job_id
     }
-    # A standby's log is empty or old, so one old disk could complete a false proof.
-    accounted = {
-        g for g in participants if reports[g].was_member or not state.recovery.is_automatic
-    }
-    absent = set(range(job.group_count)) - reporters
+    accounted = _discount_restarted_group(state, record, participants)
+    has_all_reports = all(group in reporters for group in range(job.group_count))
+    has_few_empty_disks = job.group_count - len(participants) < job.min_replicas
     if (
         job.group_count - len(accounted) < job.min_replicas
         or accounted.issuperset(record.groups)
-        or (not absent and (participants or not has_saved_step))
+        or (has_all_reports and (has_few_empty_disks or not has_saved_step))
     ):
         return None
-    awaited = format_groups(absent) if absent else "any group that a resize has added"
-    return f"{len(accounted)} of {job.group_count} groups remember the job; waiting for {awaited}"
+    awaited = _describe_awaited_groups(state, job, reporters, participants)
+    return f"{len(participants)} of {job.group_count} groups remember the job; {awaited}"

@@ -1,7 +1,7 @@
 """Every start is a recovery: adopt the newest history once no newer one can exist.
 
 An epoch starts only after `min_replicas` groups, one of them from the previous epoch, have synced
-its proposal. The three proofs below each guarantee a report from one of those groups. Every
+its proposal. The proofs of `quorums` each guarantee a report from one of those groups. Every
 report adds to the history, but a proof counts only reports that held at one instant.
 """
 
@@ -9,7 +9,7 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from epochfence.protocol.adoption import find_adopted_step, has_same_update, refute_claims
+from epochfence.protocol.adoption import find_adopted_step, refute_claims
 from epochfence.protocol.records import (
     NO_STEP,
     STRIPE_COPY_COUNT,
@@ -21,12 +21,13 @@ from epochfence.protocol.records import (
     find_newest_revision,
 )
 from epochfence.protocol.service_messages import ConfirmReport, Report
-from epochfence.quorum import restore_points, transfers
+from epochfence.quorum import ancestry, restore_points, transfers
 from epochfence.quorum.layout_vote import choose_layouts, describe_layout_tie, is_vote_contested
-from epochfence.quorum.quorums import find_missing_reports
+from epochfence.quorum.quorums import FORCE_COMMAND, find_missing_reports
 from epochfence.quorum.state import JobState, format_groups
 
 NO_JOB_REASON = "no reporting group remembers a job, and a standby never creates one"
+COLD_START_SECONDS = 30.0
 
 
 def _get_all_reports(state: JobState) -> list[Report]:
@@ -49,10 +50,7 @@ def _is_in_history(commit: CommitRecord, known: EpochRecord | None, epoch: Epoch
         return commit == epoch.base_commit
     if known.order == epoch.order and commit.epoch == epoch.number:
         return True
-    if epoch.adopted and commit.value.step == epoch.adopted.value.step:
-        return has_same_update(commit.value, epoch.adopted.value)
-    base = epoch.base_commit
-    return base is not None and (commit.value.step < base.value.step or commit.value == base.value)
+    return ancestry.is_ancestor(commit, known, epoch)
 
 
 def _find_revision(state: JobState, epoch: EpochRecord) -> ScheduleRevision | None:
@@ -60,7 +58,7 @@ def _find_revision(state: JobState, epoch: EpochRecord) -> ScheduleRevision | No
     return find_newest_revision(epoch, [state.history.revision, *reported])
 
 
-def has_newer_revision(state: JobState, report: Report) -> bool:
+def _has_newer_revision(state: JobState, report: Report) -> bool:
     revisions = [state.history.revision, report.membership.revision]
     return state.epoch is not None and find_newest_revision(state.epoch, revisions) != revisions[0]
 
@@ -155,6 +153,8 @@ def _find_missing_proof(
             f"no reporting group remembers a job, and a new job starts only once every group "
             f"has reported; waiting for {format_groups(absent)}{advice}"
         )
+    if conflict := ancestry.describe_conflict(state, epoch):
+        return conflict
     has_saved_step = find_newest_commit(state, epoch) is not None
     for record in (epoch, *proposals):
         if missing := find_missing_reports(state, record, groups, has_saved_step=has_saved_step):
@@ -239,6 +239,7 @@ def apply_evidence(state: JobState, group: int, report: Report) -> None:
         report.membership.first_epoch,
         report.progress.acknowledgement,
         live_attempt,
+        may_be_old=not report.has_current_disk,
     )
     in_epoch = state.epoch.adopted if state.epoch else None
     if adopted is None and in_epoch and in_epoch.value == state.adopted.value:
@@ -274,10 +275,31 @@ def _find_damaged_groups(state: JobState, holders: tuple[int, ...]) -> list[int]
     return [g for g, r in reports if g in holders and r.has_empty_rank and not r.was_member]
 
 
-def review_initial_state(state: JobState) -> None:
-    """Drop the claims on step 0 that the reports refute together."""
-    if state.commit is None and state.adopted and state.adopted.claims:
-        claims = tuple(c for c in state.adopted.claims if not is_step_zero_refuted(state, c))
+def _is_update_refuted(state: JobState, claim: Claim) -> bool:
+    """Return whether too many disks are lost for that of the refuting group to be old as well."""
+    assert state.epoch is not None
+    if claim.refuting_group is None:
+        return False
+    lacking, order = {claim.refuting_group}, (claim.epoch, state.saved_step + 1, claim.attempt)
+    for group in state.recovery.reports.keys() & claim.groups:
+        report = state.recovery.reports[group]
+        acknowledgement = report.progress.acknowledgement
+        if (
+            acknowledgement is None
+            or acknowledgement.order < order
+            or report.membership.first_epoch > claim.epoch
+            or (report.has_empty_rank and not report.was_member)
+        ):
+            lacking.add(group)
+    holders = state.epoch.holders if claim.epoch == state.epoch.number else claim.groups
+    return len(lacking) >= STRIPE_COPY_COUNT or lacking.issuperset(holders)
+
+
+def review_claims(state: JobState) -> None:
+    """Drop the claims on the adopted step that the reports refute together."""
+    if state.adopted and state.adopted.claims:
+        is_refuted = _is_update_refuted if state.commit else is_step_zero_refuted
+        claims = tuple(claim for claim in state.adopted.claims if not is_refuted(state, claim))
         state.history.adopt_step(replace(state.adopted, claims=claims))
 
 
@@ -297,8 +319,32 @@ def start_generation(state: JobState, *, lowers_minimum: bool = False) -> None:
     state.change.add_cause("forced recovery")
 
 
+def _delay_cold_start(state: JobState, epoch: EpochRecord | None, reporters: set[int]) -> bool:
+    """Return whether to wait for the absent groups although `reporters` are a proof.
+
+    A proof tolerates one old disk. A rerun on the machines of an earlier run has many.
+    """
+    recovery = state.recovery
+    if epoch is None or epoch.job.min_replicas == epoch.job.group_count:
+        return False  # No epoch starts without them.
+    absent = set(range(epoch.job.group_count)) - reporters
+    if not absent or any(recovery.reports[group].has_current_disk for group in reporters):
+        return False
+    deadline = recovery.cold_start_deadline or state.now + COLD_START_SECONDS
+    if state.has_reached(deadline):
+        return False
+    reason = (
+        "all reporting groups have restarted, and may have the directories of an earlier run; "
+        f"waiting for {format_groups(absent)} for up to {COLD_START_SECONDS:g} s"
+    )
+    recovery.delay_until(deadline, f"{reason}, or for {FORCE_COMMAND}")
+    return True
+
+
 def try_recover(state: JobState) -> bool:
     """Adopt the newest history if the reports prove it, or the operator forces it."""
+    if state.recovery.is_delayed and state.has_reached(state.recovery.cold_start_deadline or 0.0):
+        state.recovery.evidence.request_review()
     reporters = state.recovery.evidence.take_changed_reporters(state.now)
     confirmations = state.recovery.evidence.take_confirmed_groups()
     if reporters is None and not confirmations and not state.recovery.is_forced:
@@ -313,7 +359,7 @@ def try_recover(state: JobState) -> bool:
     newer = [p for p in proposals.values() if epoch is None or p.order > epoch.order]
     if epoch and newer:
         commit = find_newest_commit(state, epoch)
-        newer = [proposal for proposal in newer if not _is_obsolete(proposal, epoch.job, commit)]
+        newer = [proposal for proposal in newer if not _is_obsolete(proposal, epoch, commit)]
     has_proof = False
     for groups in confirmations:
         missing_proof = _find_missing_proof(state, epoch, newer, groups)
@@ -325,7 +371,7 @@ def try_recover(state: JobState) -> bool:
             state.recovery.wait_for_proof(
                 missing_proof or f"waiting for {format_groups(reporters)} to confirm their reports"
             )
-            if missing_proof is None:
+            if missing_proof is None and not _delay_cold_start(state, epoch, reporters):
                 request = ConfirmReport(state.recovery.evidence.start_round(state.now))
                 state.send_message(state.groups, request)
         return False
@@ -345,14 +391,16 @@ def try_recover(state: JobState) -> bool:
     return True
 
 
-def _is_obsolete(proposal: EpochRecord, job: JobRecord, commit: CommitRecord | None) -> bool:
+def _is_obsolete(proposal: EpochRecord, epoch: EpochRecord, commit: CommitRecord | None) -> bool:
     """Return whether an older epoch has saved a step that `proposal` would have saved."""
+    if proposal.term < epoch.term:
+        return True  # Only its generation is newer: a later recovery has cancelled that force.
     head = proposal.adopted or proposal.base_commit
     saved_step = commit.value.step if commit else NO_STEP
     key, step = proposal.job.history_key, head.value.step if head else NO_STEP
     if (fork := proposal.job.fork) and fork.epoch == proposal.number:
         key, step = (key[0], key[1], fork.parent_epoch), fork.parent_step
-    return key == job.history_key and saved_step > step
+    return key == epoch.job.history_key and saved_step > step
 
 
 def _get_logged_step(state: JobState) -> int:
@@ -363,7 +411,7 @@ def _get_logged_step(state: JobState) -> int:
 def find_newer_history(state: JobState, report: Report) -> str | None:
     """Name the record of a late `report` with which the recovery must be repeated."""
     job, epoch = state.job, state.epoch
-    if job is None or not state.is_recovered or state.recovery.is_forced:
+    if job is None or not state.is_recovered:
         return None
 
     def is_newer(record: EpochRecord) -> bool:
@@ -385,37 +433,30 @@ def find_newer_history(state: JobState, report: Report) -> str | None:
         and _is_in_history(commit, known, epoch)
     ):
         return f"saved step {commit.value.step}"
+    if _has_newer_revision(state, report):
+        return f"a newer schedule of epoch {epoch.number}"
+    if state.recovery.is_forced:
+        return None  # The remaining cases only call for a proof, which the operator has waived.
+    if lost := ancestry.find_lost_commit(report, epoch):
+        return f"saved step {lost.value.step} of another history"
     is_witness = report.knows_saved_step and not (state.commit or report.progress.acknowledgement)
     if is_witness and _may_replace_step_zero(state, epoch):
         return "a saved step"
-    if has_newer_revision(state, report):
-        return f"a newer schedule of epoch {epoch.number}"
     for proposal in filter(is_newer, report.membership.proposals):
         is_known = proposal in state.history.unresolved_proposals
-        if not (is_known or _is_obsolete(proposal, job, state.history.logged_commit)):
+        if not (is_known or _is_obsolete(proposal, epoch, state.history.logged_commit)):
             return f"a proposal of epoch {proposal.number}"
     return None
 
 
 def find_conflict(state: JobState, group: int, report: Report) -> str | None:
-    """Return why a heal would overwrite saved steps of `group` that the job's history lacks."""
+    """Return why `group` cannot join: a forced recovery has left it ahead of the job."""
     assert state.job is not None
-    known, commit = report.membership.epoch, report.progress.commit
+    commit = report.progress.commit
     if commit and commit.epoch < state.job.fork_epoch:
         commit = None  # A rollback has kept or abandoned it.
     step = commit.value.step if commit else NO_STEP
-    is_ahead = report.epoch_number > state.epoch_number or step > _get_logged_step(state)
-    # The operator has abandoned the steps of earlier generations.
-    is_diverged = (
-        commit is not None
-        and state.epoch is not None
-        and not knows_epoch(report, state.epoch)
-        and _is_same_history(known, state.job)
-        and known is not None
-        and commit.epoch == known.number
-        and not _is_in_history(commit, known, state.epoch)
-    )
-    if not (is_ahead or is_diverged):
+    if report.epoch_number <= state.epoch_number and step <= _get_logged_step(state):
         return None
     return (
         f"group {group} remembers epoch {report.epoch_number} and saved step "

@@ -198,6 +198,8 @@ class ServiceMachine:
     def _review_term(self, state: JobState) -> None:
         if state.is_recovered and state.epoch:
             self.job_id = state.epoch.job.job_id
+        if self._peers.has_peers:
+            state.recovery.record_standby()
         if (obstacle := find_obstacle(state)) is None:
             self._viable_at = self._now
         elif state.recovery.is_automatic and not (state.is_recovered or self._is_working):

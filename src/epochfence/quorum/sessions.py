@@ -231,13 +231,12 @@ def synchronize_group(state: JobState, group: Group) -> None:
         return
     assert state.job is not None
     jobs = (state.job, *(record.job for record in state.history.unresolved_proposals))
-    if state.change.proposal and not all(
-        report.membership.has_participated_in(job, group.id) for job in jobs
-    ):
+    is_empty = not all(report.membership.has_participated_in(job, group.id) for job in jobs)
+    if state.change.proposal and (is_empty or not report.has_current_disk):
         state.change.proposal.disqualify_group(group.id)
     state.history.reserve_epoch_numbers(report.membership.proposals, report.rank_epoch_number)
     recovery.apply_evidence(state, group.id, report)
-    recovery.review_initial_state(state)
+    recovery.review_claims(state)
     state.suspicion.record_first_computation(report.progress.first_compute_seconds)
     state.checkpoints.record_sizes(shard_bytes=report.shard_bytes)
     synchronize_points(state, group, report.membership.restore_points)
@@ -247,8 +246,6 @@ def synchronize_group(state: JobState, group: Group) -> None:
         peers = [state.groups[index] for index in state.epoch.groups]
         state.send_message([group], create_first_directive(state, peers, peers))
         return
-    # A forced recovery is not repeated for a late report.
-    is_in_epoch &= not recovery.has_newer_revision(state, report)
     if report.attempt is None or not is_in_epoch or not group.is_member:
         state.count_events(Counter.STALE_MESSAGES, report.attempt is not None)
         if group.is_member:

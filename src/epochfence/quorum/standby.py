@@ -19,9 +19,9 @@ from epochfence.protocol.discovery import ServiceInfo
 from epochfence.protocol.records import EpochRecord, LogRecord, Term
 from epochfence.protocol.service_messages import Hello, Redirect, Report
 from epochfence.quorum import recovery, sessions
-from epochfence.quorum.quorums import find_missing_confirmation
+from epochfence.quorum.quorums import FORCE_COMMAND, find_missing_confirmation
 from epochfence.quorum.settings import STANDBY_SETTINGS, QuorumSettings
-from epochfence.quorum.state import JobState, format_groups
+from epochfence.quorum.state import JobState
 
 VOTE_LIFETIME_SECONDS = 2.0
 """Twice the longest interval between two votes of a group."""
@@ -33,7 +33,7 @@ MANUAL_COMMAND = "epochfence recover --take-over"
 def find_obstacle(state: JobState) -> str | None:
     """Return why the service cannot recover, or start an epoch with the groups that it reaches."""
     if not state.is_recovered:
-        return state.recovery.reason
+        return None if state.recovery.is_delayed else state.recovery.reason
     commit_times = state.history.commit_times
     if commit_times and state.now - commit_times[-1] < state.settings.heartbeat_timeout / 4:
         return None  # Every group of the epoch has just been reached.
@@ -128,12 +128,10 @@ class Election:
             state.adopt_size(epoch.job)
         return state
 
-    def _rehearse_recovery(
-        self, votes: list[_Vote], now: float, *, is_automatic: bool = True
-    ) -> str | None:
+    def _rehearse_recovery(self, votes: list[_Vote], now: float) -> str | None:
         """Return why a service that reached only the groups of `votes` would not be working."""
         state = self.create_state(self.log, now)
-        if is_automatic and self.is_automatic:
+        if self.is_automatic:
             state.recovery.mark_automatic()
         # A report of a growth must precede the empty groups that it adds.
         votes = sorted(votes, key=lambda vote: (vote.hello.job_id is None, vote.hello.group))
@@ -151,17 +149,10 @@ class Election:
                 sessions.synchronize_group(state, group)
         return find_obstacle(state)
 
-    def _explain_obstacle(self, obstacle: str, now: float) -> str:
-        votes = list(self._votes.values())
+    def _explain_obstacle(self, obstacle: str) -> str:
         if self.find_newest_epoch() is None:
             return recovery.NO_JOB_REASON if self.is_automatic else obstacle
-        if self._rehearse_recovery(votes, now, is_automatic=False):
-            return obstacle
-        restarted = format_groups(v.hello.group for v in votes if not v.report.was_member)
-        return (
-            f"no running process of {restarted} has been in an epoch, so an old disk could hide "
-            f"saved steps; unless a disk was restored from a copy, run `{MANUAL_COMMAND}`"
-        )
+        return obstacle.replace(FORCE_COMMAND, f"`{MANUAL_COMMAND}` followed by {FORCE_COMMAND}")
 
     def review_votes(self, now: float, delay: float) -> bool:
         """Return whether the votes suffice, and did again when they were repeated after `delay`."""
@@ -174,7 +165,7 @@ class Election:
             self.reason, self._viable_since = NO_VOTES_REASON, None
             return False
         if obstacle := self._rehearse_recovery(votes, now):
-            self.reason, self._viable_since = self._explain_obstacle(obstacle, now), None
+            self.reason, self._viable_since = self._explain_obstacle(obstacle), None
             return False
         if self._viable_since is None:
             self.reason, self._viable_since = "enough groups ask for a takeover", now

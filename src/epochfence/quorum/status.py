@@ -24,7 +24,7 @@ from epochfence.quorum.checkpoints import get_head_holders
 from epochfence.quorum.compression import suggest_compression
 from epochfence.quorum.initial_state import find_awaited_groups
 from epochfence.quorum.quarantine import describe_blocking_batch
-from epochfence.quorum.quorums import find_missing_confirmation
+from epochfence.quorum.quorums import FORCE_COMMAND, find_missing_confirmation
 from epochfence.quorum.resizing import find_missing_resize_quorum, is_shrink_unfinished
 from epochfence.quorum.runs import get_run_number, is_waiting
 from epochfence.quorum.state import Group, JobState, format_groups
@@ -164,13 +164,16 @@ def _find_epoch_stall(state: JobState, members: list[Group]) -> tuple[StallKind,
     if (
         proposal := state.change.proposal
     ) and state.now - proposal.proposed_at > REPORT_DELAY_SECONDS:
-        missing = find_missing_confirmation(state, proposal.record.job, proposal.confirmers)
+        present = proposal.confirmers | (proposal.ineligible & state.get_responsive_ids())
+        missing = find_missing_confirmation(state, proposal.record.job, present)
         return "unconfirmed_epoch", f"epoch {proposal.record.number} cannot start: {missing}"
     if state.attempt.stall:
         return state.attempt.stall
     step = state.saved_step + 1
     if adoption.is_fetch_stalled(state):
         text = f"step {step} may have been saved, but the epoch's groups lack parts of its update"
+        if absent := set(range(state.settings.group_count)) - healthy:
+            text += f"; waiting for {format_groups(absent)}, or for {FORCE_COMMAND}"
         return "missing_data", text
     blocking = [
         group.id

@@ -26,7 +26,7 @@ class Proposal:
     recipients: set[int] = field(default_factory=set)
     confirmers: set[int] = field(default_factory=set)
     ineligible: set[int] = field(default_factory=set)
-    """The groups that have reported an empty disk since it was made. They cannot sync it."""
+    """Those that have since reported an empty or possibly old disk. They cannot sync it."""
 
     def add_recipients(self, groups: Iterable[Group]) -> None:
         self.recipients.update(group.id for group in groups)

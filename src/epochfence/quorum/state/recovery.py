@@ -48,7 +48,12 @@ class Recovery:
         self.allows_new_job = False
         """The operator lets a new job start without the absent groups."""
         self.is_automatic = False
-        """A standby took this term without an operator, so the proofs are stricter."""
+        """A standby took this term without an operator."""
+        self._has_standby = False
+        self.cold_start_deadline: float | None = None
+        """Until when a proof of restarted groups alone waits for the absent groups."""
+        self.is_delayed = False
+        """The recovery has its proof, and waits only for that deadline."""
 
     def record_arrival(self, group: int, now: float) -> None:
         if group not in self.arrived_groups:
@@ -63,6 +68,15 @@ class Recovery:
     def is_forced(self) -> bool:
         return self.phase is RecoveryPhase.FORCING or self.phase is RecoveryPhase.FORCED
 
+    @property
+    def is_exclusive(self) -> bool:
+        """Whether one launcher runs this service and all groups, so that no other can exist."""
+        reports = self.reports.values()
+        return not self._has_standby and all(report.has_exclusive_service for report in reports)
+
+    def record_standby(self) -> None:
+        self._has_standby = True
+
     def mark_automatic(self) -> None:
         self.is_automatic = True
 
@@ -73,7 +87,8 @@ class Recovery:
     def inherit_from(self, previous: "Recovery") -> None:
         self.evidence.inherit_from(previous.evidence)
         self._inherited_reports = previous._inherited_reports | previous.reports
-        self.allows_new_job = previous.allows_new_job
+        self.allows_new_job, self._has_standby = previous.allows_new_job, previous._has_standby
+        self.cold_start_deadline = previous.cold_start_deadline
         self.is_automatic = previous.is_automatic and not previous.is_complete
 
     def add_report(self, group: int, report: Report) -> None:
@@ -85,8 +100,15 @@ class Recovery:
         self.reports[group] = report
         self.evidence.add_report(group)
 
+    def get_latest_reports(self) -> dict[int, Report]:
+        """Include the groups that have reported only to an earlier term of this process."""
+        return self._inherited_reports | self.reports
+
     def wait_for_proof(self, reason: str) -> None:
-        self.reason = reason
+        self.reason, self.is_delayed = reason, False
+
+    def delay_until(self, deadline: float, reason: str) -> None:
+        self.cold_start_deadline, self.reason, self.is_delayed = deadline, reason, True
 
     def waive_proof(self) -> None:
         self.phase = _FORCE_TRANSITIONS.get(self.phase, self.phase)
@@ -101,4 +123,4 @@ class Recovery:
             membership = replace(
                 report.membership, has_participated=True, member_epoch=epoch.number
             )
-            self.reports[group] = replace(report, membership=membership)
+            self.reports[group] = replace(report, membership=membership, has_current_disk=True)

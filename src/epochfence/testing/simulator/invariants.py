@@ -30,16 +30,10 @@ from epochfence.testing.simulator.branches import Branch
 from epochfence.testing.simulator.data_model import Disk
 from epochfence.testing.simulator.disk_losses import DiskLosses
 
-NEWER_HISTORY_REASON = "the job was recovered without it"
-
 
 class InvariantError(AssertionError):
     def __init__(self, promise: str, text: str) -> None:
         super().__init__(f"{promise}: {text}")
-
-
-class HistoryConflictError(InvariantError):
-    """Two histories contradict each other: the only violation that a history loss explains."""
 
 
 def require(condition: object, promise: str, text: str) -> None:
@@ -85,7 +79,7 @@ class Invariants:
         self._revisions: dict[tuple[Term, int, int], ScheduleRevision] = {}
         self._origins: dict[tuple[int, tuple[str, ...]], int] = {}
         """The epoch that reduced an adopted value, by the epoch that carries it."""
-        self._is_forced = False
+        self._is_forced = self._may_lose_steps = False
 
     @property
     def saved_step(self) -> int:
@@ -137,9 +131,13 @@ class Invariants:
     def permit_forced_recovery(self) -> None:
         self._is_forced = True
 
+    def permit_history_loss(self) -> None:
+        """Let the next epoch abandon any step. Only scripted faults beyond the limits do that."""
+        self._is_forced = self._may_lose_steps = True
+
     def _abandon_steps(self, epoch: EpochRecord) -> None:
         """Continue from the history of `epoch`, the first one after a forced recovery."""
-        self._is_forced = False
+        may_lose_steps, self._is_forced, self._may_lose_steps = self._may_lose_steps, False, False
         if epoch.job.fork_epoch == epoch.number:
             self._forget_epochs(epoch)  # The rollback abandons the steps, not the recovery.
             return
@@ -155,7 +153,7 @@ class Invariants:
         steps = (c.value.step for c in commits if self.get_branch(c.epoch) is self.branch)
         known_step = max(steps, default=NO_STEP)
         for step in range(kept_step + 1, self.saved_step + 1):
-            is_permitted = self._is_unprotected(step) and step > known_step
+            is_permitted = may_lose_steps or (self._is_unprotected(step) and step > known_step)
             require(is_permitted, "P7", f"saved step {step} is abandoned")
         self.branch.truncate_steps(kept_step)
         self._forget_epochs(epoch)
@@ -193,8 +191,6 @@ class Invariants:
         require(group not in participants, "P3", f"group {group} repeats an attempt's all-reduce")
 
     def check_refusal(self, name: str, refusal: Refusal) -> None:
-        if NEWER_HISTORY_REASON in refusal.reason and not refusal.is_retryable:
-            raise HistoryConflictError("P6", f"{name} got {refusal}")
         require(refusal.is_retryable, "P6", f"{name} got {refusal}")
 
     def check_snapshot(self, name: str, rank: int, snapshot: Snapshot, state: str) -> None:
@@ -274,7 +270,7 @@ class Invariants:
             self._forget_epochs(epoch)
         if epoch.number in self.epochs:
             if self.epochs[epoch.number] != epoch:
-                raise HistoryConflictError("P3", f"epoch {epoch.number} is reused")
+                raise InvariantError("P3", f"epoch {epoch.number} is reused")
             return
         self._check_configuration(epoch, previous, is_forced)
         if epoch.job.fork_epoch == epoch.number:
@@ -306,7 +302,7 @@ class Invariants:
                 self._operations.get(self._commit_epoch, set()) - undone
             )
         elif undone and number > self._commit_epoch:
-            raise HistoryConflictError("P7", f"epoch {number} undoes the epochs {sorted(undone)}")
+            raise InvariantError("P7", f"epoch {number} undoes the epochs {sorted(undone)}")
         self._operations[number] = operations
 
     def _check_fork(self, epoch: EpochRecord, previous: EpochRecord | None) -> None:
@@ -333,7 +329,7 @@ class Invariants:
         assignments = self._inputs.get((origin, step), {0: {}})
         batches, branch = assignments[max(assignments)], self.get_branch(commit.epoch)
         if branch.saved.get(step, value) != value:
-            raise HistoryConflictError("P1", f"step {step} is saved with two values")
+            raise InvariantError("P1", f"step {step} is saved with two values")
         epoch = self.epochs.get(commit.epoch)
         if step in branch.saved:
             if step and commit.checkpoint == value.snapshot:
@@ -374,7 +370,7 @@ class Invariants:
             # A forced recovery may reach equal bytes from the same batches on other groups.
             is_forced = epoch.job.generation > branch.saving_epochs[step].job.generation
             if not (is_forced and sorted(batches.values()) == sorted(used.values())):
-                raise HistoryConflictError("P8", f"step {step} used {used}, and then {batches}")
+                raise InvariantError("P8", f"step {step} used {used}, and then {batches}")
             branch.saved_batches[step] = batches
         branch.saving_epochs[step] = epoch
         self.disk_losses.record_commit(commit.value, epoch, branch)

@@ -7,7 +7,6 @@ from epochfence.protocol.records import Address, BatchFault, JobRecord, LogRecor
 from epochfence.protocol.service_messages import Directive, Propose, Resize
 from epochfence.quorum.settings import QuorumSettings, get_majority
 from epochfence.testing.simulator.data_model import Disk, SimulatedUpdateLink, compute_digest
-from epochfence.testing.simulator.history_loss import HistoryVersion, get_disk_version
 from epochfence.testing.simulator.invariants import Invariants
 from epochfence.testing.simulator.member import MemberProcess
 from epochfence.testing.simulator.operations import Operations
@@ -56,9 +55,11 @@ class Job:
         self.lists_standbys = random.random() < 0.5
         """Otherwise a process that starts knows only the first service's address."""
         self.invariants = Invariants(self.settings, self.disks)
-        self.lost_versions: dict[int, HistoryVersion] = {}
-        """What each leader had synced before its disk was replaced with an old one."""
-        self.has_resumed_old_history = False
+        self.has_launchers = world.seed % 13 < 6
+        """A launcher outlives each leader that crashes, and verifies its disk."""
+        self.has_exclusive_service = world.seed % 13 < 3 and len(self.services) == 1
+        self.restored_groups: set[int] = set()
+        """Those whose leader's disk was replaced with an old one since they were in an epoch."""
         self.bad_batches: dict[int, BatchFault] = {}
         """How every computation of each of these batches fails on the last rank."""
         self.on_bad_batch: Callable[[MemberProcess], None] | None = None
@@ -126,12 +127,17 @@ class Job:
 
     def replace_disk(self, group: int, rank: int, old_disk: Disk) -> None:
         self.invariants.disk_losses.record_loss(group, rank)
-        disk, self.disks[group][rank] = self.disks[group][rank], old_disk.copy_disk()
-        # A disk from before the group's first epoch is no part of a proof, like an empty one.
-        old, jobs = old_disk.membership, self.list_open_configurations()
-        if rank == 0 and any(old.has_participated_in(job, group) for job in jobs):
-            lost = get_disk_version(disk.membership, disk.progress)
-            self.lost_versions[group] = lost.merge_version(self.lost_versions.get(group, lost))
+        self.disks[group][rank] = old_disk.copy_disk()
+        if rank == 0 and old_disk.membership.has_participated:
+            self.restored_groups.add(group)
+
+    def has_current_disk(self, group: int) -> bool:
+        """Return whether a leader or launcher has observed the disk since it was in an epoch."""
+        member = self.members[group][0]
+        if member is None or member.leader is None or member.disk is not self.disks[group][0]:
+            return False
+        is_observed = member.is_alive or (self.has_launchers and not member.is_machine_off)
+        return is_observed and member.leader.has_synced_admission
 
     def start_service(self, index: int) -> None:
         if not ((service := self.services[index]) and service.is_alive):

@@ -22,12 +22,14 @@ WELCOME_TIMEOUT_SECONDS = 10.0
 class LeaderShell:
     def __init__(self, member: "MemberProcess") -> None:
         self._member, self._job, self._world = member, member.job, member.world
+        self.has_synced_admission: bool = self._job.has_current_disk(member.group)
         identity = LeaderIdentity(
             member.group,
             self._job.group_size,
             member.process_id,
             member.address,
-            len(self._job.get_quorum()) == 1,
+            has_current_disk=self.has_synced_admission,
+            has_exclusive_service=self._job.has_exclusive_service,
         )
         disk = member.disk
         self.machine = GroupMachine(identity, disk.membership, disk.progress, self._world.now)
@@ -141,6 +143,9 @@ class LeaderShell:
         elif isinstance(memory, HardState):
             synced_term = self._member.disk.membership.term
             self._job.invariants.check_term(self._member.name, memory.term, synced_term)
+            if memory.member_epoch != self._member.disk.membership.member_epoch:
+                self.has_synced_admission = True
+                self._job.restored_groups.discard(self._member.group)
             self._member.disk.membership = memory
         else:
             self._member.disk.progress = memory

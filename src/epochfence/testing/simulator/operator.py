@@ -101,31 +101,40 @@ class Operator(Process):
             if all(group < record.group_count for record in records):
                 self._job.invariants.check_refusal(f"group {group}", refusal)
 
+    def _may_hide_epoch(self, record: JobRecord) -> bool:
+        """Return whether the absent groups, the empty disks and one old disk could be an epoch."""
+        job, groups = self._job, set(range(record.group_count))
+        running = groups & {member.group for member in job.iter_members()}
+        intact = [g for g in running if job.disks[g][0].membership.has_participated_in(record, g)]
+        may_have_old_disk = running != groups and not all(map(job.has_current_disk, intact))
+        return record.group_count - len(intact) + may_have_old_disk >= record.min_replicas
+
     def _is_proof_destroyed(self) -> bool:
-        """Return whether the remaining disks may lack a saved step or a started epoch."""
+        """Return whether the running groups' disks may lack a saved step or a started epoch."""
         job = self._job
-        initial = JobRecord("", job.settings.group_count, job.settings.min_replicas, ())
-
-        def count_empty_disks(record: JobRecord) -> int:
-            memberships = enumerate(
-                disks[0].membership for disks in job.disks[: record.group_count]
-            )
-            return sum(not each.has_participated_in(record, group) for group, each in memberships)
-
         records = job.list_open_configurations()
-        # A proposal of a smaller job may have no more groups than the current one can lose.
-        if any(r.resize_epoch and count_empty_disks(r) == r.group_count for r in records):
-            return True
         counts = [record.group_count for record in records]
         if len({record.resize_epoch for record in records}) > 1 and any(
             len(set(range(count)) - self.destroyed_groups) < min(STRIPE_COPY_COUNT, count)
             for count in counts
         ):
             return True  # An open resize needs that many groups of each configuration.
-        return bool(self.destroyed_groups) and (
-            any(count_empty_disks(r) >= r.min_replicas for r in records or [initial])
-            or job.invariants.disk_losses.tolerated_count < 0
-        )
+        if self.destroyed_groups and (
+            not records or job.invariants.disk_losses.tolerated_count < 0
+        ):
+            return True
+        running = {member.group for member in job.iter_members()}
+        adopted = epoch.adopted if (epoch := job.invariants.last_epoch) else None
+        if (
+            adopted
+            and adopted.value.step > job.invariants.saved_step
+            and any(
+                c.refuting_group is not None and set(c.groups) - running for c in adopted.claims
+            )
+        ):
+            return True  # Only one disk, which may be old, shows that this step is unsaved.
+        is_first_start = not job.invariants.saved and len(running) == len(job.members)
+        return not is_first_start and any(map(self._may_hide_epoch, records))
 
     def _promote_standby(self, service: ServiceProcess, reason: str) -> None:
         services = list(self._job.iter_services())

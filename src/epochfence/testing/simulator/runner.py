@@ -10,7 +10,7 @@ from epochfence.protocol.schedule import get_remaining_pool, list_quarantined_ba
 from epochfence.protocol.service_messages import Resize
 from epochfence.testing.simulator import operation_checks
 from epochfence.testing.simulator.faults import FaultInjector
-from epochfence.testing.simulator.invariants import HistoryConflictError, InvariantError, require
+from epochfence.testing.simulator.invariants import InvariantError, require
 from epochfence.testing.simulator.job import ENDLESS_STEP, Job
 from epochfence.testing.simulator.supervision import (
     CONVERGENCE_SECONDS,
@@ -38,8 +38,6 @@ class SeedResult:
     epoch_count: int
     forced_recovery_count: int
     is_unrecoverable: bool
-    has_history_loss: bool
-    """The job contradicted a history that an old group disk had hidden."""
     resize_count: int
     rollback_count: int
 
@@ -72,6 +70,7 @@ def _choose_healthy_groups(job: Job, injector: FaultInjector, sizes: list[Resize
         g
         for g in others
         if all(job.disks[g][0].membership.has_participated_in(r, g) for r in records)
+        and g not in job.restored_groups
     ]
     can_stay_down = (
         records
@@ -115,6 +114,7 @@ def _check_bad_batches(job: Job, groups: list[int], injector: FaultInjector) -> 
     expected, epoch_count = _get_quarantine(job), len(invariants.epochs)
     _, first_index = get_remaining_pool(invariants.get_schedule(), invariants.saved_step + 3)
     has_other_fault = injector.add_bad_batches(first_index)
+    job.has_launchers |= "hung" in job.bad_batches.values()  # Only a launcher ends such a hang.
     _wait_for_quarantine(job, groups)
     injector.stop_faults()
     unexpected = sorted(_get_quarantine(job).difference(expected, job.bad_batches))
@@ -210,7 +210,7 @@ def simulate_seed(seed: int, trace: Callable[[str], None] | None = None) -> Seed
     job = Job(world)
     injector = FaultInjector(job)
     world.log_event("JOB", (job.settings, job.group_size, job.final_step, len(job.services)))
-    failure, is_unrecoverable, has_history_loss = None, False, False
+    failure, is_unrecoverable = None, False
     try:
         job.operator.restart_processes(list(range(job.settings.group_count)))
         world.run_until(world.random.choice((4.0, 8.0, 16.0)) * (1 + injector.has_operations))
@@ -220,8 +220,7 @@ def simulate_seed(seed: int, trace: Callable[[str], None] | None = None) -> Seed
     except UnrecoverableJobError:
         is_unrecoverable = True
     except InvariantError as error:
-        has_history_loss = job.has_resumed_old_history and isinstance(error, HistoryConflictError)
-        failure = None if has_history_loss else str(error)
+        failure = str(error)
     except Exception:
         failure = f"crash: {traceback.format_exc(limit=-3)}"
     counts = (world.event_count, injector.fault_count, job.invariants.saved_step)
@@ -232,7 +231,6 @@ def simulate_seed(seed: int, trace: Callable[[str], None] | None = None) -> Seed
         len(job.invariants.epochs),
         job.operator.forced_recovery_count,
         is_unrecoverable,
-        has_history_loss,
         sum(epoch.number == epoch.job.resize_epoch for epoch in job.invariants.epochs.values()),
         sum(epoch.number == epoch.job.fork_epoch for epoch in job.invariants.epochs.values()),
     )

@@ -6,27 +6,23 @@ from functools import partial
 from typing import TYPE_CHECKING
 
 from epochfence.protocol.discovery import GetServiceInfo, ServiceInfo
-from epochfence.protocol.records import Address, EpochRecord, LogRecord
+from epochfence.protocol.records import Address, LogRecord
 from epochfence.protocol.service_messages import (
     AbortTransfers,
     Heartbeat,
     Ping,
     Refusal,
-    Report,
     ToService,
-    TransferFailed,
     WriteCheckpoint,
 )
 from epochfence.quorum.effects import Append, Close, Notice, Probe, QueryPeer, Send
 from epochfence.quorum.service import ServiceMachine, StandbySettings
-from epochfence.testing.simulator.history_loss import ServiceHistory
 from epochfence.testing.simulator.world import Endpoint, Process, connect_processes
 
 if TYPE_CHECKING:
     from epochfence.testing.simulator.job import Job
 
 QUERY_TIMEOUT_SECONDS = 2.0
-INCOMPLETE_CAUSE = "is incomplete on the disks"
 
 
 def get_service_address(index: int) -> Address:
@@ -38,10 +34,6 @@ class ServiceProcess(Process):
         super().__init__(job.world, f"service-{index}", f"service-{index}")
         self._job = job
         self._log: list[LogRecord] = job.service_disks[index]
-        self._history = ServiceHistory()
-        self._has_failed_fetch = False
-        for record in self._log:
-            self._history.add_record(record)
         service_id = job.world.random.getrandbits(60)
         standby = None
         if job.has_standbys and index > 0:
@@ -62,10 +54,6 @@ class ServiceProcess(Process):
         def handle_message(message: ToService) -> None:
             if not isinstance(message, Heartbeat | GetServiceInfo):
                 self.world.log_event(f"{self.name} <- {endpoint.peer.process.name}", message)
-            self._has_failed_fetch |= isinstance(message, TransferFailed)
-            if isinstance(message, Report):
-                leader = self._job.members_by_address[message.addresses[0]]
-                self._history.add_report(leader.group, message)
             self.machine.handle_message(connection, message, self.world.now)
             self._execute_effects()
 
@@ -82,36 +70,12 @@ class ServiceProcess(Process):
             self.machine.advance(self.world.now)
             self._execute_effects()
 
-    def _detect_history_loss(self, record: LogRecord) -> None:
-        """A recovery may adopt an older history. It is lost once `record` starts an epoch on it."""
-        job, state = self._job, self.machine.state
-        if not (state and isinstance(record, EpochRecord) and record.term == state.term):
-            return
-        saved_step = job.invariants.saved_step
-        job.has_resumed_old_history |= self._history.lacks_lost_history(
-            job.lost_versions, job.invariants.last_epoch, saved_step
-        )
-        # All original groups have empty disks, and no added group has reported.
-        is_original_size = record.job.group_count < job.size.group_count
-        job.has_resumed_old_history |= is_original_size and self._history.has_only_empty_disks(
-            record.job.group_count
-        )
-        # An old disk lacks the acknowledgement of a saved step whose data is out of reach.
-        base = record.base_commit
-        is_dropped = INCOMPLETE_CAUSE in record.cause if base else self._has_failed_fetch
-        job.has_resumed_old_history |= is_dropped and any(
-            (base.value.step + 1 if base else 0) == saved_step <= lost.step
-            for lost in job.lost_versions.values()
-        )
-
     def _execute_effects(self) -> None:
         effects = self.machine.take_effects()
         for effect in effects:
             if isinstance(effect, Append):
-                self._detect_history_loss(effect.record)
                 self._job.invariants.check_record(effect.record, self._log)
                 self._log.append(effect.record)
-                self._history.add_record(effect.record)
         for effect in effects:
             message = effect.message if isinstance(effect, Send | QueryPeer) else None
             if not isinstance(message, Ping | GetServiceInfo | ServiceInfo):

@@ -1,0 +1,91 @@
+"""Decides whether a saved step belongs to an epoch's history, or contradicts it.
+
+The epochs of one term form one sequence. Two histories therefore agree up to a step if they
+attribute it to the same term.
+"""
+
+from epochfence.protocol.adoption import has_same_update
+from epochfence.protocol.records import NO_STEP, CommitRecord, EpochRecord, Term
+from epochfence.protocol.service_messages import Report
+from epochfence.quorum.quorums import FORCE_COMMAND
+from epochfence.quorum.state import Counter, JobState, format_groups
+
+MAX_TERM_ENDS = 64
+
+
+def list_term_ends(state: JobState) -> tuple[tuple[Term, int], ...]:
+    """Return `term_ends` for the next epoch."""
+    previous, head = state.epoch, state.adopted or state.commit
+    if previous is None or head is None:
+        return ((Term(), NO_STEP),)
+    ends = previous.term_ends
+    if previous.term != state.term:
+        ends += ((previous.term, head.value.step),)
+    terms: dict[int, Term] = {}
+    for term, step in ends:
+        terms.setdefault(min(step, head.value.step), term)
+    return tuple((term, step) for step, term in terms.items())[-MAX_TERM_ENDS:]
+
+
+def _find_term(epoch: EpochRecord, step: int) -> Term | None:
+    if not epoch.term_ends or step <= epoch.term_ends[0][1]:
+        return None
+    return next((term for term, last_step in epoch.term_ends if step <= last_step), epoch.term)
+
+
+def is_ancestor(commit: CommitRecord, known: EpochRecord, epoch: EpochRecord) -> bool:
+    """Return whether `epoch` continues from `commit`, which is in the history of `known`."""
+    step, base = commit.value.step, epoch.base_commit
+    if epoch.adopted and step == epoch.adopted.value.step:
+        return has_same_update(commit.value, epoch.adopted.value)
+    if base is None or step >= base.value.step:
+        return base is not None and commit.value == base.value
+    terms = {_find_term(known, step), _find_term(epoch, step)}
+    return len(terms - {None}) < 2
+
+
+def _find_diverged_commit(
+    commit: CommitRecord | None, known: EpochRecord | None, epoch: EpochRecord
+) -> CommitRecord | None:
+    """Return the last saved step of a disk, if `epoch` lacks it and no operator abandoned it."""
+    if known is None or known.order == epoch.order:
+        return None
+    if (known.job.job_id, known.job.generation) != (epoch.job.job_id, epoch.job.generation):
+        return None
+    if commit is None or commit.epoch != known.number:
+        commit = known.base_commit
+    if commit is None or commit.epoch < max(known.job.fork_epoch, epoch.job.fork_epoch):
+        return None  # A rollback has kept or abandoned it.
+    is_kept = known.job.fork_epoch == epoch.job.fork_epoch and is_ancestor(commit, known, epoch)
+    return None if is_kept else commit
+
+
+def find_lost_commit(report: Report, epoch: EpochRecord) -> CommitRecord | None:
+    return _find_diverged_commit(report.progress.commit, report.membership.epoch, epoch)
+
+
+def _has_diverged_log(state: JobState, epoch: EpochRecord) -> bool:
+    commit, known = state.commit, state.epoch
+    if commit and known and known.job.generation < epoch.job.generation:
+        # This process may have saved its steps after the operator's decision.
+        return state.counters[Counter.COMMITS] > 0 and not is_ancestor(commit, known, epoch)
+    return _find_diverged_commit(commit, known, epoch) is not None
+
+
+def describe_conflict(state: JobState, epoch: EpochRecord) -> str | None:
+    """Return why continuing from `epoch`, the newest one, would discard saved steps."""
+    steps = {
+        group: commit.value.step
+        for group, report in state.recovery.get_latest_reports().items()
+        if (commit := find_lost_commit(report, epoch))
+    }
+    holders = [f"{format_groups(steps)} (up to step {max(steps.values())})"] if steps else []
+    if _has_diverged_log(state, epoch):
+        holders.append(f"this service (up to step {state.saved_step})")
+    if not holders:
+        return None
+    return (
+        f"two histories conflict: epoch {epoch.number} of {format_groups(epoch.groups)} lacks "
+        f"saved steps of {' and '.join(holders)}; {FORCE_COMMAND} abandons those steps; to keep "
+        "them, stop the job, and move away the data directories of that epoch's groups and service"
+    )
