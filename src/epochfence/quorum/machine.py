@@ -455,7 +455,7 @@ class QuorumMachine:
 
     def _handle_hello(self, state: JobState, connection: int, hello: Hello) -> None:
         if reason := sessions.check_hello(state, hello):
-            refusal = Refusal(reason, is_retryable=sessions.may_add_group(state, hello.group))
+            refusal = sessions.create_refusal(state, hello, reason)
             sessions.refuse_connection(state, connection, hello, refusal)
             return
         if hello.term > state.term:
