@@ -19,6 +19,7 @@ MAX_CATCH_UP_SECONDS = 0.25
 STEADY_LAG_SECONDS = 10.0
 MAX_STEADY_CATCH_UP_SECONDS = 10.0
 MAX_HOLD_DOUBLINGS = 3
+THROTTLE_HOLD_SECONDS = 3.0
 DEFERRAL_COST_STEPS = 4.0
 """An admission is deferred by one step if its hold would cost all members this many steps in sum.
 
@@ -31,7 +32,6 @@ def _is_reservable(state: JobState, group: Group) -> bool:
     """Return whether `group` is a learner that has finished its copy and may get a hold."""
     return (
         is_admissible(state, group)
-        and state.now >= group.heal.reserve_at
         and group.failures.is_eligible(state.now)
         and group.heal.transfer is not None
         and group.heal.progress_marker[:1] != (0,)
@@ -67,6 +67,30 @@ def _is_next_boundary_cheaper(state: JobState, group: Group, members: list[Group
     return is_gaining and lost_seconds > DEFERRAL_COST_STEPS * step_seconds
 
 
+def _plan_learner_hold(state: JobState, group: Group, members: list[Group]) -> float | None:
+    """Return the seconds for which this boundary waits for `group`, or None if it does not."""
+    heal = group.heal
+    if group.position is None or not _is_reservable(state, group):
+        heal.reset_lag_samples()
+        return None
+    lag, replay_seconds = _get_lag_steps(state, group), group.position.replay_seconds
+    # This covers two updates, so the learner gains at least one step at each boundary.
+    throttle_seconds = THROTTLE_HOLD_SECONDS + 2 * replay_seconds
+    is_replaying = state.now - heal.marker_changed_at < throttle_seconds
+    if is_replaying and throttle_seconds < state.settings.progress_timeout:
+        heal.sample_lag(lag, state.now)
+    else:
+        heal.reset_lag_samples()
+    if state.now < heal.reserve_at and not heal.is_throttling:
+        return None
+    heal.record_lag(lag, state.now)
+    if (seconds := _estimate_catch_up(state, group)) is None:
+        return throttle_seconds if heal.is_throttling else None
+    if _is_next_boundary_cheaper(state, group, members):
+        return None
+    return (MIN_HOLD_SECONDS + 2 * seconds) * 2.0 ** min(heal.missed_hold_count, MAX_HOLD_DOUBLINGS)
+
+
 def _needs_other_holders(state: JobState, members: list[Group]) -> bool:
     assert state.epoch is not None
     current = state.epoch.holders
@@ -80,13 +104,11 @@ def _needs_other_holders(state: JobState, members: list[Group]) -> bool:
 def plan_hold(state: JobState) -> Hold | None:
     """Decide whether the commit that is being announced holds the boundary after it."""
     members = state.get_members()
-    estimates = {}
-    for group in state.groups:
-        if not group.is_member and _is_reservable(state, group):
-            group.heal.record_lag(_get_lag_steps(state, group), state.now)
-            seconds = _estimate_catch_up(state, group)
-            if seconds is not None and not _is_next_boundary_cheaper(state, group, members):
-                estimates[group] = seconds
+    estimates = {
+        group: seconds
+        for group in state.groups
+        if group.is_learner and (seconds := _plan_learner_hold(state, group, members))
+    }
     is_leaving = state.run_end.is_stop_pending or any(group.departure.is_drain for group in members)
     is_resizing = can_resize(state, [*members, *estimates])
     if not is_resizing:
@@ -103,14 +125,7 @@ def plan_hold(state: JobState) -> Hold | None:
     can_delay = (state.history.get_step_seconds() or 0.0) <= delay_seconds
     if has_other_transfers and can_delay and state.now < due_since + delay_seconds:
         return None
-    hold_seconds = max(
-        (
-            (MIN_HOLD_SECONDS + 2 * seconds)
-            * 2 ** min(group.heal.missed_hold_count, MAX_HOLD_DOUBLINGS)
-            for group, seconds in estimates.items()
-        ),
-        default=0.0,
-    )
+    hold_seconds = max(estimates.values(), default=0.0)
     # Survivors compute first, so the hold is free for at least as long as that takes.
     free_seconds = max(group.steps.compute_seconds for group in members) if estimates else 0.0
     return Hold(state.now + max(hold_seconds, free_seconds), tuple(estimates), True)

@@ -6,6 +6,7 @@ from collections import deque
 from epochfence.protocol.records import HealProgress, Snapshot, TransferRecord
 
 STEADY_LAG_STEPS = 2
+LAG_SAMPLE_SECONDS = 10.0
 RATE_SAMPLE_COUNT = 32
 MISSING_REPORT_SECONDS = 5.0
 """A new transfer needs some time to find that the same data is still missing."""
@@ -26,6 +27,9 @@ class HealState:
         """Since when the lag has stayed within STEADY_LAG_STEPS."""
         self.missed_hold_count = 0
         self._smallest_lag = math.inf
+        self.is_throttling = False
+        """Its lag did not fall while it replayed, so the job is slowed until it has caught up."""
+        self._lag_sample: tuple[float, int] | None = None
         self._is_from_log = False
         self._missing, self._missing_until = "", -math.inf
         self._missing_marker: tuple[int, ...] = ()
@@ -80,6 +84,15 @@ class HealState:
     def record_lag(self, lag_steps: int, now: float) -> None:
         if not 0 <= lag_steps - self._smallest_lag <= STEADY_LAG_STEPS:
             self._smallest_lag, self.steady_since = lag_steps, now
+
+    def sample_lag(self, lag_steps: int, now: float) -> None:
+        sampled_at, sampled_lag = self._lag_sample = self._lag_sample or (now, lag_steps)
+        if now - sampled_at > LAG_SAMPLE_SECONDS:
+            self.is_throttling |= lag_steps >= sampled_lag
+            self._lag_sample = (now, lag_steps)
+
+    def reset_lag_samples(self) -> None:
+        self._lag_sample, self.is_throttling = None, False
 
     def miss_hold(self, reserve_at: float) -> None:
         self.missed_hold_count += 1

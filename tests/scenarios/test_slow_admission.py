@@ -1,0 +1,78 @@
+"""Admissions of a learner that is slower than the job, and by a service with a slow disk."""
+
+import pytest
+from scenarios.scripted_job import create_value, recover_job
+from scenarios.test_service_messages import start_learner
+
+from epochfence.protocol import service_messages as messages
+from epochfence.protocol.records import HealProgress
+
+LEARNER = 3
+STEP_SECONDS = 0.2
+
+
+class HealingJob:
+    """The members save a step every STEP_SECONDS unless they are held, and one learner replays."""
+
+    def __init__(self, replay_seconds, lag=5, sync_seconds=0.0):
+        self.job = job = recover_job()
+        job.kill_groups(LEARNER)
+        job.wait_for_epoch()
+        self._learner_step = job.next_step - 1
+        for _ in range(lag):
+            job.acknowledge_step(value=create_value(job.next_step))
+        self._replay_seconds, self._sync_seconds = replay_seconds, sync_seconds
+        start_learner(job, LEARNER, self._create_position())
+        self._saved_at = self._replayed_at = job.now
+
+    def _create_position(self):
+        step = self._learner_step
+        self.job.heartbeat_fields[LEARNER]["heal_progress"] = HealProgress(step)
+        return messages.Position(step, create_value(step).checksums, True, self._replay_seconds)
+
+    def advance_members(self):
+        job = self.job
+        is_held = job.get_messages(messages.Directive, 0)[-1].is_held
+        if not is_held and job.now >= self._saved_at + STEP_SECONDS:
+            job.acknowledge_step(value=create_value(job.next_step))
+            job.now += self._sync_seconds
+            self._saved_at = job.now
+
+    def advance_groups(self):
+        job = self.job
+        if self._learner_step == job.next_step - 1:
+            self.advance_members()
+            self._replayed_at = job.now
+            return
+        if job.now >= self._replayed_at + self._replay_seconds:
+            self._learner_step, self._replayed_at = self._learner_step + 1, job.now
+            job.send_message(LEARNER, self._create_position())
+        self.advance_members()
+
+    def wait_for_admission(self):
+        self.job.wait_until(lambda: LEARNER in self.job.epoch.groups, self.advance_groups)
+
+    def count_holds(self):
+        return sum(message.is_held for message in self.job.get_messages(messages.Directive, 0))
+
+
+@pytest.mark.parametrize("replay_seconds", [0.35, 0.7])
+def test_slow_learner_is_admitted_while_steps_are_saved(replay_seconds):
+    cluster = HealingJob(replay_seconds)
+    cluster.wait_for_admission()
+    assert cluster.count_holds() > 1
+
+
+def test_learner_that_gains_on_the_job_does_not_slow_it():
+    cluster = HealingJob(replay_seconds=0.09, lag=150)
+    cluster.wait_for_admission()
+    assert cluster.job.now > 20 and cluster.count_holds() == 1
+
+
+def test_learner_that_stops_replaying_gets_no_further_holds():
+    cluster = HealingJob(replay_seconds=0.7)
+    job = cluster.job
+    job.wait_until(cluster.count_holds, cluster.advance_groups)
+    deadline = job.now + 25
+    job.wait_until(lambda: job.now > deadline, cluster.advance_members)
+    assert cluster.count_holds() <= 2
