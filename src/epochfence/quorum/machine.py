@@ -23,6 +23,7 @@ from epochfence.quorum import (
     inputs,
     job_settings,
     layouts,
+    links,
     membership,
     operations,
     quarantine,
@@ -306,8 +307,8 @@ class QuorumMachine:
             case messages.UpdateAbsent():
                 state.attempt.record_absent_update(group.id)
                 state.request_advance()
-            case messages.LinksProbed() if not group.is_member:
-                group.failures.record_unreachable_peers(set(message.unreachable))
+            case messages.LinksProbed():
+                links.handle_probe_result(state, group, message)
             case messages.ReduceFailed():
                 commit.handle_reduce_failure(state, group, message)
             case messages.GradientRejected():
