@@ -18,7 +18,7 @@ class HealDriver:
     def __init__(self, context: GroupContext, restores_initial_state: bool) -> None:
         self._context = context
         self._opening: OpenTransfer | None = None
-        self._fork_epoch = 0
+        self._fork_epoch = self._min_final_step = 0
         self._warmup_request: Warmup | None = None
         """The service's request that came with the newest target."""
         self._warmup: Gather[ranks.Computed] | None = None
@@ -66,6 +66,7 @@ class HealDriver:
         self._opening, self._is_started, self._fork_epoch = message, False, message.fork_epoch
         self._newest_target, self._warmup_request = message.target, message.warmup
         self._is_target_saved = message.checkpoint is not None
+        self._min_final_step = message.min_final_step
 
     def abort_transfers(self, transfer_ids: tuple[str, ...]) -> None:
         if self.transfer and self.transfer.transfer_id in transfer_ids:
@@ -149,16 +150,23 @@ class HealDriver:
         context, newest = self._context, self._newest_target
         if not self._rollback.is_complete:
             return
+        final_step = max(context.final_step, self._min_final_step)
         if self._opening and newest and not context.is_finished:
             if not self._is_started:
                 self._start_heal(self._opening, newest)
             elif self._is_warmup_due and not self._start_warmup() and self._has_installed_state:
                 pass  # The ranks replay to one target, so that all warm up on the same step.
-            elif self._target and self._target.step < min(newest.step, context.final_step):
+            elif self._target and self._target.step < min(newest.step, final_step):
                 self._target, self._target_warmup = newest, self._warmup_request
                 context.broadcast_command(Follow(newest))
         checksums = self.get_checksums()
-        if self._target and self._is_target_saved and checksums == self._target.checksums:
+        is_at_target = self._target is not None and checksums == self._target.checksums
+        if (
+            self._target
+            and self._is_target_saved
+            and is_at_target
+            and self._target.step >= self._min_final_step
+        ):
             context.finish_at(self._target.step)
         self._report_position(checksums)
 

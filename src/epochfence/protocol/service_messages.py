@@ -427,6 +427,8 @@ class OpenTransfer(Message, frozen=True):
     gradient_layouts: tuple[str, ...] = ()
     """By rank. Empty before the job's first gradient."""
     fork_epoch: int = 0
+    min_final_step: int = 0
+    """The iteration does not end below this step, which may have been saved."""
 
 
 class Follow(Message, frozen=True):

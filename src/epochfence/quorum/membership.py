@@ -47,7 +47,7 @@ def is_admissible(state: JobState, group: Group) -> bool:
         and state.is_responsive(group)
         and group.position is not None
         and group.position.is_ready
-        and group.session.final_step > state.saved_step
+        and state.has_step_left(group)
         and state.run_end.may_step(group.run.number)
         and not group.departure.is_drain
         and state.declarations.is_answered(group.id)
@@ -208,7 +208,7 @@ def _propose_epoch(state: JobState) -> None:
     if (
         len(groups) < size.min_replicas
         or state.head is None
-        or all(group.session.final_step <= state.saved_step for group in groups)
+        or not any(map(state.has_step_left, groups))
         or not all(group.has_reported for group in members)
         or not state.has_reached(_get_earliest_change(state, members))
         or not adoption.choose_adopted_step(state, members)

@@ -22,7 +22,7 @@ def list_open_groups(state: JobState) -> list[Group]:
 
 
 def has_steps_left(state: JobState, groups: list[Group]) -> bool:
-    return any(group.session.final_step > state.saved_step for group in groups)
+    return any(map(state.has_step_left, groups))
 
 
 def is_in_later_run(state: JobState, group: Group) -> bool:

@@ -188,6 +188,7 @@ def _announce_transfer(state: JobState, group: Group) -> None:
         plan_warmup(state),
         state.declarations.gradient_layouts,
         fork_epoch=state.job.fork_epoch,
+        min_final_step=state.min_final_step,
     )
     state.send_message([group], message)
 
@@ -201,7 +202,7 @@ def _needs_transfer(state: JobState, group: Group) -> bool:
         # A learner that the job may leave behind follows the commits. One whose admission is
         # imminent does not. Only a transfer tells a learner that its final step is saved.
         is_job_running = state.commit is not None and not state.change.causes
-        if not is_job_running and group.session.final_step > state.saved_step:
+        if not is_job_running and state.has_step_left(group):
             return False
     if not state.has_reached(group.heal.retry_at):
         return False

@@ -232,6 +232,19 @@ class JobState:
         """An earlier term may have saved the adopted step, so no other result may replace it."""
         return self.adopted is not None and bool(self.adopted.claims)
 
+    @property
+    def min_final_step(self) -> int:
+        """No iteration may end below a step that an earlier term may have saved."""
+        is_claimed = self.is_adopted_step_claimed and not self.run_end.has_ended
+        return self.saved_step + 1 if is_claimed else 0
+
+    def has_step_left(self, group: Group) -> bool:
+        session = group.session
+        if session.final_step > self.saved_step:
+            return True
+        is_iterating = session.final_step >= 0 and not session.heartbeat.has_finished_iteration
+        return is_iterating and self.min_final_step > self.saved_step
+
     def get_members(self) -> list[Group]:
         return [group for group in self.groups if group.is_member]
 
