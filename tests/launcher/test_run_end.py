@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import sys
 import time
@@ -86,11 +87,12 @@ def test_crash_before_the_first_step_of_a_continued_job_is_restarted(workspace):
     _, quorum = workspace.start_service(2)
     launchers = [start_machine(workspace, quorum, group, [5]) for group in range(2)]
     assert [launcher.wait_for_exit() for launcher in launchers] == [0, 0]
-    first = start_machine(workspace, quorum, 0, [5, 10])
+    first = start_machine(workspace, quorum, 0, [10])
     wait_for_result(lambda: fetch_status(parse_addresses(quorum)).stall_kind, "a stall")
-    os.kill(workspace.wait_for_event("opened", final_steps=[5, 10]).pid, signal.SIGKILL)
+    time.sleep(1)  # The launcher receives that status too.
+    os.kill(workspace.wait_for_event("opened", final_steps=[10]).pid, signal.SIGKILL)
     workspace.wait_for_event("opened", restart_count=1)
-    second = start_machine(workspace, quorum, 1, [5, 10])
+    second = start_machine(workspace, quorum, 1, [10])
     assert [first.wait_for_exit(), second.wait_for_exit()] == [0, 0]
     assert get_saved_step(workspace) == 10
 
@@ -137,6 +139,34 @@ def test_launcher_waits_for_a_peer_that_was_evicted_during_an_outage(workspace):
     workspace.start_service(1, f"--listen={quorum}")
     start_launcher(1)
     wait_for_steps(quorum, 0)
+
+
+def test_resumed_run_ends_on_a_step_that_only_acknowledgements_record(workspace):
+    for group in range(3):
+        workspace.set_flag(f"hold-step-10-{group}")
+    launcher = workspace.start_command(*RUN, *create_command([10]))
+    wait_for_events(workspace, "loop_ended", 3)
+    pids = find_process_tree(launcher.process.pid)
+    send_signal(pids, signal.SIGSTOP)
+    send_signal(reversed(pids), signal.SIGKILL)
+    wait_for_result(lambda: not any(map(is_alive, pids)), "the end of all processes")
+    shutil.rmtree(workspace.directory / "data/service")
+    resumed = workspace.run_command(*RUN, *create_command([5]))
+    assert "the job finished at saved step 10" in resumed.stderr
+    assert {event.index for event in workspace.get_events("loop_ended", final_step=5)} == {10}
+
+
+def test_frozen_group_is_not_restarted_after_its_drain(workspace):
+    launcher = workspace.start_command(*RUN, *create_command(ENDLESS))
+    quorum = launcher.wait_for_address()
+    wait_for_events(workspace, "saved", 50, group=2)
+    os.kill(pid := workspace.wait_for_event("opened", group=2).pid, signal.SIGSTOP)
+    wait_for_steps(quorum, 0, 1)
+    workspace.run_command("drain", 2, f"--quorum={quorum}")
+    os.kill(pid, signal.SIGKILL)
+    assert launcher.wait_for_matches(r"group 2: .*; (not restarting|restarting)") == [
+        "not restarting"
+    ]
 
 
 NO_RECORD = pytest.mark.xfail(strict=True, reason="no reachable process or disk knows of the end")

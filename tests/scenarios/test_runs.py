@@ -228,3 +228,19 @@ def test_last_step_of_staggered_drains_has_three_copies(monkeypatch):
         sleep 5
         expect-copies head 3
     """)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="each of its heals ends its iteration, so it evaluates again"
+)
+def test_learner_that_alone_evaluates_for_longer_than_an_iteration_is_admitted(monkeypatch):
+    ProgramRunner(0, monkeypatch).run_script("""
+        job group_count=3 min_replicas=2
+        program 3 0:0.7
+        start A,0,1,2
+        save-steps A 0,1,2
+        kill 0
+        save-steps A 1,2 10
+        start 0
+        save-steps A 0,1,2
+    """)

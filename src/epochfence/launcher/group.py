@@ -145,6 +145,10 @@ class GroupSupervisor:
             self._log_event(logging.WARNING, f"{cause}; not restarting, since the job has finished")
             has_left = watcher.get_group_state(self.group) == "finished"
             return Outcome.FAILED_AFTER_LEAVING if has_left else Outcome.STOPPED
+        is_drained = watcher.status is not None and self.group in watcher.status.drained_groups
+        if is_drained and self.health.has_connected:
+            self._log_event(logging.WARNING, f"{cause}; not restarting, since it was drained")
+            return Outcome.STOPPED
         # The job may need the stripes of a surplus group that it has accepted.
         # A stalled service may be superseded, and so have missed a growth.
         is_stalled = watcher.status is not None and watcher.status.stall_kind is not None

@@ -41,6 +41,8 @@ class GroupStatus(Record, frozen=True):
     """From the program, such as a hyperparameter in which this group is overruled."""
     is_launcher_stopping: bool = False
     """One of its launchers has requested its drain, so the others wait for a replacement."""
+    is_drain_confirmed: bool = False
+    """An operator's `drain` has succeeded, so no launcher restarts it."""
 
 
 class TransferStatus(Record, frozen=True):
@@ -151,7 +153,7 @@ class LauncherStatus(Message, frozen=True, rename={
     "job_id": "j", "has_epoch": "e", "saved_step": "s", "stall_kind": "k", "ended_run_count": "f",
     "group_count": "n", "group_size": "z", "min_replicas": "m", "all_states": "a",
     "group_states": "g", "standbys": "b", "stopping_groups": "d",
-    "has_run_ended": "o", "run_number": "r", "first_run_number": "i",
+    "has_run_ended": "o", "run_number": "r", "first_run_number": "i", "drained_groups": "c",
     "exporting_group": "x", "group_limit": "l", "waiting_group_limit": "w",
 }):  # fmt: skip
     """The part of a Status that concerns one launcher. Thousands get it, so its keys are short."""
@@ -166,6 +168,8 @@ class LauncherStatus(Message, frozen=True, rename={
     group_states: dict[int, GroupState]
     stall_kind: StallKind | None = None
     standbys: tuple[str, ...] = ()
+    drained_groups: tuple[int, ...] = ()
+    """The groups with `is_drain_confirmed`."""
     stopping_groups: tuple[int, ...] = ()
     """The groups with `is_launcher_stopping`."""
     run_number: int = 0

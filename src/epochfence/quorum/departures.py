@@ -116,6 +116,8 @@ def release_group(state: JobState, group: Group) -> None:
     has_left_run = group.run.has_closed or state.run_end.has_run_ended(group.run.number)
     number = min(group.run.number or 0, state.run_end.number) if has_left_run else None
     state.send_message([group], Release(text, commit, number))
+    if group.departure.drain_connections:
+        group.run.confirm_drain()
     answer_drains(state, group, CommandResult(True, text))
 
 

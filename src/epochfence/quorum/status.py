@@ -295,6 +295,7 @@ def create_status(state: JobState) -> Status:
                 group.steps.sync_seconds,
                 warning=group.session.heartbeat.warning,
                 is_launcher_stopping=group.run.is_launcher_stopping,
+                is_drain_confirmed=group.run.is_drain_confirmed,
             )
             for group in state.groups
             if group.id < state.group_limit or group.session.connection is not None

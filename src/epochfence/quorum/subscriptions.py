@@ -31,6 +31,7 @@ class Subscriptions:
         self._status = status
         self._states = {group.group: group.state for group in status.group_details}
         self._stopping = {g.group for g in status.group_details if g.is_launcher_stopping}
+        self._drained = {g.group for g in status.group_details if g.is_drain_confirmed}
         self._all_states = frozenset(self._states.values())
         self._job_key = (
             *(status.job_id, status.epoch > 0, bool(status.saved_step), status.standbys),
@@ -69,7 +70,8 @@ class Subscriptions:
             states,
             status.stall_kind,
             status.standbys,
-            tuple(g for g in states if g in self._stopping),
+            drained_groups=tuple(g for g in states if g in self._drained),
+            stopping_groups=tuple(g for g in states if g in self._stopping),
             run_number=status.run_number,
             ended_run_count=status.ended_run_count,
             first_run_number=status.first_run_number,

@@ -92,7 +92,7 @@ class GroupRun:
         """Its program has closed the Replica, and so takes no further part in the run."""
         self.has_reached_end = False
         """Its run has ended, and so has its iteration."""
-        self.is_launcher_stopping = False
+        self.is_launcher_stopping = self.is_drain_confirmed = False
 
     def record_report(self) -> None:
         self.known_stop, self.has_reached_end = None, False
@@ -111,6 +111,9 @@ class GroupRun:
 
     def record_end(self) -> None:
         self.has_reached_end = True
+
+    def confirm_drain(self) -> None:
+        self.is_drain_confirmed = not self.is_launcher_stopping
 
     def record_drain_command(self, *, is_from_launcher: bool) -> None:
         self.is_launcher_stopping = is_from_launcher
