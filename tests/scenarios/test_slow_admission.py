@@ -63,6 +63,13 @@ def test_slow_learner_is_admitted_while_steps_are_saved(replay_seconds):
     assert cluster.count_holds() > 1
 
 
+@pytest.mark.parametrize("sync_seconds", [0.35, 2.5])
+def test_hold_starts_after_the_sync_of_its_commit(sync_seconds):
+    cluster = HealingJob(replay_seconds=0.01, sync_seconds=sync_seconds)
+    cluster.wait_for_admission()
+    assert cluster.count_holds() == 1
+
+
 def test_learner_that_gains_on_the_job_does_not_slow_it():
     cluster = HealingJob(replay_seconds=0.09, lag=150)
     cluster.wait_for_admission()

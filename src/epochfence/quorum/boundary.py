@@ -1,5 +1,7 @@
 """Voluntary changes, which take place at a held step boundary and abort no step."""
 
+import math
+
 from epochfence.protocol.records import STRIPE_COPY_COUNT
 from epochfence.quorum import departures
 from epochfence.quorum.membership import (
@@ -128,11 +130,12 @@ def plan_hold(state: JobState) -> Hold | None:
     hold_seconds = max(estimates.values(), default=0.0)
     # Survivors compute first, so the hold is free for at least as long as that takes.
     free_seconds = max(group.steps.compute_seconds for group in members) if estimates else 0.0
-    return Hold(state.now + max(hold_seconds, free_seconds), tuple(estimates), True)
+    return Hold(math.inf, tuple(estimates), True, duration_seconds=max(hold_seconds, free_seconds))
 
 
 def resolve_hold(state: JobState) -> None:
     """End the hold with an epoch change, or release it."""
+    state.change.start_hold_timer(state.now)
     hold = state.change.hold
     if hold is None or state.change.causes:
         return

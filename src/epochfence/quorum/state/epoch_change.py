@@ -15,6 +15,8 @@ class Hold:
     deadline: float
     reserved: tuple[Group, ...] = ()
     is_voluntary_change: bool = False
+    duration_seconds: float | None = None
+    """Until the deadline is set: the commit that announces the hold must first be synced."""
     is_resolved: bool = False
     """The reserved learners have caught up, failed or run out of time."""
 
@@ -117,6 +119,10 @@ class EpochChange:
 
     def set_hold(self, hold: Hold | None) -> None:
         self.hold = hold
+
+    def start_hold_timer(self, now: float) -> None:
+        if (hold := self.hold) and hold.duration_seconds is not None:
+            self.hold = replace(hold, deadline=now + hold.duration_seconds, duration_seconds=None)
 
     def resolve_hold(self) -> None:
         assert self.hold is not None
