@@ -240,3 +240,16 @@ def test_queueing_delay_of_an_all_reduce_raises_the_bytes_in_flight(source_count
     assert link.stream_count == pacing.MAX_STREAM_COUNT
     complete_requests(0.5, is_reducing=False)
     assert link.stream_count == pacing.MIN_STREAM_COUNT
+
+
+@pytest.mark.xfail(strict=True, reason="a learner cannot tell a silent source from a partition")
+def test_transfer_outlasts_a_long_silence_of_its_only_source(create_job, monkeypatch):
+    monkeypatch.setattr(download, "SLOW_SOURCE_SECONDS", 0)
+    monkeypatch.setattr("epochfence.healing.session.MISSING_TIMEOUT_SECONDS", 0)
+    job = create_job(1)
+    job.write_checkpoint()
+    learner, dropped = job.add_member(9), []
+    job.holders[0].server.accept = lambda connection: dropped.append(connection.close())
+    learner.healer.start_heal(job.create_command())
+    wait_until(lambda: learner.replies or len(dropped) >= 100)
+    assert learner.replies == []
