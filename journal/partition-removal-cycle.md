@@ -7,8 +7,9 @@ transfer was opened.
 
 Failed links are now remembered until a step is saved, the groups probe each other in that time, and `quorum/links.py`
 chooses the next epoch from both. Neither suffices alone: with remembered links a star still loses one center per epoch,
-and a probe passes a link that drops only large packets. The choice only narrows an epoch, so no proof has changed.
+and a probe may pass a link on which an all-reduce fails. A probe also echoes 10 kB now: with only a handshake, a wrong MTU
+went unnoticed, and each readmission of such a group stalled the job again. The choice only narrows an epoch, so no proof has changed.
 
 The costs: up to 64 short connections per rank every 2 s during such a stall, and a job that could continue over a repaired
-link may first wait 10 s for a learner. Tests: `tests/scenarios/test_partitions.py` and
+link may first wait 10 s for a learner. Tests: `tests/protocol/test_link_probe.py`, `tests/scenarios/test_partitions.py` and
 `tests/scenarios/membership/second-link-cut.txt`.

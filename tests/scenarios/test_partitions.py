@@ -4,9 +4,12 @@ import itertools
 import random
 
 import pytest
+from scenarios.runner import ScenarioRunner
 from scenarios.scripted_job import create_value, recover_job
 
 from epochfence.protocol import service_messages as messages
+from epochfence.testing.simulator import member
+from epochfence.testing.simulator.program import ProgramSettings
 
 DETECTION_SECONDS = 1.0
 PROBE_SECONDS = 1.5
@@ -24,7 +27,7 @@ class PartitionedJob:
         self.job = recover_job(group_count, group_count // 2 + 1)
         self.failed_links = set()
         self.passes_probes = False
-        """True for a fault that drops only large packets."""
+        """True for a fault that affects only the all-reduce."""
         self._list_links = TOPOLOGIES[topology]
         self._probe_results = {}
         self._epoch_times = {}
@@ -77,6 +80,28 @@ def test_bare_majority_continues(topology, group_count, seed):
     majority = sorted(random.Random(seed).sample(range(group_count), group_count // 2 + 1))
     cluster.cut_links(majority, set(range(group_count)).difference(majority))
     assert cluster.save_step() == tuple(majority)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_simulated_majority_continues_while_links_fail_in_turn(monkeypatch, seed):
+    # test_runs.py covers the admission of a learner that evaluates between its iterations.
+    monkeypatch.setattr(member, "select_program", lambda *_: ProgramSettings())
+    generator = random.Random(seed)
+    group_count = generator.choice((3, 4, 5, 7))
+    groups, min_replicas = generator.sample(range(group_count), group_count), group_count // 2 + 1
+    links = list(itertools.product(groups[:min_replicas], groups[min_replicas:]))
+    all_groups = ",".join(map(str, range(group_count)))
+    lines = [
+        f"job {group_count=} {min_replicas=} update_seconds={generator.choice((0, 0.3))}",
+        f"start A,{all_groups}",
+        f"save-steps A {all_groups}",
+    ]
+    for link in generator.sample(links, len(links)):
+        sender, receiver = generator.sample(link, 2)
+        lines += [f"block {sender} {receiver}", f"sleep {generator.choice((0, 0.1, 1, 4))}"]
+    majority = ",".join(map(str, sorted(groups[:min_replicas])))
+    lines += [f"save-steps A {majority}", "unblock", f"save-steps A {all_groups}"]
+    ScenarioRunner(seed).run_script("\n".join(lines))
 
 
 def test_probes_of_a_large_job_cover_all_links_in_turn():

@@ -63,6 +63,7 @@ class Channel(IntEnum):
     COLLECTIVE = 3
     CHUNKS = 4
     RENDEZVOUS = 5
+    PROBE = 6
 
 
 class ClientRefusedError(RefusedError):

@@ -9,7 +9,7 @@ Link = tuple[int, int]
 class LinkEvidence:
     def __init__(self) -> None:
         self.failed_at: dict[Link, float] = {}
-        """By link, when it last ended an epoch. A probe cannot refute that: it sends few bytes."""
+        """By link, when it last ended an epoch. Such a link may still pass its probes."""
         self.failure_count = 0
         self.last_failure_at = -math.inf
         self.probe_failures: dict[int, set[int]] = {}
