@@ -40,13 +40,13 @@ from epochfence.system.run_file import read_run
 from epochfence.transport.connection import Connection
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import Channel
+from epochfence.transport.link_probe import answer_probe, probe_link
 from epochfence.transport.listener import accept_clients
 from epochfence.transport.sockets import connect_async, create_listener, extend_user_timeout
 
 logger = logging.getLogger(__name__)
 LEADER_SILENCE_SECONDS = 2.0
 RUN_CHECK_SECONDS = 1.0
-PROBE_TIMEOUT_SECONDS = 1.5
 REDIRECT_TIMEOUT_SECONDS = 3.0
 LEAVE_WITHOUT_LEADER_SECONDS = 5.0
 """A leaving rank waits this long for a link, so that its whole group leaves with it."""
@@ -207,19 +207,13 @@ class MemberClient:
         self._executor.execute_command(command)
 
     async def _probe_links(self, command: ProbeLinks) -> None:
-        unreachable = set(command.groups)
-
-        async def probe_link(group: int) -> None:
-            address = command.groups[group][self._settings.rank]
-            with suppress(OSError, RefusedError):
-                async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
-                    (
-                        await connect_async(address, Channel.CHUNKS, self._executor.credentials)
-                    ).close()
-                unreachable.remove(group)
-
-        await asyncio.gather(*map(probe_link, command.groups))
-        self.send_reply(LinksProbed(tuple(unreachable)))
+        addresses = (group[self._settings.rank] for group in command.groups.values())
+        credentials = self._executor.credentials
+        results = await asyncio.gather(*(probe_link(address, credentials) for address in addresses))
+        failed = (
+            g for g, has_passed in zip(command.groups, results, strict=True) if not has_passed
+        )
+        self.send_reply(LinksProbed(tuple(failed)))
 
     def _create_join(self) -> ranks.Join:
         settings = self._settings
@@ -231,6 +225,8 @@ class MemberClient:
     async def _accept_client(self, client: socket.socket, channel: int) -> None:
         if channel == Channel.GROUP and self._leader:
             await self._leader.attach_rank(client)
+        elif channel == Channel.PROBE:
+            await answer_probe(client)
         else:
             self._executor.accept_socket(client, channel)
 

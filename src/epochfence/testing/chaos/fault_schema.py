@@ -17,7 +17,7 @@ Rate = Annotated[float, msgspec.Meta(gt=0, le=1e15)]
 Phase = Literal[
     "compute", "reduce", "reduced", "apply", "write", "acknowledge", "commit", "checkpoint"
 ]
-ChannelName = Literal["service", "group", "collective", "chunks"]
+ChannelName = Literal["service", "group", "collective", "chunks", "probe"]
 DiskState = Literal["kept", "empty", "old", "corrupt", "truncated"]
 HEAL_ROLES = ("joiner", "source", "bystander")
 
