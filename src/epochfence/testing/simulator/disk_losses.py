@@ -35,8 +35,7 @@ class DiskLosses:
         self._disks = disks
         self._losses: list[LostDisk] = []
         self._holder_counts: list[int] = []
-        """Of each epoch and step, and of each run's last checkpoint."""
-        self._writer_counts: dict[Snapshot, int] = {}
+        """Of each epoch and step."""
         self._epoch_offsets: dict[int, RepairOffsets] = {}
         self._checkpoint_offsets: dict[Snapshot, RepairOffsets] = {}
         self._checkpoint_heads: dict[Snapshot, int] = {}
@@ -95,12 +94,6 @@ class DiskLosses:
         if holder_count >= self._min_copy_count:
             self._checkpoint_heads[snapshot] = saved_step
             self._checkpoint_offsets[snapshot] = self._get_offsets()
-            self._writer_counts[snapshot] = holder_count
-
-    def record_last_checkpoint(self, snapshot: Snapshot) -> None:
-        """The groups that remain of an epoch may have written `snapshot`."""
-        if writer_count := self._writer_counts.pop(snapshot, None):
-            self._holder_counts.append(writer_count)
 
     def record_commit(self, value: StepValue, epoch: EpochRecord, branch: Branch) -> None:
         """A repair ends once every group of `epoch` has synced a record of its checkpoint."""

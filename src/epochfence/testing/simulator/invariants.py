@@ -332,8 +332,6 @@ class Invariants:
             raise InvariantError("P1", f"step {step} is saved with two values")
         epoch = self.epochs.get(commit.epoch)
         if step in branch.saved:
-            if step and commit.checkpoint == value.snapshot:
-                self.disk_losses.record_last_checkpoint(commit.checkpoint)
             if epoch and epoch.order > branch.saving_epochs[step].order:
                 self._check_repeated_commit(commit, epoch, batches)
             return
