@@ -4,7 +4,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from epochfence.protocol.planning import close_final_gaps, plan_schedule
-from epochfence.protocol.records import Schedule
+from epochfence.protocol.records import FailedBatch, Schedule
 from epochfence.protocol.schedule import get_batch_indexes
 
 
@@ -26,3 +26,12 @@ def test_saved_batches_are_contiguous_at_the_final_step(data, final_step, minimu
             saved += get_batch_indexes(schedule, step).values()
             step += 1
     assert sorted(saved) == list(range(len(saved)))
+
+
+def test_step_with_a_hang_keeps_its_distance_from_the_hung_batch():
+    previous = Schedule(1, ({0: 0},), (0,), (), 1, (FailedBatch(0, (0,), 1, "hung"),))
+    planned = plan_schedule(previous, 1, [0], lookahead=4, admitted=[0])
+    schedule = close_final_gaps(
+        planned, 2, min_contributors=1, failed={0}, is_first_row_fixed=False
+    )
+    assert schedule.rows[0] == planned.rows[0] != {0: 1}

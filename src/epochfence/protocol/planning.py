@@ -116,6 +116,10 @@ def _select_contributors(
     return sorted(by_preference[:limit])
 
 
+def _has_hung(suspects: Collection[FailedBatch], step: int) -> bool:
+    return any(batch.step == step and batch.fault == "hung" for batch in suspects)
+
+
 def _assign_suspects(
     assignment: _Assignment,
     suspects: dict[int, FailedBatch],
@@ -126,7 +130,7 @@ def _assign_suspects(
     is_first_row_open: bool,
 ) -> None:
     # A second hang in one step would take twice as long to detect, so that step retries nothing.
-    has_hung = any(s.step == first_step and s.fault == "hung" for s in suspects.values())
+    has_hung = _has_hung(suspects.values(), first_step)
     for index in sorted(assignment.unassigned.intersection(suspects)):
         suspect = suspects[index]
         # Beside a tiny gradient, every replacement for this batch would be an outlier too.
@@ -224,6 +228,8 @@ def close_final_gaps(
     Batches ascend from the first row that passes over more of them than `min_contributors` groups
     can consume in the remaining steps. The `failed` batches keep their rows.
     """
+    # After a hang, the first row avoids the adjacent batches, which may hang too.
+    is_first_row_fixed |= _has_hung(schedule.suspects, schedule.first_step)
     issued = chain(schedule.returned, *(row.values() for row in schedule.rows))
     movable = sorted(set(issued) - failed)
     position = find_batch_position(schedule, schedule.first_step)
