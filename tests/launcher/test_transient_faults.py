@@ -5,8 +5,10 @@ import signal
 import sys
 import time
 
+import pytest
 from launcher.commands import create_program_command, wait_for_steps
 
+from epochfence.group.dialer import DUPLICATE_TIMEOUT_SECONDS
 from epochfence.launcher.policy import FailureHistory, find_crash_loop
 from epochfence.launcher.watcher import StatusWatcher
 from epochfence.protocol.status import LauncherStatus
@@ -63,6 +65,22 @@ def test_group_is_restarted_until_its_command_exists_again(workspace):
     wait_for_steps(quorum, 0, 1, 2)
 
 
+def test_added_groups_wait_for_a_service_that_saves_no_step(workspace):
+    service, quorum = workspace.start_service(1)
+    run, program = ("run", f"--quorum={quorum}", "--standbys=0"), create_program_command()
+    launcher = workspace.start_command(*run, "--group=1", *program)
+    settings = {"QUORUM": quorum, "GROUP": 2, "RANK": 0, "RESTART_COUNT": 0}
+    environment = {f"EPOCHFENCE_{name}": value for name, value in settings.items()}
+    member = workspace.start_program(*program[1:], environment=environment)
+    launcher.wait_for_matches("--group=1 is outside")
+    service.wait_for_matches("group=2 is outside")
+    time.sleep(DUPLICATE_TIMEOUT_SECONDS + 2)
+    assert (launcher.process.poll(), member.process.poll()) == (None, None)
+
+    workspace.start_command(*run, "--group=0", *program)  # Its steps show that the job has 1 group.
+    assert (launcher.wait_for_exit(), member.wait_for_exit()) == (2, 1)
+
+
 def test_service_of_another_job_at_the_first_address_is_skipped(workspace):
     addresses = []
     for name, token in (("other", TOKEN[::-1]), ("own", TOKEN)):
@@ -77,13 +95,22 @@ def test_service_of_another_job_at_the_first_address_is_skipped(workspace):
     assert "rejected the token" in refused.stderr
 
 
-def test_group_that_froze_during_a_service_restart_is_restarted(workspace):
-    options = ("--groups=3", "--silence-timeout=3")
-    launcher = workspace.start_command("run", *options, *create_program_command())
+@pytest.mark.parametrize(
+    "directory",
+    ["data", pytest.param("own", marks=pytest.mark.xfail(strict=True, reason="lock not found"))],
+)
+def test_group_that_froze_during_a_service_restart_is_restarted(workspace, directory):
+    options = ("--groups=3", "--silence-timeout=3", "--data-dir=data")
+    program = ("--", "env", f"EPOCHFENCE_DATA_DIR={directory}", *create_program_command()[1:])
+    launcher = workspace.start_command("run", *options, *program)
     wait_for_steps(quorum := launcher.wait_for_address(), 0, 1, 2)
+    time.sleep(1)  # The launcher receives a status in which its groups train.
     os.kill(workspace.wait_for_event("started", group=2).pid, signal.SIGSTOP)
     wait_for_steps(quorum, 0, 1)
     kill_service(launcher)
+    if directory == "own":
+        time.sleep(8)
+        assert "did not reconnect" in launcher.stderr
     workspace.wait_for_event("started", group=2, restart_count=1)
     wait_for_steps(quorum, 0, 1, 2)
 
