@@ -132,17 +132,17 @@ def test_stopped_job_resumes_on_more_and_then_on_fewer_machines(workspace, addre
 
 
 def test_new_machine_joins_after_the_resize_and_exits_when_released(workspace, address):
-    start_machines(workspace, address, 1, [0])
-    wait_for_steps(address, 0)
-    join = ("run", f"--quorum={address}", "--group=1", "--data-dir=disk-1", *PROGRAM)
+    start_machines(workspace, address, 3, range(3))
+    wait_for_steps(address, 0, 1, 2)
+    join = ("run", f"--quorum={address}", "--group=3", "--data-dir=disk-3", *PROGRAM)
     assert "run `epochfence resize` first" in workspace.run_command(*join, exit_code=2).stderr
-    resize_job(workspace, address, 2, "--min-replicas=1")
+    resize_job(workspace, address, 4)
     added = workspace.start_command(*join)
-    wait_for_steps(address, 0, 1)
-    resize_job(workspace, address, 1)
+    wait_for_steps(address, 0, 1, 2, 3)
+    resize_job(workspace, address, 3)
     assert added.wait_for_exit() == 0
     assert "a resize has released it" in workspace.run_command(*join).stderr
-    assert len(workspace.get_events("started", group=1)) == 1
+    assert len(workspace.get_events("started", group=3)) == 1
 
 
 def test_released_machine_hands_its_service_over(workspace, address):

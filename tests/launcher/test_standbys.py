@@ -105,7 +105,7 @@ def test_job_resumes_without_its_first_machine_by_the_command_in_the_status(work
     wait_for_result(has_both_reports, "the reports of a bare majority")
     workspace.run_command("recover", "--force", "--yes", "--quorum", quorum)
     after = wait_for_steps(quorum, 1, 2)
-    assert after.job_id == before.job_id and after.saved_step > before.saved_step
+    assert after.job_id.startswith(f"{before.job_id}-r") and after.saved_step > before.saved_step
 
 
 def test_launcher_starts_its_group_while_only_a_standby_that_knows_the_job_answers(

@@ -180,14 +180,14 @@ def test_shrink_is_confirmed_only_after_the_copies(start_job, monkeypatch):
 
 
 def test_added_group_outlasts_a_service_that_has_forgotten_the_growth(start_job):
-    job, _ = start_job(group_count=2)
-    job.execute_command(Resize(3, 2))
-    job.pause(*job.get_members(0, 1))
+    job, _ = start_job(group_count=3)
+    job.execute_command(Resize(4, 3))
+    job.pause(*job.get_members(0, 1, 2))
     job.restart(job.services[0], wipe=True)
-    job.start(*job.get_members(2))
-    job.wait_for_log(job.services[0], "group=2 is outside 0..1")
-    job.resume(*job.get_members(0, 1))
-    job.wait_for_groups(range(3))
+    job.start(*job.get_members(3))
+    job.wait_for_log(job.services[0], "group=3 is outside 0..2")
+    job.resume(*job.get_members(0, 1, 2))
+    job.wait_for_groups(range(4))
 
 
 def test_copy_from_an_unreachable_source_ends(tmp_path):

@@ -8,7 +8,7 @@ import pytest
 from jobs.job import Job
 from jobs.support import wait_for_result
 
-from epochfence.protocol.records import ProgressRecord
+from epochfence.protocol.records import ProgressRecord, get_lineage_id
 from epochfence.protocol.service_messages import CommandResult, Recover, Resize
 from epochfence.protocol.status import Status
 from epochfence.quorum.log import LOG_FILE_NAME
@@ -37,9 +37,10 @@ def restart_empty_disk(job: Job, *nodes: Node) -> None:
     job.restart(job.services[0], *nodes, wipe=True)
 
 
-def check_job_continues(job: Job, before: Status, groups) -> Status:
+def check_job_continues(job: Job, before: Status, groups, *, is_forced=False) -> Status:
     after = job.wait_for_groups(groups)
-    assert after.job_id == before.job_id and after.saved_step >= before.saved_step
+    assert get_lineage_id(after.job_id) == get_lineage_id(before.job_id)
+    assert (after.job_id != before.job_id) == is_forced and after.saved_step >= before.saved_step
     job.wait_for_more_steps()
     return after
 
@@ -101,7 +102,7 @@ def test_force_applies_the_options_to_a_job_below_its_recorded_minimum(start_job
     job.start(service)
     wait_for_reason(job, "2 healthy groups are below min_replicas=3", "below_minimum")
     assert send_recover(job, force=True).is_successful
-    forced = check_job_continues(job, before, [0, 1])
+    forced = check_job_continues(job, before, [0, 1], is_forced=True)
     assert forced.min_replicas == 2 and "forced recovery" in forced.recent_epochs[-1].cause
     job.restart(service, wipe=True)
     check_job_continues(job, forced, [0, 1])
@@ -123,7 +124,7 @@ def test_force_starts_an_epoch_that_a_empty_disk_group_cannot_confirm(start_job)
     job.restart(*job.get_members(1), wipe=True)
     wait_for_reason(job, "waiting for group 2", "unconfirmed_epoch")
     assert send_recover(job, force=True).is_successful
-    check_job_continues(job, before, [0, 1])
+    check_job_continues(job, before, [0, 1], is_forced=True)
 
 
 def force_outdated_history(job: Job) -> Status:
@@ -141,11 +142,12 @@ def force_outdated_history(job: Job) -> Status:
     return lost
 
 
-def test_late_group_with_a_newer_history_is_refused_after_force(start_job):
+def test_late_group_with_a_newer_history_cancels_a_force_without_an_epoch(start_job):
     job = start_job(group_count=2, min_replicas=1)
-    lost = force_outdated_history(job)
-    assert "the job was recovered without it" in job.run_until_error(*job.get_members(1))
-    assert job.require_status().epoch < lost.epoch
+    before = force_outdated_history(job)
+    job.start(*job.get_members(1))
+    job.wait_until(lambda status: status.epoch > before.epoch)
+    check_job_continues(job, before, [1])
 
 
 def test_restarted_service_keeps_the_forced_history(tmp_path):
@@ -180,7 +182,7 @@ def test_empty_disk_majority_waits_for_a_paused_holder_and_the_operator(start_jo
     wait_for_reason(job, "not on the disks of groups 1, 2; waiting for their data directories")
     assert send_recover(job, force=True).is_successful
     job.wait_until(lambda status: status.epoch > before.epoch)
-    check_job_continues(job, before, job.all_groups)
+    check_job_continues(job, before, job.all_groups, is_forced=True)
 
 
 def test_empty_disk_leaders_do_not_restart_a_job_whose_other_ranks_kept_their_disks(start_job):
@@ -287,7 +289,7 @@ def test_force_drops_a_adopted_step_whose_update_is_on_no_disk(tmp_path):
         assert not job.get_events("saved", start_time, index=step)
         assert send_recover(job, force=True).is_successful
         after = job.wait_for_step(step + 3)
-        assert after.job_id == stalled.job_id
+        assert get_lineage_id(after.job_id) == stalled.job_id != after.job_id
         assert f"the operator dropped step {step}" in after.recent_epochs[-1].cause
         saved = job.wait_for_event("saved", start_time, index=step)
         assert saved.state_index == step and saved.epoch > stalled.epoch

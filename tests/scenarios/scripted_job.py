@@ -40,7 +40,7 @@ CHECKPOINT = Snapshot(0, ("initial",))
 COMMIT = CommitRecord(create_value(10), 1, 0, CHECKPOINT)
 NEXT_VALUE = create_value(11)
 EMPTY_REPORT = messages.Report(
-    HardState(), ProgressRecord(), 0, None, (ADDRESS,), LAYOUTS, 1, {}, True, FINAL_STEP
+    HardState(), ProgressRecord(), 0, None, (ADDRESS,), LAYOUTS, 1, {}, FINAL_STEP
 )
 
 

@@ -66,16 +66,20 @@ def fetch_recovered_status(quorum: str, token_file: Path | None) -> "Status":
 
 
 def execute_operation(
-    quorum: str, token_file: Path | None, request: "ToService", timeout: float
+    quorum: str, token_file: Path | None, job_id: str | None, request: "ToService", timeout: float
 ) -> str:
     """Send an idempotent `request` to each new term until one answers, and print its progress."""
-    from epochfence.protocol.records import parse_addresses
+    from epochfence.protocol.records import get_lineage_id, parse_addresses
     from epochfence.protocol.service_messages import CommandResult
     from epochfence.transport.client import connect_service, fetch_status
+    from epochfence.transport.credentials import Credentials
     from epochfence.transport.handshake import load_token
 
     deadline, progress = time.monotonic() + timeout, None
-    service = (parse_addresses(quorum), load_token(token_file=token_file))
+    # The handshake refuses another job that starts at the same address.
+    lineage_id = job_id and get_lineage_id(job_id)
+    credentials = Credentials(load_token(token_file=token_file), job_id=lineage_id)
+    service = (parse_addresses(quorum), credentials)
     while time.monotonic() < deadline:
         with suppress(OSError), closing(connect_service(*service)) as client:
             client.send_message(request)

@@ -51,7 +51,8 @@ def resize_job(
         typer.Option(
             min=1,
             max=MAX_GROUP_COUNT,
-            help="Default: a majority if it is one now or exceeds --groups, else unchanged.",
+            help="Default: unchanged, or a majority if it was one before a growth, or if it "
+            "exceeds --groups.",
         ),
     ] = None,
     timeout: Annotated[
@@ -69,12 +70,17 @@ def resize_job(
     status = fetch_recovered_status(quorum, token_file)
     groups = groups or status.group_count
     default = status.min_replicas
-    if default > groups or default == get_majority(status.group_count):
+    is_growing_majority = groups > status.group_count and default == get_majority(
+        status.group_count
+    )
+    if default > groups or is_growing_majority:
         default = get_majority(groups)
     if (min_replicas := min_replicas or default) > groups:
         raise ConfigurationError(f"--min-replicas={min_replicas} exceeds the {groups} groups")
     deadline = time.monotonic() + timeout
-    result = execute_operation(quorum, token_file, Resize(groups, min_replicas), timeout)
+    result = execute_operation(
+        quorum, token_file, status.job_id, Resize(groups, min_replicas), timeout
+    )
     is_repeated = (groups, min_replicas) == (status.group_count, status.min_replicas)
     if groups < status.group_count or is_repeated:
         _wait_for_copies(quorum, token_file, deadline)

@@ -101,4 +101,4 @@ def roll_back_job(
     if not is_confirmed:
         _confirm_rollback()
     command = RollBackJob(status.job_id, to_step, skipped)
-    print(execute_operation(quorum, token_file, command, timeout))
+    print(execute_operation(quorum, token_file, command.job_id, command, timeout))

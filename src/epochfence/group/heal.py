@@ -18,7 +18,7 @@ class HealDriver:
     def __init__(self, context: GroupContext, restores_initial_state: bool) -> None:
         self._context = context
         self._opening: OpenTransfer | None = None
-        self._fork_epoch = self._min_final_step = 0
+        self._id_number = self._min_final_step = 0
         self._warmup_request: Warmup | None = None
         """The service's request that came with the newest target."""
         self._warmup: Gather[ranks.Computed] | None = None
@@ -43,10 +43,10 @@ class HealDriver:
         )
         self._context.broadcast_command(command)
 
-    def limit_target(self, saved_step: int, fork_epoch: int) -> None:
+    def limit_target(self, saved_step: int, id_number: int) -> None:
         """Keep the ranks from passing `saved_step` or following an abandoned history."""
         target = self._newest_target
-        if target and (target.step > max(0, saved_step) or fork_epoch != self._fork_epoch):
+        if target and (target.step > max(0, saved_step) or id_number != self._id_number):
             self._stop_ranks(restores_initial_state=False)
 
     @property
@@ -63,7 +63,7 @@ class HealDriver:
         self._reported = None
 
     def open_transfer(self, message: OpenTransfer) -> None:
-        self._opening, self._is_started, self._fork_epoch = message, False, message.fork_epoch
+        self._opening, self._is_started, self._id_number = message, False, message.id_number
         self._newest_target, self._warmup_request = message.target, message.warmup
         self._is_target_saved = message.checkpoint is not None
         self._min_final_step = message.min_final_step
@@ -106,7 +106,7 @@ class HealDriver:
                 opening.checkpoint,
                 opening.environment,
                 opening.gradient_layouts[rank] if opening.gradient_layouts else "",
-                fork_epoch=opening.fork_epoch,
+                id_number=opening.id_number,
                 is_job_running=opening.warmup is not None,
             )
             context.send_command(rank, command)

@@ -319,7 +319,7 @@ class GroupMachine:
             self.role, self._is_broken = HealDriver(self.context, is_restoring), False
             self.context.finish_at(saved_step)
         elif message.saved_step is not None:
-            self.role.limit_target(message.saved_step, message.fork_epoch)
+            self.role.limit_target(message.saved_step, message.id_number)
         self._synchronize_session()
 
     def handle_rank_message(self, rank: int, reply: ranks.RankReply, now: float) -> None:

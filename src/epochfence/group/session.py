@@ -39,7 +39,6 @@ class LeaderIdentity:
     group_size: int
     process_id: int
     address: Address
-    has_single_service_address: bool = True
     environment: dict[str, str] = field(default_factory=dict)
     launcher_id: str | None = None
     batch_position: BatchPosition | None = None
@@ -210,7 +209,6 @@ class ServiceSession:
             tuple(join.description.layout for join in joins),
             max(join.description.shard_bytes for join in joins),
             self._identity.environment,
-            self._identity.has_single_service_address and not membership.has_known_standby,
             context.final_step,
             role.attempt if isinstance(role, StepDriver) and not is_broken else None,
             transfer,

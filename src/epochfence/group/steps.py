@@ -122,7 +122,14 @@ class StepDriver:
             peers = {group: addresses[rank] for group, addresses in self._directory.items()}
             layout = layouts[rank] if layouts else ""
             command = ranks.EnterEpoch(
-                epoch.job.job_id, epoch.number, peers, epoch.schedule, head, layout, epoch.job.fork
+                epoch.job.job_id,
+                epoch.number,
+                peers,
+                epoch.schedule,
+                head,
+                layout,
+                epoch.job.fork,
+                epoch.job.id_number,
             )
             self._context.send_command(rank, command)
         if directive.revision:  # The group has missed the epoch's first directive.

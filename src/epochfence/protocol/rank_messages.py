@@ -58,6 +58,7 @@ class EnterEpoch(Message, frozen=True):
     gradient_layout: str = ""
     """A rank that has not computed fetches this layout from `peers`, to take part in a Reduce."""
     fork: Fork | None = None
+    id_number: int = 0
 
 
 class Compute(Message, frozen=True):
@@ -146,7 +147,7 @@ class Heal(Message, frozen=True):
     checkpoint: Snapshot | None
     environment: dict[str, str]
     gradient_layout: str = ""
-    fork_epoch: int = 0
+    id_number: int = 0
     is_job_running: bool = False
 
 

@@ -93,14 +93,19 @@ class Fork(Record, frozen=True):
     """The half-open range that the operator asked to leave out."""
     lineage_skipped_batches: tuple[tuple[int, int], ...] = ()
     """The merged ranges of all rollbacks, with the batches that were consumed at their steps."""
+    parent_id_offset: int = 0
+
+    @property
+    def parent_id_number(self) -> int:
+        return self.parent_id_offset + self.parent_epoch
 
 
-def format_job_id(job_id: str, fork_epoch: int) -> str:
-    return f"{job_id}-r{fork_epoch}" if fork_epoch else job_id
+def format_job_id(job_id: str, id_number: int) -> str:
+    return f"{job_id}-r{id_number}" if id_number else job_id
 
 
 def get_lineage_id(full_id: str) -> str:
-    """Return the id that a job shares with its rollbacks."""
+    """Return the id that a job shares with its rollbacks and forced recoveries."""
     return re.sub(r"-r[0-9]+$", "", full_id)
 
 
@@ -125,18 +130,24 @@ class JobRecord(Record, frozen=True):
     """The service's other job settings. Empty in records from before version 0.5.0."""
     run_id: str = ""
     """That which the service requires of new members and launchers."""
+    id_offset: int = 0
+    """Grows by a random amount in each recovery that may have abandoned saved steps."""
 
     @property
     def fork_epoch(self) -> int:
         return self.fork.epoch if self.fork else 0
 
     @property
+    def id_number(self) -> int:
+        return self.id_offset + self.fork_epoch
+
+    @property
     def full_id(self) -> str:
-        return format_job_id(self.job_id, self.fork_epoch)
+        return format_job_id(self.job_id, self.id_number)
 
     @property
     def parent_id(self) -> str | None:
-        return format_job_id(self.job_id, self.fork.parent_epoch) if self.fork else None
+        return format_job_id(self.job_id, self.fork.parent_id_number) if self.fork else None
 
     @property
     def history_key(self) -> tuple[str, int, int]:

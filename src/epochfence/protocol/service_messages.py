@@ -87,7 +87,6 @@ class Report(Message, frozen=True):
     shard_bytes: int
     """The size of the largest shard."""
     environment: dict[str, str]
-    has_single_service_address: bool
     final_step: int
     attempt: int | None = None
     """The current attempt, if these processes are a member of epoch `epoch_number`."""
@@ -402,7 +401,7 @@ class Exclude(Message, frozen=True):
     """No group holds a whole initial state, so each rank returns to its own."""
     saved_step: int | None = None
     """The service's saved step. After a recovery it may be one below an earlier term's."""
-    fork_epoch: int = 0
+    id_number: int = 0
 
 
 class Warmup(Message, frozen=True):
@@ -426,7 +425,7 @@ class OpenTransfer(Message, frozen=True):
     warmup: Warmup | None = None
     gradient_layouts: tuple[str, ...] = ()
     """By rank. Empty before the job's first gradient."""
-    fork_epoch: int = 0
+    id_number: int = 0
     min_final_step: int = 0
     """The iteration does not end below this step, which may have been saved."""
 
@@ -602,7 +601,7 @@ class SnapshotGrant(Message, frozen=True):
     """The unconsumed batches below the highest consumed one, in ascending order."""
     inputs: dict[str, str] | None = None
     quarantined_batch_indexes: tuple[int, ...] = ()
-    fork_epoch: int = 0
+    id_number: int = 0
     skipped_batches: tuple[tuple[int, int], ...] = ()
 
 

@@ -2,6 +2,7 @@
 
 from epochfence.protocol.service_messages import CommandResult, Recover
 from epochfence.quorum import adoption, recovery, status
+from epochfence.quorum.ancestry import find_lost_commit
 from epochfence.quorum.removal import require_epoch_change
 from epochfence.quorum.state import JobState, format_groups
 
@@ -34,6 +35,9 @@ def _describe_risk(state: JobState) -> str:
         epoch = recovery.find_newest_epoch(state)
         commit = recovery.find_newest_commit(state, epoch) if epoch else None
     absent = [group.id for group in state.groups if not state.is_responsive(group)]
+    if epoch and not state.is_recovered:
+        reports = state.recovery.get_latest_reports().items()
+        absent = list({*absent, *(g for g, report in reports if find_lost_commit(report, epoch))})
     holders = format_groups(absent) if absent else "groups outside this service's --groups"
     if epoch is None:
         return f"A new job starts at step 0, and abandons any job on the disks of {holders}."
@@ -42,7 +46,7 @@ def _describe_risk(state: JobState) -> str:
         position += f" with min_replicas={state.options.min_replicas}"
     return (
         f"Job {epoch.job.full_id} continues from epoch {epoch.number} and {position}, and may "
-        f"abandon any later saved step on the disks of {holders}."
+        f"abandon any later saved step on the disks of {holders}. It gets a new id."
     )
 
 

@@ -21,7 +21,7 @@ from epochfence.protocol.schedule import (
 from epochfence.protocol.service_messages import Directive, Propose, Resize
 from epochfence.protocol.status import RESIZE_CAUSE
 from epochfence.quorum import adoption, ancestry, checkpoints, quarantine, restore_points, transfers
-from epochfence.quorum.quorums import find_missing_confirmation
+from epochfence.quorum.quorums import find_missing_confirmation, list_next_predecessors
 from epochfence.quorum.removal import require_epoch_change, send_exclusion
 from epochfence.quorum.resizing import can_resize, resize_job
 from epochfence.quorum.state import Counter, Group, JobState, format_groups
@@ -172,7 +172,9 @@ def _create_record(state: JobState, groups: list[Group], resize: Resize | None) 
     if rollback := state.history.rollback:
         causes = list(dict.fromkeys([f"rollback to step {state.saved_step}", *causes]))
         parent = (job.fork_epoch, rollback.parent_step)
-        job = replace(job, fork=Fork(number, state.saved_step, *parent, rollback.skipped_batches))
+        assert state.epoch is not None
+        fork = Fork(number, state.saved_step, *parent, rollback.skipped_batches)
+        job = replace(job, fork=replace(fork, parent_id_offset=state.epoch.job.id_offset))
     is_new_history = state.epoch is not None and job.history_key != state.epoch.job.history_key
     points = state.restore_points.points if is_new_history else ()
     group_ids = tuple(sorted(group.id for group in groups))
@@ -194,6 +196,7 @@ def _create_record(state: JobState, groups: list[Group], resize: Resize | None) 
         state.adopted,
         tuple(point for point in points if point.step <= state.saved_step),
         ancestry.list_term_ends(state),
+        list_next_predecessors(state, job),
     )
 
 

@@ -13,7 +13,11 @@ from epochfence.quorum import departures, runs, transfers
 from epochfence.quorum.effects import Close
 from epochfence.quorum.quorums import find_missing_confirmation
 from epochfence.quorum.removal import send_exclusion
-from epochfence.quorum.resizing import find_missing_resize_quorum, is_surplus_needed
+from epochfence.quorum.resizing import (
+    find_growth_error,
+    find_missing_resize_quorum,
+    is_surplus_needed,
+)
 from epochfence.quorum.sessions import close_session
 from epochfence.quorum.state import JobState
 from epochfence.quorum.state.group import Role
@@ -46,7 +50,7 @@ def _find_error(state: JobState, command: Resize | RollBackJob) -> str | None:
         return RUN_ENDED_REASON
     if isinstance(command, Resize):
         if 1 <= command.min_replicas <= command.group_count <= MAX_GROUP_COUNT:
-            return None
+            return find_growth_error(state, command)
         return (
             f"groups={command.group_count} and min_replicas={command.min_replicas} violate "
             f"1 <= min_replicas <= groups <= {MAX_GROUP_COUNT}"

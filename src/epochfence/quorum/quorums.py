@@ -6,10 +6,31 @@ fewer than `min_replicas` empty disks, and one disk that is an old copy.
 
 from collections.abc import Set
 
-from epochfence.protocol.records import STRIPE_COPY_COUNT, EpochRecord, JobRecord
+from epochfence.protocol.records import (
+    STRIPE_COPY_COUNT,
+    CommitRecord,
+    Configuration,
+    EpochRecord,
+    JobRecord,
+)
 from epochfence.quorum.state import JobState, format_groups
 
 FORCE_COMMAND = "`epochfence recover --force`"
+
+
+def get_predecessors(epoch: EpochRecord, commit: CommitRecord | None) -> tuple[Configuration, ...]:
+    """Return the earlier configurations whose rules also apply until `epoch` has saved a step."""
+    return () if commit and commit.epoch >= epoch.number else epoch.predecessors
+
+
+def list_next_predecessors(state: JobState, job: JobRecord) -> tuple[Configuration, ...]:
+    """Return `predecessors` for the next epoch, which has the configuration of `job`."""
+    if (epoch := state.epoch) is None or state.recovery.is_forced:
+        return ()
+    predecessors = get_predecessors(epoch, state.history.logged_commit)
+    if epoch.job.has_same_size(job):
+        return predecessors
+    return (*predecessors, Configuration(epoch.job, epoch.number, epoch.groups))
 
 
 def find_participants(state: JobState, job: JobRecord, groups: Set[int]) -> set[int]:
@@ -27,7 +48,9 @@ def _find_restarted_groups(state: JobState, groups: Set[int]) -> set[int]:
     return {group for group in groups if not state.recovery.reports[group].has_current_disk}
 
 
-def _discount_restarted_group(state: JobState, record: EpochRecord, groups: set[int]) -> set[int]:
+def _discount_restarted_group(
+    state: JobState, record: EpochRecord | Configuration, groups: set[int]
+) -> set[int]:
     """Return `groups` without one restarted group, which is a member of `record` if possible."""
     restarted = _find_restarted_groups(state, groups)
     candidates = restarted.intersection(record.groups) or restarted
@@ -50,7 +73,7 @@ def _describe_awaited_groups(
 
 
 def _find_missing_sync(
-    state: JobState, previous: EpochRecord, job: JobRecord, confirmers: Set[int]
+    state: JobState, previous: EpochRecord | Configuration, job: JobRecord, confirmers: Set[int]
 ) -> str | None:
     old = previous.job
     synced = {group for group in confirmers if group < old.group_count}
@@ -61,14 +84,23 @@ def _find_missing_sync(
     has_few_empty_disks = old.group_count - len(participants) < empty_limit
     if len(synced) == old.group_count and (has_few_empty_disks or state.commit is None):
         return None
+    voters = synced if is_exclusive else _discount_restarted_group(state, previous, participants)
+    is_resize, is_current = not old.has_same_size(job), previous is state.epoch
+    # An abandoned resize must only save no step: until it has, its predecessors' rules apply too.
+    is_joint_proposal = (
+        isinstance(previous, EpochRecord) and previous.predecessors and not is_current
+    )
+    if is_resize and is_joint_proposal and old.group_count - len(voters) < old.min_replicas:
+        return None
     absent = format_groups(set(range(old.group_count)) - synced)
-    copy_count = 0 if old.has_same_size(job) else min(STRIPE_COPY_COUNT, old.group_count)
+    copy_count = min(STRIPE_COPY_COUNT, old.group_count) if is_resize and is_current else 0
     if len(synced) < (required_count := max(old.min_replicas, copy_count)):
+        # In the current configuration, this is a slow sync or a resize that is dropped.
+        advice = "" if is_current else f", or for {FORCE_COMMAND}"
         return (
             f"{required_count} of the {old.group_count} groups of epoch {previous.number}'s "
-            f"configuration must sync it; waiting for {absent}"
+            f"configuration must sync it; waiting for {absent}{advice}"
         )
-    voters = synced if is_exclusive else _discount_restarted_group(state, previous, participants)
     if len(voters) < old.min_replicas <= old.group_count - len(voters):
         reason = f"only {len(participants)} groups that remember the job synced it"
     elif voters.isdisjoint(previous.groups):
@@ -88,13 +120,18 @@ def find_missing_confirmation(state: JobState, job: JobRecord, confirmers: Set[i
 def find_missing_old_quorum(state: JobState, job: JobRecord, confirmers: Set[int]) -> str | None:
     if state.recovery.is_forced or state.epoch is None:
         return None
-    records = (state.epoch, *state.history.unresolved_proposals)
+    records: list[EpochRecord | Configuration] = [state.epoch, *state.history.unresolved_proposals]
+    records += get_predecessors(state.epoch, state.history.logged_commit)
     reasons = (_find_missing_sync(state, record, job, confirmers) for record in records)
     return next(filter(None, reasons), None)
 
 
 def find_missing_reports(
-    state: JobState, record: EpochRecord, reporters: Set[int], *, has_saved_step: bool
+    state: JobState,
+    record: EpochRecord | Configuration,
+    reporters: Set[int],
+    *,
+    has_saved_step: bool,
 ) -> str | None:
     """Return what is missing for `reporters` to reveal any successor of `record`."""
     job, reports = record.job, state.recovery.reports

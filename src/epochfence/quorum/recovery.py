@@ -15,6 +15,7 @@ from epochfence.protocol.records import (
     STRIPE_COPY_COUNT,
     Claim,
     CommitRecord,
+    Configuration,
     EpochRecord,
     JobRecord,
     ScheduleRevision,
@@ -23,11 +24,19 @@ from epochfence.protocol.records import (
 from epochfence.protocol.service_messages import ConfirmReport, Report
 from epochfence.quorum import ancestry, restore_points, transfers
 from epochfence.quorum.layout_vote import choose_layouts, describe_layout_tie, is_vote_contested
-from epochfence.quorum.quorums import FORCE_COMMAND, find_missing_reports
+from epochfence.quorum.quorums import (
+    FORCE_COMMAND,
+    find_missing_reports,
+    find_participants,
+    get_predecessors,
+)
 from epochfence.quorum.state import JobState, format_groups
 
 NO_JOB_REASON = "no reporting group remembers a job, and a standby never creates one"
 COLD_START_SECONDS = 30.0
+MIN_ID_OFFSET = 10**9
+"""Above every epoch number. The names of exports sort by an id number of 10 digits."""
+MAX_ID_INCREMENT = 10**7
 
 
 def _get_all_reports(state: JobState) -> list[Report]:
@@ -155,8 +164,10 @@ def _find_missing_proof(
         )
     if conflict := ancestry.describe_conflict(state, epoch):
         return conflict
-    has_saved_step = find_newest_commit(state, epoch) is not None
-    for record in (epoch, *proposals):
+    commit = find_newest_commit(state, epoch)
+    has_saved_step = commit is not None
+    records: list[EpochRecord | Configuration] = [epoch, *proposals]
+    for record in (*records, *get_predecessors(epoch, commit)):
         if missing := find_missing_reports(state, record, groups, has_saved_step=has_saved_step):
             return f"a history newer than epoch {epoch.number} may exist: {missing}"
     has_witness = any(report.knows_saved_step for report in _get_all_reports(state))
@@ -303,6 +314,12 @@ def review_claims(state: JobState) -> None:
         state.history.adopt_step(replace(state.adopted, claims=claims))
 
 
+def _assign_new_id(state: JobState, job: JobRecord) -> JobRecord:
+    """An unseen history may have used the same step and epoch numbers, also after its own force."""
+    increment = 1 + (state.term.service_id + state.term.counter) % MAX_ID_INCREMENT
+    return replace(job, id_offset=max(job.id_offset, MIN_ID_OFFSET) + increment)
+
+
 def start_generation(state: JobState, *, lowers_minimum: bool = False) -> None:
     """Make the next epoch newer than any history that a forced recovery has not seen."""
     if state.epoch is None:
@@ -314,9 +331,14 @@ def start_generation(state: JobState, *, lowers_minimum: bool = False) -> None:
     elif lowers_minimum:
         job = replace(job, min_replicas=state.options.min_replicas)
     state.adopt_size(job)
-    state.history.configure_job(job)
+    state.history.configure_job(_assign_new_id(state, job))
     state.change.drop_proposal()
     state.change.add_cause("forced recovery")
+
+
+def _has_lost_quorum(state: JobState, job: JobRecord) -> bool:
+    reporters = {group for group in state.recovery.reports if group < job.group_count}
+    return len(reporters - find_participants(state, job, reporters)) >= job.min_replicas
 
 
 def _delay_cold_start(state: JobState, epoch: EpochRecord | None, reporters: set[int]) -> bool:
@@ -385,6 +407,9 @@ def try_recover(state: JobState) -> bool:
     _adopt_history(state, epoch, newer)
     if state.recovery.is_forced:
         start_generation(state)
+    elif state.commit is None and _has_lost_quorum(state, epoch.job):
+        state.history.configure_job(_assign_new_id(state, epoch.job))
+        state.change.add_cause("too few disks remember the start of the job")
     elif newer:
         state.change.add_cause("an earlier term left an epoch change unfinished")
     state.add_notice(f"recovered epoch {epoch.number} at saved step {state.saved_step}")

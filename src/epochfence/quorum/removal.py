@@ -24,9 +24,9 @@ def send_exclusion(state: JobState, group: Group) -> None:
         state.add_notice(text)
         state.send_message([group], LogWarning(text))
     commit = group.last_commit or state.history.logged_commit
-    fork_epoch = state.job.fork_epoch if state.job else 0
+    id_number = state.job.id_number if state.job else 0
     message = Exclude(
-        cause, commit, group.is_hung, saved_step=state.saved_step, fork_epoch=fork_epoch
+        cause, commit, group.is_hung, saved_step=state.saved_step, id_number=id_number
     )
     state.send_message([group], message)
 

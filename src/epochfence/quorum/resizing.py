@@ -2,10 +2,10 @@
 
 from msgspec.structs import replace
 
-from epochfence.protocol.records import JobRecord
+from epochfence.protocol.records import STRIPE_COPY_COUNT, JobRecord
 from epochfence.protocol.service_messages import Resize
 from epochfence.quorum.quorums import find_missing_old_quorum, find_participants
-from epochfence.quorum.state import Group, JobState
+from epochfence.quorum.state import Group, JobState, format_groups
 
 
 def resize_job(job: JobRecord, command: Resize, epoch_number: int) -> JobRecord:
@@ -18,6 +18,19 @@ def resize_job(job: JobRecord, command: Resize, epoch_number: int) -> JobRecord:
         min_replicas=command.min_replicas,
         resize_epoch=epoch_number,
         additions=additions,
+    )
+
+
+def find_growth_error(state: JobState, command: Resize) -> str | None:
+    """A service creates a job if the groups of its own options are empty, whatever others hold."""
+    option, required_count = state.options.group_count, min(STRIPE_COPY_COUNT, command.group_count)
+    is_growth = command.group_count > state.settings.group_count
+    # The groups of one launcher see each other's directories.
+    if not is_growth or option >= required_count or state.recovery.is_exclusive:
+        return None
+    return (
+        f"restart the service with --groups {command.group_count} first: with --groups {option}, "
+        f"it would start a new job after losing its own disk and {format_groups(range(option))}"
     )
 
 
@@ -34,6 +47,7 @@ def can_resize(state: JobState, groups: list[Group]) -> bool:
     kept = {group.id for group in groups if group.id < command.group_count and group.has_reported}
     return (
         len(kept) >= command.min_replicas
+        and not state.history.unresolved_proposals
         and bool(state.recovery.is_forced or find_participants(state, state.job, kept))
         and find_missing_resize_quorum(state, command) is None
     )

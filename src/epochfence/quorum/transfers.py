@@ -187,7 +187,7 @@ def _announce_transfer(state: JobState, group: Group) -> None:
         environment,
         plan_warmup(state),
         state.declarations.gradient_layouts,
-        fork_epoch=state.job.fork_epoch,
+        id_number=state.job.id_number,
         min_final_step=state.min_final_step,
     )
     state.send_message([group], message)
@@ -293,7 +293,7 @@ def renew_leases(state: JobState) -> None:
                 pending_batch_indexes=position.pending_batch_indexes,
                 skipped_batches=position.skipped_batches,
                 inputs=state.epoch.job.inputs,
-                fork_epoch=state.job.fork_epoch,
+                id_number=state.job.id_number,
             )
             state.readers.grant_lease(connection, lease)
         sources = state.get_directory(group for group in state.groups if group.has_reported)

@@ -125,7 +125,6 @@ class MemberClient:
                 settings.group_size,
                 self.process_id,
                 self.address,
-                len(settings.quorum) == 1,
                 environment,
                 settings.launcher_id,
                 settings.batch_position,

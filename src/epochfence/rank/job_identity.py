@@ -1,4 +1,4 @@
-"""Follows the job's id across rollbacks, for the program and for the disk."""
+"""Follows the job's id across rollbacks and forced recoveries, for the program and for the disk."""
 
 from collections.abc import Callable
 from functools import partial
@@ -21,24 +21,26 @@ class JobIdentity:
         self.full_id: str | None = None
         """Changes on the training thread, in order with the steps and callbacks."""
         self._fork_epoch: int | None = None
+        self._id_number: int | None = None
         self._purged_fork_epoch = 0
 
     def start_heal(self, command: Heal) -> None:
         """A process that heals to the final step enters no epoch."""
         if self._fork_epoch is None and command.checkpoint is not None:
-            full_id = format_job_id(command.job_id, command.fork_epoch)
+            full_id = format_job_id(command.job_id, command.id_number)
             self._trainer.put_item(partial(self._announce_id, full_id, None))
 
     def enter_epoch(self, command: EnterEpoch) -> None:
         fork, previous, rollback = command.fork, self._fork_epoch, None
         self._fork_epoch = fork.epoch if fork else 0
-        if self._fork_epoch == previous:
+        if command.id_number == self._id_number:
             return
-        full_id = format_job_id(command.job_id, self._fork_epoch)
+        self._id_number = command.id_number
+        full_id = format_job_id(command.job_id, command.id_number)
         if fork and previous is not None and fork.epoch > previous:
             # Their step numbers would match the files that the new history writes.
             self._store.cancel_retentions()
-            parent_id = format_job_id(command.job_id, fork.parent_epoch)
+            parent_id = format_job_id(command.job_id, fork.parent_id_number)
             rollback = JobRollback(fork.step, full_id, parent_id)
         self._trainer.put_item(partial(self._announce_id, full_id, rollback))
 

@@ -176,7 +176,7 @@ class _Lease:
         self._thread.start()
         snapshot = grant.snapshot
         return ExportInfo(
-            format_job_id(grant.job_id, grant.fork_epoch),
+            format_job_id(grant.job_id, grant.id_number),
             snapshot.step,
             snapshot.checksums,
             grant.batch_count,
@@ -206,9 +206,9 @@ class _Lease:
             # The thread waits on the event and not in the socket, so that `close` wakes it.
             while not self._scope.cancelled.wait(POLL_SECONDS):
                 while (grant := self._receive_grant(timeout=0)) is not None:
-                    if (grant.snapshot, grant.fork_epoch) != (
+                    if (grant.snapshot, grant.id_number) != (
                         self._grant.snapshot,
-                        self._grant.fork_epoch,
+                        self._grant.id_number,
                     ):
                         raise _SnapshotReplacedError
                     self._grant = grant

@@ -99,9 +99,16 @@ def _find_head(
     return (commit.value, commit.checkpoint) if commit else None
 
 
-def _check_absent_groups(epoch: EpochRecord, groups: set[int], errors: list[Exception]) -> None:
-    """A cold start would wait for more groups in this case."""
+def _check_absent_groups(
+    epoch: EpochRecord, memberships: dict[int, HardState], errors: list[Exception]
+) -> None:
+    """Warn if the other groups could have started an epoch after `epoch`."""
     job = epoch.job
+    groups = {
+        group
+        for group, membership in memberships.items()
+        if group < job.group_count and membership.has_participated_in(job, group)
+    }
     if job.group_count - len(groups) >= job.min_replicas and not groups.issuperset(epoch.groups):
         if errors:
             raise StorageError(f"an unreadable directory may hold later steps: {errors[0]}")
@@ -117,6 +124,7 @@ def open_stopped_job(directories: list[Path], stack: ExitStack) -> StoppedJob:
     """`stack` releases the directories. Raises StorageError if a member still runs."""
     stores: dict[int, list[DiskStore]] = {}
     epochs, revisions, memories = [], [], []
+    memberships: dict[int, HardState] = {}
     errors: list[Exception] = []
     for path, (group, rank) in _find_member_directories(directories, errors).items():
         try:
@@ -134,6 +142,7 @@ def open_stopped_job(directories: list[Path], stack: ExitStack) -> StoppedJob:
             revisions.append(membership.revision if membership else None)
             first_epoch = membership.first_epoch if membership else 0
             memories += [(group, first_epoch, progress)] if progress else []
+            memberships |= {group: membership} if membership and progress else {}
     for failure in errors:
         logger.warning("cannot read a member's directory: %s", failure)
     names = ", ".join(map(str, directories))
@@ -153,5 +162,15 @@ def open_stopped_job(directories: list[Path], stack: ExitStack) -> StoppedJob:
             f"no group-G/rank-{absent_ranks[0]} directory is in {names}; repeat --data-dir for "
             "each machine's data directory"
         )
-    _check_absent_groups(epoch, {group for group, *_ in memories}, errors)
+    # A removed group knows the resize only as a proposal.
+    resizes = {
+        proposal.order: proposal
+        for membership in memberships.values()
+        for proposal in membership.proposals
+        if proposal.order > epoch.order
+        and not proposal.job.has_same_size(epoch.job)
+        and proposal.schedule.first_step > head[0].step
+    }
+    for record in (epoch, *resizes.values()):
+        _check_absent_groups(record, memberships, errors)
     return StoppedJob(epoch, (revision or epoch).schedule, *head, stores)

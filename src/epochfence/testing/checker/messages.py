@@ -52,6 +52,7 @@ class Fork(Record, frozen=True):
     epoch: int
     step: int
     parent_epoch: int
+    parent_id_offset: int = 0
 
 
 class Job(Record, frozen=True):

@@ -12,7 +12,8 @@ def _list_rollback_commands(evidence: Evidence, epoch: Epoch) -> list[RollBackJo
     """Return the commands that can have caused the fork of `epoch`."""
     if (fork := epoch.fork) is None:
         return []
-    parent_id = f"{epoch.job_id}-r{fork.parent_epoch}" if fork.parent_epoch else epoch.job_id
+    number = fork.parent_id_offset + fork.parent_epoch
+    parent_id = f"{epoch.job_id}-r{number}" if number else epoch.job_id
     commands = (c for _, c in evidence.operations if isinstance(c, RollBackJob))
     return [c for c in commands if (c.job_id, c.step) == (parent_id, fork.step)]
 

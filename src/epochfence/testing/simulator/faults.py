@@ -95,7 +95,8 @@ class FaultInjector:
         if rollback and random.random() < 0.6:
             operations.send_command(rollback)
         else:
-            operations.send_command(resize := operations.choose_resize())
+            operations.prepare_growth(resize := operations.choose_resize())
+            operations.send_command(resize)
             started += range(job.size.group_count, resize.group_count)
         for group in started:
             self._schedule_undo(partial(operations.start_group, group))

@@ -9,6 +9,7 @@ from epochfence.testing.simulator.job import Job
 from epochfence.testing.simulator.supervision import (
     CONVERGENCE_SECONDS,
     PROGRESS_SECONDS,
+    STABLE_STEP_COUNT,
     count_aborted_attempts,
     supervise_until,
     wait_for_steps,
@@ -73,7 +74,11 @@ def _execute_command(job: Job, groups: list[int], command: Resize | RollBackJob)
         return client.result is not None
 
     # A group that the resize needs may still have a readmission backoff.
-    timeout = CONVERGENCE_SECONDS if isinstance(command, Resize) else PROGRESS_SECONDS
+    state = job.get_active_service().machine.state
+    has_backoff = state and any(g.failures.eligible_at > job.world.now for g in state.groups)
+    timeout = (
+        CONVERGENCE_SECONDS if isinstance(command, Resize) and has_backoff else PROGRESS_SECONDS
+    )
     supervise_until(job, groups, is_answered, timeout, str(command))
     assert client.result is not None
     # A newer restore point may replace the chosen one before the command arrives.
@@ -92,6 +97,8 @@ def _check_resize(job: Job, groups: list[int]) -> list[int]:
     old_count = sum(group < job.size.group_count for group in groups)
     if not kept_count or old_count < min(STRIPE_COPY_COUNT, job.size.group_count):
         return groups[:old_count]
+    if job.operations.prepare_growth(command):
+        wait_for_steps(job, groups[:old_count], STABLE_STEP_COUNT)
     for member in job.iter_members():
         if member.group >= job.size.group_count:
             member.kill()  # It may carry an injected fault that only a step would trigger.

@@ -4,6 +4,7 @@ import dataclasses
 from functools import partial
 from typing import TYPE_CHECKING
 
+from epochfence.protocol.records import STRIPE_COPY_COUNT
 from epochfence.protocol.service_messages import CommandResult, Resize, RollBackJob
 from epochfence.quorum.settings import QuorumSettings, get_majority
 from epochfence.testing.simulator.data_model import MAX_GROUP_COUNT, Disk
@@ -59,6 +60,7 @@ class Operations:
         """By group, the disks that it had when it was last released."""
         self.released_groups: set[int] = set()
         """No launcher restarts them."""
+        self._min_group_option = 1
 
     @property
     def confirmed_commands(self) -> list[Resize | RollBackJob]:
@@ -83,6 +85,19 @@ class Operations:
         minimums = (get_majority(group_count), self._random.randint(1, group_count))
         return Resize(group_count, self._random.choice(minimums))
 
+    def prepare_growth(self, command: Resize) -> bool:
+        """Restart the services whose --groups would refuse `command`. Return whether any did."""
+        job, required_count = self._job, min(STRIPE_COPY_COUNT, command.group_count)
+        if command.group_count <= job.size.group_count:
+            return False
+        self._min_group_option = max(self._min_group_option, required_count)
+        job.add_groups(required_count)
+        outdated = [s for s in job.iter_services() if s.options.group_count < required_count]
+        for service in outdated:
+            service.kill()
+            job.start_service(job.services.index(service))
+        return bool(outdated)
+
     def choose_rollback(self, service_index: int) -> RollBackJob | None:
         service = self._job.services[service_index]
         status = service.machine.get_status() if service and service.is_alive else None
@@ -99,12 +114,12 @@ class Operations:
         """Return the original options, or those of any resize that has taken effect."""
         options = self._job.settings
         resizes = [c for c in self.confirmed_commands if isinstance(c, Resize)]
-        if not resizes or self._random.random() < 0.6:
-            return options
-        size = self._random.choice(resizes)
+        size = Resize(options.group_count, options.min_replicas)
+        if resizes and self._random.random() >= 0.6:
+            size = self._random.choice(resizes)
         return dataclasses.replace(
             options,
-            group_count=size.group_count,
+            group_count=max(size.group_count, self._min_group_option),
             min_replicas=size.min_replicas,
             contributors=options.contributors and min(options.contributors, size.group_count),
         )

@@ -4,7 +4,7 @@ import re
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
-from epochfence.protocol.records import STRIPE_COPY_COUNT, JobRecord
+from epochfence.protocol.records import JobRecord
 from epochfence.protocol.service_messages import CommandResult, Drain, Recover, Refusal
 from epochfence.quorum.standby import MANUAL_COMMAND
 from epochfence.quorum.state.group import Role
@@ -113,12 +113,6 @@ class Operator(Process):
         """Return whether the running groups' disks may lack a saved step or a started epoch."""
         job = self._job
         records = job.list_open_configurations()
-        counts = [record.group_count for record in records]
-        if len({record.resize_epoch for record in records}) > 1 and any(
-            len(set(range(count)) - self.destroyed_groups) < min(STRIPE_COPY_COUNT, count)
-            for count in counts
-        ):
-            return True  # An open resize needs that many groups of each configuration.
         if self.destroyed_groups and (
             not records or job.invariants.disk_losses.tolerated_count < 0
         ):

@@ -15,6 +15,7 @@ from epochfence.testing.simulator.job import ENDLESS_STEP, Job
 from epochfence.testing.simulator.supervision import (
     CONVERGENCE_SECONDS,
     PROGRESS_SECONDS,
+    STABLE_STEP_COUNT,
     UnrecoverableJobError,
     count_aborted_attempts,
     supervise_until,
@@ -23,7 +24,6 @@ from epochfence.testing.simulator.supervision import (
 from epochfence.testing.simulator.takeover import check_takeover
 from epochfence.testing.simulator.world import World
 
-STABLE_STEP_COUNT = 8
 DESTRUCTION_PROBABILITY = 0.25
 BAD_BATCH_PROBABILITY = 0.3
 
@@ -76,8 +76,6 @@ def _choose_healthy_groups(job: Job, injector: FaultInjector, sizes: list[Resize
         records
         and all(size.min_replicas > size.group_count / 2 for size in sizes)
         and has_minimum(remembering)
-        # An open resize needs min(3, group_count) groups of each configuration.
-        and (len(set(sizes)) == 1 or all(size.group_count > STRIPE_COPY_COUNT for size in sizes))
         and job.invariants.disk_losses.tolerated_count > 0
     )
     if not can_stay_down or job.world.random.random() < 0.5:

@@ -38,7 +38,7 @@ class ServiceProcess(Process):
         standby = None
         if job.has_standbys and index > 0:
             standby = StandbySettings(get_service_address(index), job.get_quorum())
-        options = job.operations.choose_service_options()
+        self.options = options = job.operations.choose_service_options()
         job.invariants.contributor_limits.add(options.contributors)
         self.machine = ServiceMachine(options, self._log, service_id, job.world.now, standby)
         self._queried: set[Address] = set()

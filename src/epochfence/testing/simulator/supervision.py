@@ -10,6 +10,7 @@ from epochfence.testing.simulator.service import ServiceProcess
 PROGRESS_SECONDS = 60.0
 CONVERGENCE_SECONDS = 700.0
 """Includes the longest readmission backoff."""
+STABLE_STEP_COUNT = 8
 SUPERVISION_SECONDS = 0.25
 DIAGNOSIS_SECONDS = 15.0
 

@@ -1,0 +1,13 @@
+# One lost machine restarted a grown job
+
+The model tester `known` grew a job from one group to five, and lost the first machine. Its replacement trained from step 1.
+
+**Cause.** To a service with `--groups 1`, one empty group is a first start. No rule on reports can tell the difference. `resize`
+also kept the default minimum of 1.
+
+**Fix.** A service refuses a growth unless its own `--groups` is at least min(3, new count), or one launcher runs the job, whose groups
+see each other's directories. A false start then needs three lost disks, or a command that was not updated. A growth keeps a majority as a majority. Doing so in a shrink too would lower a minimum that the operator may have chosen.
+
+**Cost.** One restart of the service before a job of one or two groups grows.
+
+**Tests.** `growth-needs-three-groups-in-the-options` and `test_launcher_of_the_whole_job_follows_resizes`.

@@ -1,0 +1,21 @@
+# An old disk completed proofs
+
+The model tester `known` lost about 40 saved steps in four ways: by restoring one machine, by restoring a standby's machine beside
+a paused service, by truncating a `progress` file, and by rerunning on the machines of an earlier run.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A recovery and an epoch change trusted every restarted group. | Both hold without any one of them. | `old-disk-is-no-proof`, `old-disk-is-no-voter` |
+| `membership` without `progress` testified that nothing was acknowledged. | Such a disk counts as empty. | `tests/durability/test_record_files.py` |
+| Several old disks look like a cold start. | A cold start waits 30 s for absent groups. | `cold-start-waits-for-absent-groups` |
+| The holder of the lost steps was refused, and the job went on. | Its report repeats the recovery, which stalls on the conflict. | `conflict-stalls-the-job` |
+| Any lower step counted as an ancestor, so a heal overwrote it. | Epoch records list each term's last step. | `diverged-group-behind-the-job` |
+
+A term in every commit was not needed: the disk's own epoch record attributes its steps to terms.
+
+**Cost.** A bare majority of an odd count stalls if one of its groups has restarted. To keep plain crashes out of that, the
+launcher holds digests of the leader's last records in a memory file, which no backup contains. That adds two small writes to memory
+per step, which were not measured. Sequence numbers would not do, since they restart on a wiped disk.
+
+**Open.** Two old disks can still hide a history whose holders stay away for 30 s (`test_two_old_disks_lose_no_step`). The
+conflict is in the service's memory and on its holder's disk, so a service that restarts without that group continues.

@@ -1,0 +1,63 @@
+"""A recovery that may abandon steps starts a new job id, and never silently replaces new steps."""
+
+import pytest
+from msgspec.structs import replace
+from scenarios.scripted_job import (
+    COMMIT,
+    EMPTY_REPORT,
+    OTHER_CONNECTION,
+    ScriptedJob,
+    create_epoch,
+    create_report,
+)
+
+from epochfence.protocol.records import Term, get_lineage_id
+from epochfence.protocol.service_messages import Recover
+
+
+def test_forced_recovery_starts_a_new_job_id():
+    job, epoch = ScriptedJob(3, 2), create_epoch(3, 2)
+    for group in (0, 1):
+        job.connect_group(group, create_report(epoch))
+    job.run_for(1)
+    job.send_message(OTHER_CONNECTION, Recover(force=True))
+    job.wait_until(lambda: job.get_status().epoch > epoch.number)
+    full_id = job.epoch.job.full_id
+    assert get_lineage_id(full_id) == epoch.job.full_id != full_id
+
+
+@pytest.mark.parametrize(("empty_count", "has_new_id"), [(1, False), (2, True)])
+def test_restart_of_a_first_epoch_has_a_new_id_if_empty_disks_may_hide_steps(
+    empty_count, has_new_id
+):
+    job, epoch = ScriptedJob(3, 2), create_epoch(3, 2)
+    for group in range(3):
+        job.connect_group(
+            group, EMPTY_REPORT if group < empty_count else create_report(epoch, None)
+        )
+    job.wait_until(lambda: job.get_status().job_id)
+    assert (job.get_status().job_id != epoch.job.full_id) == has_new_id
+
+
+def test_report_of_a_forced_history_stalls_a_service_that_has_saved_other_steps():
+    epoch = replace(create_epoch(4, 3), groups=(1, 2, 3), holders=(1, 2, 3))
+    job = ScriptedJob(4, 3, [epoch, COMMIT])
+    for group in epoch.groups:
+        job.connect_group(group, create_report(epoch, attempt=0))
+    job.run_for(1)
+    job.acknowledge_step()
+    assert job.commit.value.step == 11
+
+    forced_job = replace(epoch.job, generation=1, min_replicas=1)
+    forced = replace(epoch, job=forced_job, number=2, term=Term(0, 1), groups=(0,), holders=(0,))
+    report = create_report(replace(forced, base_commit=COMMIT))
+    job.connect_group(0, report)  # This ends the term and all its sessions.
+    job.connect_group(0, report)
+    for group in epoch.groups:
+        job.connect_group(group, create_report(epoch, job.commit, attempt=0))
+    job.run_for(5)
+    assert "lacks saved steps of this service (up to step 11)" in job.get_status().stall_reason
+    assert job.commit.value.step == 11
+    job.send_message(OTHER_CONNECTION, Recover(force=True))
+    job.wait_until(lambda: job.get_status().stall_kind != "recovering")
+    assert job.get_status().job_id != epoch.job.full_id and job.commit == COMMIT

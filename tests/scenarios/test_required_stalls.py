@@ -1,0 +1,57 @@
+"""Stalls that contradict P5 or P7. In each, the reports equal those of a job with later steps."""
+
+import pytest
+from scenarios.runner import ScenarioRunner
+
+THREE_GROUPS = "job group_count=3 min_replicas=2\nstart A,0,1,2\nsave-steps A 0,1,2\n"
+CASES = {
+    "absent group at the first start": (
+        "job group_count=5 min_replicas=3\nstart A,0,1,2,3",
+        "A 'stall_reason~group 4' stall_reason~--new-job",
+    ),
+    "two lost disks of three": (
+        THREE_GROUPS + "lose-disk A,0,1\nstart A,0,1",
+        "A 'stall_reason~groups 0, 1' stall_reason~--force",
+    ),
+    "bare majority after a power loss": (
+        THREE_GROUPS + "power-off A,0,1,2\nstart A,0,1",
+        "A 'stall_reason~for group 2' stall_reason~--force",
+    ),
+    "lost machine in the first step after a shrink": (
+        THREE_GROUPS
+        + """resize A 1 1
+        hide-epoch-start A 0
+        cancel-commands
+        lose-disk A,0
+        release A
+        start A,0""",
+        "A 'stall_reason~disks of group 0' stall_reason~--force",
+    ),
+    "takeover with a bare majority and a restarted machine": (
+        """job group_count=3 min_replicas=2 service_count=3 lists_standbys=true
+        start A,B,0,1,2
+        save-steps A 0,1,2
+        sleep 3
+        power-off A,0,1
+        start 1""",
+        "B 'stall_reason~for group 0' stall_reason~--take-over",
+    ),
+}
+
+
+def run_case(name):
+    runner = ScenarioRunner(seed=0)
+    runner.run_script(f"{CASES[name][0]}\nsleep 60")
+    return runner
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_stall_names_its_groups_and_its_command(name):
+    run_case(name).run_script(f"expect {CASES[name][1]}")
+
+
+@pytest.mark.xfail(strict=True, reason="no proof is possible without the named groups")
+@pytest.mark.parametrize("name", CASES)
+def test_healthy_minimum_resumes_without_an_operator(name):
+    service = CASES[name][1][0]
+    run_case(name).run_script(f"expect {service} counters.commits>0")
