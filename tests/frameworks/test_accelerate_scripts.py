@@ -3,6 +3,7 @@
 import atexit
 import shutil
 import sys
+import time
 from pathlib import Path
 
 import accelerate
@@ -327,9 +328,45 @@ def count_processes(script, trains):
     return training.accelerator.num_processes
 
 
-def test_process_count_survives_the_loss_of_the_service_log(tmp_path):
+EMPTY_DISK = pytest.mark.xfail(strict=True, reason="neither the service nor group 1 knows the job")
+
+
+@pytest.mark.parametrize("group", [0, pytest.param(1, marks=EMPTY_DISK)])
+def test_process_count_survives_the_loss_of_the_service_log(tmp_path, group):
     first, second = tmp_path / "first", tmp_path / "second"
     first.mkdir()
     ScriptJob(first, count_processes).run_groups(trains=True)
     shutil.copytree(first / "members", second / "members")
-    assert ScriptJob(second, count_processes, 2).run_groups(trains=False)[0] == 1
+    assert ScriptJob(second, count_processes, 2).run_groups(trains=False)[group] == 1
+
+
+def change_accumulation(script):
+    training = Training(script)
+    with pytest.raises(ConfigurationError) as error:
+        for _ in training.iter_epochs(2):
+            training.run_epoch()
+            training.accelerator.gradient_accumulation_steps = 2
+    return str(error.value)
+
+
+def test_change_of_the_accumulation_is_refused(tmp_path):
+    (message,) = ScriptJob(tmp_path, change_accumulation).run_groups()
+    assert "changing gradient_accumulation_steps from 1" in message
+
+
+def prepare_file(script):
+    accelerator, path = Accelerator(cpu=True), Path("samples")
+    if script.group:
+        wait_for_file(path)
+        Path("started").touch()
+    with accelerator.main_process_first(), accelerator.local_main_process_first():
+        if not path.exists():
+            path.write_text("incomplete")
+            wait_for_file("started")
+            time.sleep(0.5)
+            path.write_text("complete")
+    return path.read_text()
+
+
+def test_groups_enter_main_process_first_in_turn(tmp_path):
+    assert ScriptJob(tmp_path, prepare_file, 2).run_groups() == ["complete"] * 2
