@@ -151,3 +151,11 @@ def test_isolated_groups_report_a_stall_until_their_links_are_repaired(passes_pr
     cluster.failed_links.clear()
     cluster.save_step()
     assert cluster.sample_stall_kinds(1) == {None}
+
+
+@pytest.mark.xfail(strict=True, reason="each epoch reveals only the links of one center")
+def test_majority_of_a_star_continues_if_only_the_all_reduce_is_partitioned():
+    cluster = PartitionedJob(15)
+    cluster.passes_probes = True
+    cluster.cut_links(range(7), range(7, 15))
+    assert cluster.save_step() == tuple(range(7, 15))
