@@ -230,9 +230,6 @@ def test_last_step_of_staggered_drains_has_three_copies(monkeypatch):
     """)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="each of its heals ends its iteration, so it evaluates again"
-)
 def test_learner_that_alone_evaluates_for_longer_than_an_iteration_is_admitted(monkeypatch):
     ProgramRunner(0, monkeypatch).run_script("""
         job group_count=3 min_replicas=2
@@ -243,4 +240,15 @@ def test_learner_that_alone_evaluates_for_longer_than_an_iteration_is_admitted(m
         save-steps A 1,2 10
         start 0
         save-steps A 0,1,2
+    """)
+
+
+def test_adjacent_hung_batches_at_the_end_of_an_iteration_cost_one_timeout(monkeypatch):
+    ProgramRunner(0, monkeypatch).run_script("""
+        job group_count=1 min_replicas=1 progress_timeout=3
+        program 10
+        bad-batches 9,10 hung
+        start A,0
+        restart-hung-groups 62
+        expect A saved_step>9
     """)

@@ -2,7 +2,7 @@
 
 import math
 
-from epochfence.protocol.records import STRIPE_COPY_COUNT
+from epochfence.protocol.records import NO_STEP, STRIPE_COPY_COUNT
 from epochfence.quorum import departures
 from epochfence.quorum.membership import (
     get_ready_learners,
@@ -22,6 +22,8 @@ STEADY_LAG_SECONDS = 10.0
 MAX_STEADY_CATCH_UP_SECONDS = 10.0
 MAX_HOLD_DOUBLINGS = 3
 THROTTLE_HOLD_SECONDS = 3.0
+MAX_LEARNER_ITERATIONS = 2
+"""After this many `iter_steps` calls of a learner have ended, a boundary waits for its program."""
 DEFERRAL_COST_STEPS = 4.0
 """An admission is deferred by one step if its hold would cost all members this many steps in sum.
 
@@ -69,9 +71,38 @@ def _is_next_boundary_cheaper(state: JobState, group: Group, members: list[Group
     return is_gaining and lost_seconds > DEFERRAL_COST_STEPS * step_seconds
 
 
+def _track_learner_iterations(state: JobState) -> None:
+    for group in state.groups:
+        if group.heal.transfer is None:
+            if group.run.learner_iteration_count and not group.is_learner:
+                group.run.reset_learner_iterations()
+            continue
+        if state.is_extended(group):
+            group.run.record_extension(state.now)
+        session, step = group.session, group.position.step if group.position else NO_STEP
+        if session.heartbeat.has_finished_iteration and step >= session.final_step:
+            group.run.record_learner_iteration(step, state.now)
+
+
+def _is_program_awaited(state: JobState, group: Group) -> bool:
+    """Return whether the job passes each target of a learner while it works between two calls."""
+    return (
+        group.run.learner_iteration_count >= MAX_LEARNER_ITERATIONS
+        and state.now < group.run.active_at + state.settings.progress_timeout
+        and group.heal.transfer is not None
+        and group.id < state.settings.group_count
+        and state.is_responsive(group)
+        and group.failures.is_eligible(state.now)
+        and state.run_end.may_step(group.run.number)
+        and not any(g.departure.is_drain for g in (group, *state.get_members()))
+    )
+
+
 def _plan_learner_hold(state: JobState, group: Group, members: list[Group]) -> float | None:
     """Return the seconds for which this boundary waits for `group`, or None if it does not."""
     heal = group.heal
+    if _is_program_awaited(state, group):
+        return MIN_HOLD_SECONDS  # `resolve_hold` extends it.
     if group.position is None or not _is_reservable(state, group):
         heal.reset_lag_samples()
         return None
@@ -136,8 +167,14 @@ def plan_hold(state: JobState) -> Hold | None:
 def resolve_hold(state: JobState) -> None:
     """End the hold with an epoch change, or release it."""
     state.change.start_hold_timer(state.now)
+    _track_learner_iterations(state)
     hold = state.change.hold
     if hold is None or state.change.causes:
+        return
+    if any(
+        _is_program_awaited(state, g) and not (is_admissible(state, g) and state.is_at_head(g))
+        for g in hold.reserved
+    ):
         return
     pending = [g for g in hold.reserved if is_admissible(state, g) and not state.is_at_head(g)]
     if (pending or not hold.is_voluntary_change) and not state.has_reached(hold.deadline):

@@ -4,7 +4,7 @@ import math
 
 from msgspec.structs import replace
 
-from epochfence.protocol.records import CommitRecord
+from epochfence.protocol.records import NO_STEP, CommitRecord
 from epochfence.protocol.service_messages import Stop
 
 
@@ -93,9 +93,25 @@ class GroupRun:
         self.has_reached_end = False
         """Its run has ended, and so has its iteration."""
         self.is_launcher_stopping = self.is_drain_confirmed = False
+        self.learner_iteration_count = 0
+        """The `iter_steps` calls that its heal has ended since it was last in an epoch."""
+        self.active_at = -math.inf
+        """When such a call ended, or the program last extended its deadline."""
+        self._finished_step = NO_STEP
 
     def record_report(self) -> None:
         self.known_stop, self.has_reached_end = None, False
+
+    def record_learner_iteration(self, step: int, now: float) -> None:
+        if step != self._finished_step:
+            self.learner_iteration_count += 1
+            self._finished_step, self.active_at = step, now
+
+    def record_extension(self, now: float) -> None:
+        self.active_at = now
+
+    def reset_learner_iterations(self) -> None:
+        self.learner_iteration_count, self._finished_step = 0, NO_STEP
 
     def assign_run(self, number: int) -> None:
         self.number = number
