@@ -1,0 +1,58 @@
+"""Huge, infinite and NaN values with which a plain loop goes on."""
+
+import math
+
+import pytest
+import torch
+from torch import nn, optim
+from torch_adapter.local_member import LocalMember
+from torch_adapter.test_buffer_reduction import create_member
+
+from epochfence.state import GradientBuffer
+from epochfence.state.metrics import MAX_WEIGHT, scale_gradients
+from epochfence.torch.square_root import ExactSquareRoots, replace_square_roots
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only infinity is an overflow")
+@pytest.mark.parametrize(("value", "weight"), [(-1e35, 1), (1e25, MAX_WEIGHT)])
+def test_scaled_gradient_that_could_overflow_the_sum_lowers_the_scale(value, weight):
+    model, scaler = nn.Linear(2, 1), torch.amp.GradScaler("cpu", init_scale=1024)
+    member = LocalMember((model, optim.SGD(model.parameters()), None), objects={"scaler": scaler})
+    model.bias.grad = torch.tensor([value])
+    keys = member.state.gradients.list_gradient_keys()
+    contribution = scale_gradients(member.state.collect_contribution(), weight, keys)
+    buffer = GradientBuffer(contribution)
+    assert buffer.store_gradients(contribution)
+    member.apply_mean(buffer)
+    member.state.load_objects()
+    assert scaler.get_scale() == 512
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the contribution is not finite")
+@pytest.mark.parametrize("dtype", [torch.float16, torch.float32, torch.float64], ids=str)
+def test_changed_buffer_keeps_its_infinities(dtype):
+    members = [create_member(group, mask=torch.zeros(4, dtype=dtype)) for group in range(3)]
+    masks = torch.tensor([[-math.inf, math.inf, -math.inf, 1], [-math.inf, 1, 1, 2], [0] * 4])
+    gradients = [
+        member.compute_gradients(lambda model, mask=mask: model.mask.copy_(mask))
+        for member, mask in zip(members, masks, strict=True)
+    ]
+    members[2].apply_mean(*gradients)
+    assert members[2].model.mask.tolist() == [-math.inf, math.inf, -math.inf, 1.5]
+
+
+@pytest.mark.xfail(
+    torch.backends.cpu.get_cpu_capability() in ("AVX2", "AVX512"),
+    strict=True,
+    raises=AssertionError,
+    reason="the native step encodes every NaN as torch's vector loop does",
+)
+def test_bfloat16_adam_encodes_nan_as_earlier_versions_did():
+    def compute_bits(context):
+        parameter = nn.Parameter(torch.full((4099,), math.nan, dtype=torch.bfloat16))
+        parameter.grad = torch.ones_like(parameter)
+        with context():
+            optim.AdamW([parameter]).step()
+        return parameter.detach().view(torch.int16)
+
+    assert compute_bits(replace_square_roots).equal(compute_bits(ExactSquareRoots))

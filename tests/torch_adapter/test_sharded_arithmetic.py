@@ -1,0 +1,51 @@
+"""Results of a group of two ranks that must equal those of one process."""
+
+import json
+import sys
+
+import pytest
+from torch_adapter import arithmetic_worker
+
+from epochfence.testing.cluster import Cluster
+
+
+def run_group(directory, kind):
+    command = [sys.executable, arithmetic_worker.__file__, str(directory), kind]
+    with Cluster(directory, group_count=1, group_size=2, command=command) as cluster:
+        cluster.start_all()
+        members = cluster.get_members(0)
+        if any(cluster.wait_for_exit(*members, timeout=180)):
+            raise RuntimeError(members[0].read_log())
+    return [json.loads((directory / f"result-{rank}.json").read_text()) for rank in range(2)]
+
+
+@pytest.fixture(scope="module")
+def results(tmp_path_factory):
+    return run_group(tmp_path_factory.mktemp("group"), "tensor")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each rank takes its own root")
+def test_root_of_a_partial_sum_is_that_of_the_total(results):
+    assert [result["norm"] for result in results] == [5, 5]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gradients are discarded first")
+def test_rank_with_an_overflow_runs_the_same_collectives(results):
+    assert results[0]["collective_counts"] == [1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the norms are compared")
+def test_unreduced_gradients_with_equal_norms_are_refused(results):
+    for result in results:
+        assert result["reduced_error"] == result["non_finite_error"] == ""
+        assert "unsharded parameter 'ignored'" in result["unreduced_error"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ranks have one seed")
+def test_parts_of_a_split_activation_have_different_dropout_masks(results):
+    assert results[0]["dropout_mask"] != results[1]["dropout_mask"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no argument declares the tie")
+def test_weight_of_two_stages_counts_once_in_the_norm(tmp_path):
+    assert run_group(tmp_path, "stages")[0]["norm"] == pytest.approx(5)
