@@ -212,6 +212,7 @@ def plan_schedule(
         tuple(suspects.values()),
         quarantined,
         previous.skipped,
+        requested_skips=previous.requested_skips,
     )
 
 

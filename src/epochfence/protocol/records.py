@@ -91,8 +91,6 @@ class Fork(Record, frozen=True):
     """The last step that the parent may have saved."""
     skipped_batches: tuple[int, int] = (0, 0)
     """The half-open range that the operator asked to leave out."""
-    lineage_skipped_batches: tuple[tuple[int, int], ...] = ()
-    """The merged ranges of all rollbacks, with the batches that were consumed at their steps."""
     parent_id_offset: int = 0
 
     @property
@@ -243,6 +241,8 @@ class Schedule(Record, frozen=True):
     """The ascending, disjoint, half-open ranges of batches that rollbacks have left out."""
     checkpoint_positions: tuple[tuple[int, str], ...] = ()
     """The step and the batch position of recent checkpoints that precede this schedule."""
+    requested_skips: tuple[tuple[int, int], ...] = ()
+    """The ranges of all rollbacks. `skipped` lacks those of their batches that are consumed."""
 
 
 class RestorePoint(Record, frozen=True):

@@ -218,7 +218,7 @@ def create_fork_schedule(truncated: Schedule, parent: Schedule, ranges: BatchRan
 
     `parent` is the abandoned history's last schedule, whose skips and requeues stay in effect.
     """
-    ranges = merge_ranges((*ranges, *parent.skipped))
+    ranges = merge_ranges((*ranges, *parent.skipped, *parent.requested_skips))
     pending = {*truncated.returned, *list_quarantined_batches(truncated)}
     omitted = {index for index in pending if any(start <= index < stop for start, stop in ranges)}
     skipped = chain(
@@ -233,6 +233,7 @@ def create_fork_schedule(truncated: Schedule, parent: Schedule, ranges: BatchRan
         returned=tuple(sorted(pending - omitted - quarantined)),
         quarantined=tuple(b for b in truncated.quarantined if b.batch_index in quarantined),
         skipped=merge_ranges(skipped),
+        requested_skips=ranges,
     )
 
 

@@ -15,6 +15,8 @@ class Branch:
     """Saved steps in which an epoch of one group, with nothing to compare, flipped a bit."""
     used_batches: set[int] = field(default_factory=set)
     skipped_batches: set[int] = field(default_factory=set)
+    requested_skips: set[int] = field(default_factory=set)
+    """The batches that the rollbacks of this branch and of its ancestors have named."""
 
     @property
     def saved_step(self) -> int:

@@ -312,11 +312,8 @@ class Invariants:
         require(parent.saved.get(fork.step) == base.value, "P1", f"{fork} starts at unsaved {base}")
         skipped = {index for bounds in epoch.schedule.skipped for index in range(*bounds)}
         branch = self._branches[fork] = parent.create_fork(fork.step, skipped)
-        requested = set(range(*fork.skipped_batches)) - branch.used_batches
-        required = requested.difference(list_quarantined_batches(epoch.schedule))
-        if previous.job.fork and previous.job.fork.step < fork.step:
-            required |= parent.skipped_batches
-        is_valid = required <= skipped <= requested | parent.skipped_batches
+        branch.requested_skips = parent.requested_skips.union(range(*fork.skipped_batches))
+        is_valid = skipped == branch.requested_skips - branch.used_batches
         require(is_valid, "P8", f"{fork} skips the batches {sorted(skipped)}")
 
     def check_confirmation(self, command: Resize | RollBackJob) -> None:
