@@ -16,6 +16,7 @@ A term in every commit was not needed: the disk's own epoch record attributes it
 **Cost.** A bare majority of an odd count stalls if one of its groups has restarted. To keep plain crashes out of that, the
 launcher holds digests of the leader's last records in a memory file, which no backup contains. That adds two small writes to memory
 per step, which were not measured. Sequence numbers would not do, since they restart on a wiped disk.
+`test_bare_majority_continues_after_a_crash_under_its_launcher` shows it on real processes.
 
 **Open.** Two old disks can still hide a history whose holders stay away for 30 s (`test_two_old_disks_lose_no_step`). The
 conflict is in the service's memory and on its holder's disk, so a service that restarts without that group continues.

@@ -35,9 +35,9 @@ Each of 15 mutations of the product ran on up to 400 seeds.
 | P8 | Returned batches dropped (1) or issued twice (14). |
 
 Both repair mutations passed 400 seeds of 1c7522d. The old term passed until a check of the synced term was
-added. The survivor may be masked by `review_results` and by the majority rule; that is not proven.
+added. The survivor fails the scripted `test_step_is_not_saved_by_a_majority_beside_another_result`.
 
 ## Still taken from the product
 
-A history loss by a dropped step is recognized by the epoch's cause, a corrupt acknowledgement by the
-epoch's claims, and the need for `recover --take-over` by the standby's reason.
+Version 0.5.0 exempts no history loss. The simulated operator still reads an epoch's claims to recognize a corrupt
+acknowledgement, or a step that only one restarted group refutes.

@@ -77,6 +77,16 @@ def test_replacement_of_the_first_machine_rejoins(workspace, addresses):
     assert wait_for_steps(standbys, 0, 1, 2).job_id == before.job_id
 
 
+def test_bare_majority_continues_after_a_crash_under_its_launcher(workspace, addresses):
+    launchers = [start_machine(workspace, index, addresses) for index in range(3)]
+    quorum = ",".join(addresses)
+    wait_for_steps(quorum, 0, 1, 2)
+    signal_machine(launchers[2], signal.SIGKILL)
+    before = wait_for_steps(quorum, 0, 1)
+    os.kill(int(launchers[1].wait_for_matches(r"rank 0 \(pid (\d+)")[0]), signal.SIGKILL)
+    wait_for_result(lambda: wait_for_steps(quorum, 0, 1).epoch > before.epoch, "the readmission")
+
+
 def test_job_resumes_without_its_first_machine_by_the_command_in_the_status(workspace, addresses):
     launchers = [start_machine(workspace, index, addresses) for index in range(3)]
     quorum = ",".join(addresses)

@@ -35,6 +35,15 @@ def recover_acknowledged_step(previous_groups, group_count=2):
     return job
 
 
+def test_step_is_not_saved_by_a_majority_beside_another_result():
+    """No exclusion reaches a dead group, so nothing revokes its acknowledgement."""
+    job = recover_job()
+    job.acknowledge_step(3, value=WRONG_STATE)
+    job.kill_groups(3)
+    job.acknowledge_step(0, 1, 2)
+    assert job.commit == COMMIT
+
+
 def test_step_is_saved_only_with_the_last_acknowledgement():
     job = recover_job()
     job.acknowledge_step(0, 1, 2)

@@ -117,7 +117,7 @@ VIOLATIONS = {
     "P7: step 3 has the copy counts [3, 3, 3, 2]": commit_without_a_stripe,
     "P7: step 3 has the copy counts [1, 3, 3, 3]": commit_without_the_checkpoint,
     "P6: group 2 got Refusal": lambda job: job.operator.check_sent_refusal(
-        job.services[0], Refusal("group=2 is outside 0..1")
+        Refusal("group=2 is outside 0..1")
     ),
     "P7: saved step 0 is abandoned": abandon_saved_steps,
     "P8: batch 0 is repeated": lambda job: commit_step(job, batches=BATCHES | {0: 0}),

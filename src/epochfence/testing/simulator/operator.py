@@ -6,7 +6,6 @@ from typing import TYPE_CHECKING
 
 from epochfence.protocol.records import JobRecord
 from epochfence.protocol.service_messages import CommandResult, Drain, Recover, Refusal
-from epochfence.quorum.standby import MANUAL_COMMAND
 from epochfence.quorum.state.group import Role
 from epochfence.testing.simulator.data_model import Disk
 from epochfence.testing.simulator.service import ServiceProcess
@@ -88,13 +87,9 @@ class Operator(Process):
         elif not OUTSIDE_REASON.match(refusal.reason):  # `check_sent_refusal` has accepted it.
             job.invariants.check_refusal(f"group {group}", refusal)
 
-    def check_sent_refusal(self, service: ServiceProcess, refusal: Refusal) -> None:
+    def check_sent_refusal(self, refusal: Refusal) -> None:
         """A resize may add the group before `refusal` arrives, so its index is checked now."""
-        state, epoch = service.machine.state, self._job.invariants.last_epoch
-        if state and epoch and state.is_recovered:
-            has_missed_growth = state.epoch_number < epoch.job.resize_epoch
-            if state.term < epoch.term or (state.term != epoch.term and has_missed_growth):
-                return  # This service cannot know of another one's later growth.
+        epoch = self._job.invariants.last_epoch
         if match := OUTSIDE_REASON.match(refusal.reason):
             group, records = int(match[1]), self._job.list_open_configurations()
             records += [epoch.job] if epoch else []  # A forced recovery may precede the last step.
@@ -130,9 +125,9 @@ class Operator(Process):
         is_first_start = not job.invariants.saved and len(running) == len(job.members)
         return not is_first_start and any(map(self._may_hide_epoch, records))
 
-    def _promote_standby(self, service: ServiceProcess, reason: str) -> None:
+    def _promote_standby(self, service: ServiceProcess) -> None:
         services = list(self._job.iter_services())
-        is_required = MANUAL_COMMAND in reason or self._is_proof_destroyed()
+        is_required = self._is_proof_destroyed()
         if is_required and service in services[:1] and not any(s.machine.state for s in services):
             self._send_command(service, Recover(take_over=True), lambda _: None)
 
@@ -141,7 +136,7 @@ class Operator(Process):
 
         def handle_diagnosis(result: CommandResult) -> None:
             if service.machine.state is None:
-                self._promote_standby(service, result.text)
+                self._promote_standby(service)
             if IRREPRODUCIBLE_REASON in result.text:
                 is_required = self._job.invariants.has_binding_corrupt_claim()
             else:

@@ -20,10 +20,7 @@ def _is_destroyed(job: Job, branch: Branch, rank: int, checksum: str, step: int)
 
 
 def _list_groups_with_state(job: Job, rank: int, states: set[str]) -> set[int]:
-    """The service refuses a group with an empty disk beyond the recorded configuration."""
-    group_count = _get_recorded_size(job).group_count
-    members = (m for m in job.iter_members() if m.group < group_count or m.disk.job_id)
-    return {m.group for m in members if m.rank == rank and m.saved_state in states}
+    return {m.group for m in job.iter_members() if m.rank == rank and m.saved_state in states}
 
 
 def _list_recoverable_groups(

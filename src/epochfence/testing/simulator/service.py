@@ -87,7 +87,7 @@ class ServiceProcess(Process):
                     if isinstance(effect.message, AbortTransfers):
                         self._job.invariants.check_abort(effect.message.transfer_ids)
                     elif isinstance(effect.message, Refusal):
-                        self._job.operator.check_sent_refusal(self, effect.message)
+                        self._job.operator.check_sent_refusal(effect.message)
                     elif isinstance(effect.message, WriteCheckpoint):
                         self._job.invariants.disk_losses.record_checkpoint_start(
                             effect.message.snapshot,
