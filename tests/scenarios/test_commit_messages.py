@@ -36,10 +36,10 @@ def recover_acknowledged_step(previous_groups, group_count=2):
 
 
 def test_step_is_not_saved_by_a_majority_beside_another_result():
-    """No exclusion reaches a dead group, so nothing revokes its acknowledgement."""
+    """No exclusion reaches a disconnected group, so nothing revokes its acknowledgement."""
     job = recover_job()
     job.acknowledge_step(3, value=WRONG_STATE)
-    job.kill_groups(3)
+    job.disconnect_group(3)
     job.acknowledge_step(0, 1, 2)
     assert job.commit == COMMIT
 
