@@ -2,8 +2,6 @@
 
 from types import SimpleNamespace
 
-import pytest
-
 from epochfence.protocol.adoption import can_save_value, find_adopted_step
 from epochfence.protocol.records import Acknowledgement, ProgressRecord, StepValue
 
@@ -18,7 +16,6 @@ def adopt_acknowledgements(*checksums):
     return find_adopted_step(epoch, 0, records, None)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any two groups may replace it")
 def test_checksum_of_two_acknowledgements_is_not_replaced():
     adopted = adopt_acknowledgements("saved", "saved")
     assert can_save_value(adopted, create_value("saved"), 3)

@@ -24,12 +24,14 @@ def get_batches(job, step=11):
     return get_batch_indexes(job.epoch.schedule, step)
 
 
-def recover_acknowledged_step(previous_groups, group_count=2):
+def recover_acknowledged_step(previous_groups, group_count=2, old_disk_groups=()):
     """All groups restart after `previous_groups`, the whole epoch, have acknowledged step 11."""
     epoch = replace(create_epoch(group_count, 1), groups=previous_groups)
     job = ScriptedJob(group_count, 1, [epoch, COMMIT])
     for group in range(group_count):
         acknowledgement = Acknowledgement(NEXT_VALUE, 1, 0, 0) if group in epoch.groups else None
+        if group in old_disk_groups:
+            acknowledgement = Acknowledgement(create_value(9), 1, 0, 0)
         job.connect_group(group, create_report(epoch, COMMIT, acknowledgement))
     assert job.wait_for_epoch().adopted.claims
     return job
@@ -172,13 +174,20 @@ def test_other_update_than_the_adopted_one_is_not_saved():
 
 
 @pytest.mark.parametrize(
-    ("previous_groups", "groups", "is_saved"),
-    [((0, 1), (0, 1), True), ((0, 1), (0,), False), ((0,), (0, 1), False), ((0,), (0,), False)],
+    ("previous_groups", "old_disk_groups", "groups", "is_saved"),
+    [
+        ((0, 1), (1,), (0, 1), True),
+        ((0, 1), (), (0, 1), False),
+        ((0, 1), (1,), (0,), False),
+        ((0, 1), (), (0,), False),
+        ((0,), (), (0, 1), False),
+        ((0,), (), (0,), False),
+    ],
 )
-def test_acknowledged_state_is_replaced_only_if_both_epochs_have_several_groups(
-    previous_groups, groups, is_saved
+def test_only_an_unconfirmed_state_is_replaced_if_both_epochs_have_several_groups(
+    previous_groups, old_disk_groups, groups, is_saved
 ):
-    job = recover_acknowledged_step(previous_groups)
+    job = recover_acknowledged_step(previous_groups, old_disk_groups=old_disk_groups)
     if 1 not in groups:
         job.kill_groups(1)
         job.wait_for_epoch()

@@ -30,10 +30,12 @@ def can_save_value(adopted: AdoptedStep, value: StepValue, group_count: int) -> 
     """Return whether an epoch of `group_count` groups may save `value` in place of `adopted`.
 
     Two groups that agree have the right state. A group that is alone may have saved, or may be
-    about to save, a wrong one, so both states must then be equal.
+    about to save, a wrong one, so both states must then be equal. A confirmed state is no flipped
+    bit, so another result comes from a changed program or processor.
     """
     return has_same_update(value, adopted.value) and all(
-        claim.checksums == value.checksums or min(group_count, len(claim.groups)) > 1
+        claim.checksums == value.checksums
+        or (min(group_count, len(claim.groups)) > 1 and not claim.is_confirmed)
         for claim in _get_explicit_claims(adopted)
     )
 
@@ -66,7 +68,14 @@ def find_adopted_step(
         return adopted
     newest = max(acknowledgements, key=lambda acknowledgement: acknowledgement.order)
     is_first_step = saved_step == (epoch.base_commit.value.step if epoch.base_commit else NO_STEP)
-    claim = Claim(epoch.number, newest.attempt, epoch.groups, is_first_step, newest.value.checksums)
+    claim = Claim(
+        epoch.number,
+        newest.attempt,
+        epoch.groups,
+        is_first_step,
+        newest.value.checksums,
+        is_confirmed=sum(each.value == newest.value for each in acknowledgements) > 1,
+    )
     earlier = _get_explicit_claims(adopted) if adopted else ()
     return AdoptedStep(newest.value, (*earlier, claim))
 

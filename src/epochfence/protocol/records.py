@@ -283,6 +283,8 @@ class Claim(Record, frozen=True):
     """The state that was acknowledged. If empty, it is that of the step's `value`."""
     refuting_group: int | None = None
     """A group that lacks the acknowledgement, but whose disk may be an old copy."""
+    is_confirmed: bool = False
+    """At least two groups have acknowledged `checksums`."""
 
 
 class AdoptedStep(Record, frozen=True):
