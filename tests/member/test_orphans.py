@@ -5,6 +5,7 @@ import time
 from contextlib import closing
 
 import pytest
+from member.test_hangs import HangingTrainer
 from member.test_stopping import StoppingTrainer
 
 from epochfence.system.run_file import LauncherRun, RunFile
@@ -87,12 +88,13 @@ def test_groups_of_a_new_run_wait_for_the_others(start_job):
 
 
 @pytest.mark.parametrize("rank", [0, 1])
-def test_incomplete_group_of_a_job_at_its_final_step_exits(start_job, rank):
-    job = start_job(group_size=2)
-    final_step = job.remove_group(2).saved_step
-    job.kill(*job.get_members(0, 1))
-    job.set_trainer(*job.get_all_members(), final_step=final_step + 50)
-    job.start(*job.get_members(0, 1))
+def test_incomplete_group_of_a_job_at_its_final_step_exits(create_job, rank):
+    job = create_job(HangingTrainer, group_size=2, final_step=55)
+    job.set_flag("step-5", *job.get_all_members())
+    job.start_all()
+    job.wait_for_step(4)
+    job.kill(*job.get_members(2))
+    job.clear_flag("step-5", *job.get_all_members())
     job.wait_for_success(job.get_members(0, 1))
     restart_with_short_timeouts(job)
     job.start(node := job.get_members(2)[rank])

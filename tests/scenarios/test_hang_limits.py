@@ -101,3 +101,17 @@ def test_gil_hold_does_not_restart_the_busy_time(is_leader):
         table.record_message(0, messages.KeepAlive(0, 0, 7), 20.5)
     table.record_message(0, RankHeartbeat(), 21.0)
     assert table.summarize_heartbeats(21.0, 0.5).busy_seconds == 20
+
+
+@pytest.mark.parametrize(("layouts", "has_warmup"), [(LAYOUTS, True), (("other",), False)])
+def test_learner_warms_up_only_while_members_have_the_last_steps_layouts(layouts, has_warmup):
+    job = recover_job()
+    job.kill_groups(3)
+    job.wait_for_epoch()
+    job.send_message(0, messages.GradientLayouts(LAYOUTS))
+    job.acknowledge_step(compute_seconds=0.1)
+    job.send_message(0, messages.GradientLayouts(layouts))
+    job.positions[3] = messages.Position(0, ("other",), False)
+    job.connect_group(3, replace(EMPTY_REPORT, job_id="job"))
+    job.wait_until(lambda: job.get_messages(messages.OpenTransfer))
+    assert bool(job.get_messages(messages.OpenTransfer)[0].warmup) == has_warmup

@@ -17,7 +17,10 @@ def plan_warmup(state: JobState) -> Warmup | None:
     if state.epoch is None or state.commit is None or state.change.causes:
         return None
     is_checked = any(state.groups[g].heal.transfer for g in state.declarations.mismatched_groups)
-    if not is_checked and not any(group.steps.compute_seconds for group in state.get_members()):
+    # Restarted members may choose other layouts, such as another compression.
+    layouts = state.declarations.gradient_layouts
+    is_running = layouts and any(g.session.gradient_layouts == layouts for g in state.get_members())
+    if not (is_checked or is_running):
         return None
     schedule, step = state.schedule, state.saved_step + 1
     return Warmup(
