@@ -156,7 +156,10 @@ def render_status(status: Status) -> RenderableType:
             "Checkpoints for a rollback",
             ("step", "time"),
             [
-                (checkpoint.step, format_time(datetime.fromisoformat(checkpoint.time)))
+                (
+                    f"{checkpoint.step}{' (incomplete)' * checkpoint.is_incomplete}",
+                    format_time(datetime.fromisoformat(checkpoint.time)),
+                )
                 for checkpoint in status.retained_checkpoints[-MAX_TABLE_ROWS:]
             ],
             len(status.retained_checkpoints),
@@ -189,7 +192,8 @@ def render_status(status: Status) -> RenderableType:
 def render_unreachable(reason: str, last_status: Status | None) -> RenderableType:
     """Render a failed status request, with the last known position of the job."""
     if last_status and create_summary(last_status).phase in ("finished", "stopped"):
-        return Group(render_status(last_status), Text("\nThe service has exited.", "dim"))
+        note = Text("\nThe service has exited or is unreachable.", "dim")
+        return Group(render_status(last_status), note)
     lines = [
         create_text(reason, "bold"),
         Text("No step is saved while the members cannot reach the service. Retrying."),

@@ -29,7 +29,9 @@ let lastSample = null;
 function createInterval([start, firstStep, firstBatch], [end, lastStep, lastBatch]) {
   const duration = end - start;
   const goodput = (lastBatch - firstBatch) / duration;
-  return { start, end, goodput, stepSeconds: duration / (lastStep - firstStep) };
+  // An interval with a rollback has no step time.
+  const stepSeconds = lastStep > firstStep ? duration / (lastStep - firstStep) : undefined;
+  return { start, end, goodput, stepSeconds };
 }
 
 /** Return whether the next commit is so late that the time since the last one counts as idle. */

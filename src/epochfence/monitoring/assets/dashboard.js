@@ -57,7 +57,7 @@ function renderFigure(id, value, note) {
 function renderFigures(sample) {
   const { status, summary } = sample;
   const { counters, saved_step_age_seconds: age } = status;
-  const throughput = getRecentGoodput(sample);
+  const throughput = ENDED_PHASES.includes(summary.phase) ? null : getRecentGoodput(sample);
   const { goodput, totals } = status.incidents;
   const lostSeconds = Object.values(totals).reduce((sum, total) => sum + total.seconds_lost, 0);
   const checkpoint = `checkpoint ${formatCount(status.checkpoint_step)}`;
@@ -119,7 +119,8 @@ function renderSample(sample) {
 function renderFailure(error) {
   const httpFailure = HTTP_FAILURES[error.cause];
   if (!httpFailure && ENDED_PHASES.includes(lastSummary?.phase)) {
-    renderOverview({ ...lastSummary, notes: ["The service has exited. This was its last status."] });
+    const notes = ["The service has exited or is unreachable. This was its last status."];
+    renderOverview({ ...lastSummary, notes });
     return;
   }
   main.classList.add("stale");

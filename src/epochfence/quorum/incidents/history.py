@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from epochfence.protocol.incidents import (
     EvictedTotals,
     GroupRoster,
+    HostTotal,
     Incident,
     IncidentEntry,
     IncidentRecord,
@@ -27,6 +28,15 @@ SUMMARY_CACHE_SECONDS = 60
 
 def _get_precedence(incident: Incident) -> tuple[bool, float, bool]:
     return (not incident.is_ongoing, incident.seconds_lost, incident.kind != "stall")
+
+
+def _select_worst_hosts(incidents: list[Incident]) -> tuple[HostTotal, ...]:
+    """The host with the most lost time is always included, since a stall counts as no fault."""
+    hosts = rank_hosts(incidents)
+    costliest = max(hosts, key=lambda host: host.seconds_lost, default=None)
+    if costliest and costliest not in hosts[:RANKED_HOST_COUNT]:
+        hosts[RANKED_HOST_COUNT - 1] = costliest
+    return tuple(hosts[:RANKED_HOST_COUNT])
 
 
 class IncidentHistory:
@@ -103,7 +113,7 @@ class IncidentHistory:
             summary = IncidentSummary(
                 sum_incidents(incidents, self._evicted.totals),
                 sum_incidents(incident for incident in incidents if incident.time >= day_start),
-                tuple(rank_hosts(incidents)[:RANKED_HOST_COUNT]),
+                _select_worst_hosts(incidents),
                 tuple(incidents[-RECENT_INCIDENT_COUNT:]),
             )
             self._summary = (now, summary)
