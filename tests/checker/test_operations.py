@@ -142,3 +142,10 @@ def test_edited_history_fails(recorded_directory, tmp_path, edit, promise, text)
     edit(history := History(recorded_directory))
     violations = check_history(history.write_files(tmp_path)).violations
     assert [v for v in violations if v.promise == promise and text in v.text], violations
+
+
+def test_commands_in_a_missing_service_file_are_inconclusive(recorded_directory, tmp_path):
+    history = History(recorded_directory)
+    del history.files[history.get_names(SERVICE)[0]]
+    report = check_history(history.write_files(tmp_path))
+    assert report.verdict == "inconclusive", report.violations

@@ -89,7 +89,8 @@ def _check_service_files(evidence: Evidence) -> None:
         files = [service.file] if service else []
         is_logged = service is not None and service.term >= term
         if not is_logged and not is_loss_explained(evidence, SERVICE, files, time):
-            evidence.add_gap(promises, f"no service file has term {term}")
+            # That file also has the operator's resizes and rollbacks.
+            evidence.add_gap((*promises, "P5", "P7", "P8"), f"no service file has term {term}")
     # A service syncs its log before it writes its history, so a kill can take the last records.
     interrupted = [s for s in evidence.services if s.file.is_torn or s.file.replaced_at < math.inf]
     unlogged_steps = [
