@@ -1,0 +1,80 @@
+"""Known wrong verdicts, on archived histories."""
+
+import tarfile
+from pathlib import Path
+
+import pytest
+from checker.recorded_runs import LEARNER, SERVICE, History, append_event, get_event
+from checker.test_missing_evidence import truncate_killed_group
+from checker.test_progress import STALL_SECONDS, TWO_GROUPS, insert_stall
+from jobs.known_issues import check_promise, mark_known_issue
+
+from epochfence.testing.checker import check_history
+
+
+def extract_history(version, directory):
+    with tarfile.open(Path(__file__).with_name(f"history-{version}.tar.xz")) as archive:
+        archive.extractall(directory / version, filter="data")
+    return directory / version / "history"
+
+
+def truncate_files(history, end_time):
+    history.files = {
+        name: [event for event in events if event["time"] < end_time]
+        for name, events in history.files.items()
+        if events[0]["time"] < end_time
+    }
+
+
+@pytest.fixture
+def history(tmp_path_factory):
+    return History(extract_history("0.3.0", tmp_path_factory.mktemp("run")))
+
+
+@mark_known_issue("a crash of the service excuses the transfer, even if its disk survives")
+def test_transfer_without_an_end_fails(history, tmp_path):
+    transfer = get_event(history, SERVICE, "log", "TransferRecord", 0)["body"]
+    epoch = get_event(history, SERVICE, "log", "EpochRecord", -1)["body"]["number"]
+    body = transfer | {"transfer_id": "endless", "epoch": epoch}
+    append_event(history.get_events(SERVICE), "log", body)
+    check_promise(check_history(history.write_files(tmp_path)).verdict != "passed")
+
+
+@mark_known_issue("without a fault log, a restart counts as a power loss")
+def test_missing_last_records_of_a_restarted_member_do_not_pass(history, tmp_path):
+    del history.files["chaos"]
+    for hello in history.find_objects(lambda item: item.get("type") == "Hello"):
+        hello["launcher_id"] = "launcher"
+    truncate_files(history, history.get_events(SERVICE, -1)[0]["time"])
+    truncate_killed_group(history)
+    check_promise(check_history(history.write_files(tmp_path)).verdict != "passed")
+
+
+@mark_known_issue("no record marks the end of a file")
+def test_files_that_are_all_truncated_do_not_pass(history, tmp_path):
+    del history.files["chaos"]
+    history.workload_text = None
+    truncate_files(history, get_event(history, SERVICE, "log", "CommitRecord")["time"])
+    check_promise(check_history(history.write_files(tmp_path)).verdict != "passed")
+
+
+@mark_known_issue("all files below the directory are taken for one job")
+def test_two_correct_jobs_in_one_directory_do_not_fail(tmp_path):
+    for version in ("0.2.0", "0.3.0"):
+        assert check_history(extract_history(version, tmp_path)).verdict == "passed"
+    report = check_history(tmp_path)
+    check_promise(report.verdict != "failed", report.violations[:1])
+
+
+@mark_known_issue("the checker counts running groups, and not what their disks can prove")
+def test_required_stall_of_a_bare_majority_after_a_power_loss_does_not_fail(history, tmp_path):
+    started_at = insert_stall(history)
+    for duration, targets in ((1, [*TWO_GROUPS, "service-0"]), (STALL_SECONDS - 1, [LEARNER])):
+        body = {"name": "power_loss", "targets": targets, "id": duration}
+        history.files["chaos"] += [
+            {"time": started_at, "kind": "fault", "body": body},
+            {"time": started_at + duration, "kind": "fault_end", "body": body},
+        ]
+    report = check_history(history.write_files(tmp_path))
+    assert {violation.promise for violation in report.violations} <= {"P5"}
+    check_promise(report.verdict != "failed", report.violations)

@@ -1,0 +1,94 @@
+"""Known issues of the incident history, the group states and the credentials."""
+
+from contextlib import suppress
+
+from jobs.known_issues import check_promise, mark_known_issue
+from monitoring.monitored_job import send_request
+from scenarios.test_known_omissions import get_status, start_scenario
+
+from epochfence import ConfigurationError
+from epochfence.monitoring.access import derive_read_only_credential
+from epochfence.protocol.incidents import GroupRoster
+from epochfence.quorum.effects import IncidentEvent
+from epochfence.quorum.incidents.history import IncidentHistory
+from epochfence.quorum.incidents.refusals import RefusalTable
+from epochfence.quorum.incidents.tracker import IncidentTracker
+from epochfence.transport.handshake import load_token
+
+OBSERVATION_SECONDS = 0.1
+
+
+class TrackedScenario:
+    """A simulated job whose service records incidents."""
+
+    def __init__(self, options=""):
+        self.runner, self.history = start_scenario(options), IncidentHistory()
+        self._tracker = IncidentTracker(self.history, 0, 1000.0)
+        self._machine = machine = self.runner.job.services[0].machine
+        take_effects = machine.take_effects
+
+        def record_effects():
+            for effect in (effects := take_effects()):
+                if isinstance(effect, IncidentEvent):
+                    self._tracker.record_event(machine.state, effect)
+            return effects
+
+        machine.take_effects = record_effects
+
+    def observe_script(self, script, seconds):
+        """Return the incident summary of `seconds` after `script`."""
+        self.runner.run_script(script)
+        for _ in range(round(seconds / OBSERVATION_SECONDS)):
+            self.runner.run_script(f"sleep {OBSERVATION_SECONDS}")
+            self._tracker.update_roster(self._machine.state)
+            self._tracker.observe_state(self._machine.state)
+        return self.history.get_summary(1000.0)
+
+
+@mark_known_issue("a job at its minimum removes no silent group")
+def test_freeze_in_a_job_at_its_minimum_is_a_fault_of_its_host():
+    scenario = TrackedScenario()
+    scenario.observe_script("drain 2\nsave-steps A 0,1", 2)
+    scenario.observe_script("pause 1", 8)
+    (total,) = scenario.observe_script("resume 1", 3).hosts
+    assert total.host == "group-1" and total.seconds_lost > 5
+    check_promise(total.fault_count, total)
+
+
+@mark_known_issue("a rollback is charged only its own duration")
+def test_abandoned_steps_lower_the_goodput():
+    scenario = TrackedScenario()
+    scenario.observe_script("", 20)
+    summary = scenario.observe_script("roll-back A 0", 5)
+    assert get_status(scenario.runner).parent_job_id
+    check_promise(summary.goodput < 0.5, summary.goodput)
+
+
+@mark_known_issue("a heartbeat does not name the busy rank")
+def test_hang_is_charged_to_its_rank():
+    scenario = TrackedScenario("group_size=2")
+    scenario.runner.job.members[2][1].is_hung = True
+    (incident,) = scenario.observe_script("", 6).recent
+    assert (incident.kind, incident.group) == ("fault", 2)
+    check_promise(incident.rank == 1, incident)
+
+
+@mark_known_issue("every absent group of an ended run is shown as finished")
+def test_killed_group_is_not_shown_as_finished():
+    status = get_status(start_scenario("final_step=12", "kill 2\nwait A has_run_ended=True"))
+    group = RefusalTable().explain_absence(status.group_details[2], GroupRoster(), True)
+    check_promise(group.state != "finished", group)
+
+
+@mark_known_issue("only the length is checked")
+def test_guessable_token_is_refused():
+    with suppress(ConfigurationError):
+        check_promise(not load_token("a" * 20))
+
+
+@mark_known_issue("HTTPS needs --http-cert")
+def test_public_dashboard_accepts_no_credential_in_cleartext(job):
+    job.environment["EPOCHFENCE_TOKEN"] = token = "the-token-of-this-test"
+    job.start_service(2, http_host="0.0.0.0")
+    headers = {"Authorization": f"Bearer {derive_read_only_credential(token)}"}
+    check_promise(send_request(f"{job.url}/api/status", headers)[0] != 200)
