@@ -46,4 +46,4 @@ def test_page_of_a_finished_run_with_a_rollback(job, page):
     assert not page.locator("#throughput dd").first.inner_text()[0].isdigit()
     page.route("**/api/dashboard", lambda route: route.abort())
     expect(page.locator("#notes")).to_contain_text("last status")
-    assert "or is unreachable" in page.locator("#notes").inner_text()
+    assert "or the connection is lost" in page.locator("#notes").inner_text()

@@ -192,7 +192,7 @@ def render_status(status: Status) -> RenderableType:
 def render_unreachable(reason: str, last_status: Status | None) -> RenderableType:
     """Render a failed status request, with the last known position of the job."""
     if last_status and create_summary(last_status).phase in ("finished", "stopped"):
-        note = Text("\nThe service has exited or is unreachable.", "dim")
+        note = Text("\nThe service has exited, or the connection is lost.", "dim")
         return Group(render_status(last_status), note)
     lines = [
         create_text(reason, "bold"),

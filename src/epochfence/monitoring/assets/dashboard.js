@@ -119,7 +119,7 @@ function renderSample(sample) {
 function renderFailure(error) {
   const httpFailure = HTTP_FAILURES[error.cause];
   if (!httpFailure && ENDED_PHASES.includes(lastSummary?.phase)) {
-    const notes = ["The service has exited or is unreachable. This was its last status."];
+    const notes = ["The service has exited, or the connection is lost. This was its last status."];
     renderOverview({ ...lastSummary, notes });
     return;
   }
