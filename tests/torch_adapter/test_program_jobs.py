@@ -47,8 +47,11 @@ def run_program_job(directory, dtype):
         environment=ENVIRONMENT,
         service_options={"contributors": 2},
     ) as cluster:
-        cluster.start_all()
         members = cluster.get_members(0, 1, 2)
+        # As under one launcher. Otherwise an empty disk beside an absent group is no quorum.
+        for node in members:
+            node.environment["EPOCHFENCE_EXCLUSIVE_QUORUM"] = str(cluster.addresses[0])
+        cluster.start_all()
         assert_exit_code(cluster, members[1:], -9)
         # Restarted members have another schedule and other initial weights.
         cluster.restart(members[1], wipe=True)
