@@ -13,7 +13,6 @@ from epochfence.state.metrics import MAX_WEIGHT, scale_gradients
 from epochfence.torch.square_root import ExactSquareRoots, replace_square_roots
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only infinity is an overflow")
 @pytest.mark.parametrize(("value", "weight"), [(-1e35, 1), (1e25, MAX_WEIGHT)])
 def test_scaled_gradient_that_could_overflow_the_sum_lowers_the_scale(value, weight):
     model, scaler = nn.Linear(2, 1), torch.amp.GradScaler("cpu", init_scale=1024)
@@ -28,7 +27,6 @@ def test_scaled_gradient_that_could_overflow_the_sum_lowers_the_scale(value, wei
     assert scaler.get_scale() == 512
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the contribution is not finite")
 @pytest.mark.parametrize("dtype", [torch.float16, torch.float32, torch.float64], ids=str)
 def test_changed_buffer_keeps_its_infinities(dtype):
     members = [create_member(group, mask=torch.zeros(4, dtype=dtype)) for group in range(3)]

@@ -10,7 +10,6 @@ transformers = pytest.importorskip("transformers")
 pretrained = pytest.importorskip("epochfence.transformers.pretrained")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only config.json is read")
 @pytest.mark.parametrize("source", ["base", "base/config.json"])
 def test_converted_model_has_the_generation_settings_of_its_source(tmp_path, source):
     config = transformers.GPT2Config(vocab_size=16, n_positions=4, n_embd=4, n_layer=1, n_head=1)

@@ -24,17 +24,14 @@ def results(tmp_path_factory):
     return run_group(tmp_path_factory.mktemp("group"), "tensor")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each rank takes its own root")
 def test_root_of_a_partial_sum_is_that_of_the_total(results):
     assert [result["norm"] for result in results] == [5, 5]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gradients are discarded first")
 def test_rank_with_an_overflow_runs_the_same_collectives(results):
     assert results[0]["collective_counts"] == [1, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the norms are compared")
 def test_unreduced_gradients_with_equal_norms_are_refused(results):
     for result in results:
         assert result["reduced_error"] == result["non_finite_error"] == ""

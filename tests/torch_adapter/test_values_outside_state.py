@@ -21,7 +21,6 @@ def describe_inputs(projection):
     return create_member(projection).state.describe_inputs(0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no input describes the buffer")
 def test_random_non_persistent_buffer_is_an_input_of_the_job():
     first, second = torch.randn(2, 16, 16, generator=torch.Generator().manual_seed(0))
     assert describe_inputs(first) == describe_inputs(first.clone()) != describe_inputs(second)
@@ -44,7 +43,6 @@ class Lookahead(optim.SGD):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the error blames the loop")
 def test_error_names_the_optimizer_that_steps_an_inner_one():
     parameter = nn.Parameter(torch.ones(1))
     guard = StepCallGuard([Lookahead([parameter])], is_updating=lambda: True)

@@ -8,6 +8,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 import numpy as np
+import torch
 import xxhash
 from torch import Tensor, nn
 
@@ -20,6 +21,9 @@ from epochfence.torch.tensors import validate_tensor, view_as_array
 FLOAT_BUFFERS_KEY = "float_buffers"
 FLOAT_SCALE = 2.0**-200
 """An exact factor, which keeps a buffer from counting as the largest value of the gradient."""
+MAX_FINITE_VALUE = 2.0**140
+NEGATIVE_INFINITY, POSITIVE_INFINITY = -(2.0**160), 2.0**180
+"""Finite encodings. A mean with one of them exceeds MAX_FINITE_VALUE for any group count."""
 INTEGER_BUFFERS_KEY = "integer_buffers"
 """A mean of ids, indexes or bit masks has no meaning, so the update has one group's bytes."""
 MAX_PIECE_BYTES = 4096
@@ -31,6 +35,7 @@ MAX_SMALL_ELEMENT_COUNT = 1 << 16
 HIGH_WORDS_PREFIX = "high_words."
 """Before 0.5.0, the upper 32 bits of 64-bit integers had a key of their own."""
 WORD_BITS = 32
+SAMPLE_ELEMENT_COUNT = 16
 MAX_WORD_ROUNDING_ERROR = 4e-6
 
 
@@ -118,6 +123,21 @@ class ModelBuffers:
         arrays = ((b.name, b.saved if is_saved else b.get_live_array()) for b in self._buffers)
         return {f"buffer {name!r}": xxhash.xxh3_64_intdigest(a.tobytes()) for name, a in arrays}
 
+    def sample_non_persistent(self) -> dict[str, Tensor]:
+        """Return the first values of each buffer that is no state, such as a random projection.
+
+        The length of a cache, and the last bits that another CPU computes, have no effect.
+        """
+        samples = {}
+        for prefix, module in self._model.named_modules():
+            for attribute in module._non_persistent_buffers_set:
+                tensor = module._buffers.get(attribute)
+                if type(tensor) is Tensor and tensor.is_cpu and tensor.layout == torch.strided:
+                    sample = tensor.flatten()[:SAMPLE_ELEMENT_COUNT]
+                    name = strip_wrappers(f"{prefix}.{attribute}".removeprefix("."))
+                    samples[name] = sample.bfloat16() if sample.is_floating_point() else sample
+        return dict(sorted(samples.items()))
+
     def _list_names(self) -> set[str]:
         """A tied buffer appears once, so untying it changes the result."""
         names = {
@@ -170,7 +190,9 @@ class ModelBuffers:
             for buffer, fraction in zip(buffers, packed[:offset].tolist(), strict=True):
                 if fraction:
                     mean = buffer.view_values(packed, offset) / fraction
-                    if buffer.is_wide_integer and high_words is not None:
+                    if key in self._float_entries:
+                        mean = _decode_infinities(mean)
+                    elif buffer.is_wide_integer and high_words is not None:
                         high_change = buffer.view_values(high_words, high_offset) / fraction
                         mean = _join_words(buffer.saved, high_change, mean)
                     elif buffer.saved.dtype.kind in "biu":
@@ -198,14 +220,33 @@ def _assign_keys(key: str, buffers: list[_Buffer]) -> dict[str, list[_Buffer]]:
     return {key: small, **large} if small else large
 
 
+def _encode_infinities(name: str, values: Array) -> None:
+    """A NaN stays, so that the core rejects the batch that caused it."""
+    if not (is_large := np.abs(values) > MAX_FINITE_VALUE).any():
+        return
+    if np.isfinite(values[is_large]).any():
+        raise ConfigurationError(
+            f"buffer {name!r} changed and has a finite value above {MAX_FINITE_VALUE:.2g} in "
+            "magnitude; use an infinity or a smaller value"
+        )
+    values[is_large] = np.where(values[is_large] > 0, POSITIVE_INFINITY, NEGATIVE_INFINITY)
+
+
+def _decode_infinities(mean: Array) -> Array:
+    values = np.ravel(mean).view(np.float64)
+    values[np.abs(values) > MAX_FINITE_VALUE] *= np.inf
+    return values.view(mean.dtype).reshape(mean.shape)
+
+
 def _pack_floats(buffers: list[_Buffer]) -> Array:
-    """Return one flag per buffer, then the values. An unchanged buffer, even -inf, is zero."""
+    """Return one flag per buffer, then the values. An unchanged buffer is zero."""
     offset = len(buffers)
     packed = np.zeros(offset + sum(buffer.value_count for buffer in buffers))
     for index, buffer in enumerate(buffers):
         if buffer.has_changed():
             packed[index] = 1
             buffer.view_values(packed, offset)[...] = buffer.live
+            _encode_infinities(buffer.name, packed[offset : offset + buffer.value_count])
         offset += buffer.value_count
     packed *= FLOAT_SCALE  # Dividing by the flag's mean cancels it.
     return packed

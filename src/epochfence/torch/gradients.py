@@ -131,13 +131,26 @@ class Bucket:
         self._submitted = None
 
 
+def redistribute_gradient(parameter: Tensor) -> Tensor | None:
+    """Give `parameter.grad` the parameter's placements, which may take a collective."""
+    gradient = parameter.grad
+    if (
+        gradient is not None
+        and is_distributed(gradient)
+        and is_distributed(parameter)
+        and gradient.placements != parameter.placements
+    ):
+        parameter.grad = gradient.redistribute(placements=parameter.placements)
+    return parameter.grad
+
+
 def _get_local_gradient(parameter: Tensor) -> Tensor | None:
     gradient = parameter.grad
     if gradient is None or (type(gradient) is Tensor and not gradient.is_sparse):
         return gradient
     if is_distributed(gradient) and is_distributed(parameter):
-        if gradient.placements != parameter.placements:
-            gradient = gradient.redistribute(placements=parameter.placements)
+        gradient = redistribute_gradient(parameter)
+        assert gradient is not None
         return get_local_tensor(gradient)
     return gradient.to_dense()
 

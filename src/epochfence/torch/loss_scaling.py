@@ -9,6 +9,7 @@ from torch import Tensor
 
 from epochfence.errors import ConfigurationError
 from epochfence.state.memory import Array
+from epochfence.torch.gradients import redistribute_gradient
 from epochfence.torch.tensors import get_local_tensor
 
 OVERFLOW_KEY = "overflow"
@@ -16,6 +17,8 @@ OVERFLOW_SUMMAND = -1e300
 """In place of a rank's squared norm, it tells the group's other ranks of the overflow."""
 MIN_SCALE = 2.0**-14
 """Below it, the batch or the state is at fault, and the gradient is rejected as usual."""
+MAX_GRADIENT = 1e20
+"""With the largest weight, a larger value nears the limit at which the core rejects a gradient."""
 _FLAG_VALUE = 1e-200
 """Too small to make an outlier of a contribution without gradients."""
 
@@ -34,16 +37,17 @@ class LossScaling:
         return cls(names[0], objects[names[0]]) if names else None
 
     def discard_overflow(self, parameters: Iterable[Tensor]) -> Array:
-        """Remove all gradients if one is not finite, and return the contribution's flag."""
+        """Remove all gradients if one is too large or NaN, and return the contribution's flag."""
         if self.scaler._per_optimizer_states:
             raise ConfigurationError(
                 "do not call scaler.unscale_() or scaler.step(); submit_gradients() unscales the "
                 "mean gradient, and max_grad_norm clips it"
             )
-        gradients = {p: p.grad for p in parameters if p.grad is not None}
+        # Before the test, so that a rank with an overflow skips none of its group's collectives.
+        gradients = {p: g for p in parameters if (g := redistribute_gradient(p)) is not None}
         values = (g._values() if g.is_sparse else get_local_tensor(g) for g in gradients.values())
         has_overflow = self.scaler.get_scale() >= MIN_SCALE and not all(
-            v.isfinite().all() for v in values
+            v.abs().max().item() <= MAX_GRADIENT for v in values if v.numel()
         )
         for parameter in gradients if has_overflow else ():
             parameter.grad = None

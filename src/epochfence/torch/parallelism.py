@@ -15,7 +15,8 @@ from epochfence.torch.tensors import is_distributed, view_as_array
 if TYPE_CHECKING:
     from torch.distributed.device_mesh import DeviceMesh
 
-MAX_RELATIVE_NORM_DIFFERENCE = 1e-2
+MAX_RELATIVE_NORM_DIFFERENCE = 1e-5
+SUMMARY_COLUMN_COUNT = 61
 
 
 def _list_process_groups(model: nn.Module) -> list["torch.distributed.ProcessGroup"]:
@@ -51,6 +52,16 @@ def _find_unequal_parameters(model: nn.Module) -> set[str]:
     return unequal_names
 
 
+def _summarize_gradient(parameter: torch.Tensor) -> torch.Tensor:
+    """Return the gradient's norm, and then the column sums of its elements."""
+    gradient = parameter.new_zeros(0) if parameter.grad is None else parameter.grad.to_dense()
+    gradient = torch.view_as_real(gradient.resolve_conj()) if gradient.is_complex() else gradient
+    values = gradient.detach().flatten().double()
+    padded = nn.functional.pad(values, (0, -len(values) % SUMMARY_COLUMN_COUNT))
+    norm = torch.linalg.vector_norm(values, dim=0, keepdim=True)
+    return torch.cat([norm, padded.view(-1, SUMMARY_COLUMN_COUNT).sum(0)])
+
+
 class UnshardedReplicas:
     """Parameters that start equal on all ranks, but whose gradients fully_shard does not reduce."""
 
@@ -64,25 +75,23 @@ class UnshardedReplicas:
         }
 
     def check_gradients(self) -> None:
-        """Raise on every rank if the norms differ. Non-finite norms are left to the core."""
+        """Raise on every rank if the gradients differ. Non-finite ones are left to the core."""
         if not self._parameters:
             return
-        gradients = [parameter.grad for parameter in self._parameters.values()]
-        norms = torch.tensor(
-            [0.0 if g is None else torch.linalg.vector_norm(g.to_dense()).item() for g in gradients]
-        )
-        bounds = torch.stack([norms, -norms]).nan_to_num(math.inf, math.inf, -math.inf)
+        summaries = torch.stack([_summarize_gradient(p) for p in self._parameters.values()])
+        bounds = torch.stack([summaries, -summaries]).nan_to_num(math.inf, math.inf, -math.inf)
         for group in self._groups:
             torch.distributed.all_reduce(bounds, torch.distributed.ReduceOp.MAX, group)
-        for name, (maximum, negated_minimum) in zip(
-            self._parameters, bounds.T.tolist(), strict=True
+        differences = bounds.sum(0).amax(1).tolist()
+        for name, (maximum, negated_minimum), difference in zip(
+            self._parameters, bounds[..., 0].T.tolist(), differences, strict=True
         ):
-            if maximum + negated_minimum > MAX_RELATIVE_NORM_DIFFERENCE * maximum:
+            if difference > MAX_RELATIVE_NORM_DIFFERENCE * maximum:
                 raise ConfigurationError(
                     f"the unsharded parameter {name!r} has gradient norms from "
-                    f"{-negated_minimum:g} to {maximum:g} on the group's ranks, so its replicas "
-                    "would diverge; shard it with fully_shard, or all-reduce its gradient "
-                    "before submit_gradients()"
+                    f"{-negated_minimum:g} to {maximum:g} and unequal gradients on the group's "
+                    "ranks, so its replicas would diverge; shard it with fully_shard, or "
+                    "all-reduce its gradient before submit_gradients()"
                 )
 
 

@@ -24,8 +24,13 @@ _method_lock = threading.Lock()
 
 
 def _compute_root(tensor: Tensor, out: Tensor | None = None) -> Tensor:
-    if tensor.dtype not in (torch.float32, torch.float64) or tensor.layout != torch.strided:
-        return torch.sqrt(tensor, out=out)
+    if (
+        tensor.dtype not in (torch.float32, torch.float64)
+        or tensor.layout != torch.strided
+        # The local values of a partial DTensor are only summands.
+        or any(placement.is_partial() for placement in getattr(tensor, "placements", ()))
+    ):
+        return torch.sqrt_(tensor) if out is tensor else torch.sqrt(tensor, out=out)
     result = torch.empty_like(tensor) if out is None else out
     if result.shape != tensor.shape:
         result.resize_as_(tensor)

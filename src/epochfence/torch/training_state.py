@@ -134,7 +134,11 @@ class TrainingState:
 
     def describe_inputs(self, rank: int) -> dict[str, str]:
         """Return digests of what is not saved, and so must be equal in every group and run."""
-        values = {"extra_state": self._extra_state.digests, "requires_grad": sorted(self._frozen)}
+        values = {
+            "extra_state": self._extra_state.digests,
+            "requires_grad": sorted(self._frozen),
+            "non_persistent_buffers": self.buffers.sample_non_persistent(),
+        }
         return {f"{k}_rank_{rank}": compute_value_digest(k, v) for k, v in values.items() if v}
 
     def describe_assignable(self, *, includes_flags: bool) -> dict[str, object]:

@@ -228,6 +228,13 @@ class StepCallGuard:
             for group in other.param_groups
             for p in group["params"]
         )
+        if not is_wrapped and self._is_updating():
+            names = " or ".join(type(each).__name__ for each in self._optimizers)
+            raise create_unsaved_change_error(
+                f"the step of {names} runs a second optimizer, {type(other).__name__}, whose state "
+                "or parameters are not saved; a wrapper must keep the inner optimizer's state in "
+                "its own, as with self.state = inner.state. Pass other optimizers in a list"
+            )
         if not is_wrapped:
             raise create_unsaved_change_error(
                 f"a second optimizer, {type(other).__name__}, stepped in the loop, but only the "

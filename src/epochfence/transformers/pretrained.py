@@ -6,6 +6,8 @@ from typing import Any
 
 import torch
 import transformers
+from transformers.utils import GENERATION_CONFIG_NAME
+from transformers.utils.hub import cached_file
 
 from epochfence.errors import ConfigurationError
 from epochfence.healing.export.file import ExportInfo, read_metadata
@@ -40,6 +42,18 @@ def _create_model(config_source: str, class_name: str | None) -> Any:
         ) from error
 
 
+def _load_generation_config(model: Any, config_source: str) -> None:
+    """`config_source` is a model's name, its directory or its config.json."""
+    source = str(Path(config_source).parent) if Path(config_source).is_file() else config_source
+    try:
+        if cached_file(source, GENERATION_CONFIG_NAME, _raise_exceptions_for_missing_entries=False):
+            model.generation_config = transformers.GenerationConfig.from_pretrained(source)
+    except Exception as error:
+        raise ConfigurationError(
+            f"cannot read {GENERATION_CONFIG_NAME} of --config={config_source}: {error}"
+        ) from error
+
+
 def convert_export(
     path: Path, output_directory: Path, config_source: str, class_name: str | None = None
 ) -> ExportInfo:
@@ -53,6 +67,8 @@ def convert_export(
         for spec in read_metadata(path, rank)[0]
     }
     model = _create_model(config_source, class_name)
+    if model.can_generate():
+        _load_generation_config(model, config_source)
     for name, tensor in ModelLayout(model).tensors.items():
         if name in dtypes and tensor.is_floating_point():
             tensor.data = tensor.data.to(getattr(torch, dtypes[name]))
