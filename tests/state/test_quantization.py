@@ -154,7 +154,16 @@ def compute_codec_digest(first_row_factor=1):
 
 
 def test_format_of_logged_updates_is_unchanged():
-    assert compute_codec_digest() == "e2b76843246e9455"
+    """The digest is that of 0.4.0. A log is only decoded, so the encoder may round otherwise."""
+    parts = []
+    for compression, encoding in QUANTIZED_ENCODINGS.items():
+        data = np.arange(157 * encoding.input_dtype.itemsize) ** 3 % 1009
+        rows = data.astype(np.uint8).reshape(157, -1)
+        rows[:, 1] = rows[:, 1] & 0x83 | 0x3C  # Scales of both signs, up to 2.
+        units = rows.ravel().view(encoding.input_dtype)
+        for dtype in quantization.COMPRESSIBLE_DTYPES:
+            parts.append(decode_values(compression, units, np.empty(10_001, dtype)).tobytes())
+    assert xxh3_64_hexdigest(b"".join(parts)) == "ecb5eb1edaaaedb4"
 
 
 @pytest.mark.parametrize("options", ["-O0", "-O3", "-O3 -march=native"])

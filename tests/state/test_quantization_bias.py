@@ -5,7 +5,6 @@ import pytest
 from state.test_quantization import create_values, decode_values, encode_values, sum_units
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rounding is deterministic")
 @pytest.mark.parametrize("compression", ["int4", "int2"])
 @pytest.mark.parametrize("ratio", [0.3, 0.05])
 def test_small_element_of_a_mostly_zero_unit_keeps_its_sum(compression, ratio):
@@ -20,10 +19,29 @@ def test_small_element_of_a_mostly_zero_unit_keeps_its_sum(compression, ratio):
     assert actual == pytest.approx(expected, rel=0.02)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the outermost levels clip the sum")
 @pytest.mark.parametrize("ratio", [1.3, 2, 4, 20])
 def test_int2_counts_a_small_contribution_once(ratio):
     rows = create_values((2, 1 << 21)) * np.float32([[ratio], [1]])
     units = sum_units("int2", [encode_values("int2", row) for row in rows])
     coefficients = np.linalg.lstsq(rows.T, decode_values("int2", units, rows[0]))[0]
     assert coefficients == pytest.approx([1, 1], abs=0.03)
+
+
+@pytest.mark.parametrize(
+    "large_count",
+    [
+        8,
+        20,
+        pytest.param(
+            40,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a dense unit takes the nearest levels"
+            ),
+        ),
+    ],
+)
+def test_small_element_beside_equal_magnitudes_keeps_its_sum(large_count):
+    unit = np.float32([1] * large_count + [0.1] + [0] * (63 - large_count))
+    values = np.random.default_rng(0).permuted(np.tile(unit, (1000, 1)), axis=1).ravel()
+    steps = [decode_values("int4", encode_values("int4", values, s), values, s) for s in range(50)]
+    assert np.mean(steps, 0)[values == unit[large_count]].mean() == pytest.approx(0.1, rel=0.02)

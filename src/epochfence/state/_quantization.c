@@ -14,6 +14,8 @@
 #define FOR_EACH_VALUE for (int i = 0; i < UNIT_LENGTH; i++)
 /* A unit of smaller values is zero, since their reciprocals could overflow. */
 #define MIN_MAGNITUDE 0x1p-112f
+/* Of the squared ratio of the 1-norm to the 2-norm, which is about 41 for normal values. */
+#define MIN_DENSE_VALUE_COUNT 24.0f
 
 INLINE Py_ssize_t get_unit_bytes(int bits) { return 2 + UNIT_LENGTH * bits / 8; }
 
@@ -72,6 +74,16 @@ INLINE float create_noise(float value, uint32_t seed) {
     return (float)(int32_t)(mix_bits(get_bits(value) + seed) >> 18) * 0x1p-14f;
 }
 
+/* Returns whether most of the unrotated `values` are near zero. The rotation then gives few distinct
+ * magnitudes, so the nearest level would have the same error in each step. */
+INLINE bool is_mostly_zero(const float *values) {
+    float magnitude = get_float((uint32_t)find_magnitude_bits(values));
+    float reciprocal = 1.0f / Py_MAX(magnitude, MIN_MAGNITUDE), ratios[UNIT_LENGTH], ones[UNIT_LENGTH];
+    FOR_EACH_VALUE ratios[i] = fabsf(values[i]) * reciprocal, ones[i] = 1.0f;
+    float total = compute_dot_product(ratios, ones);
+    return total * total < MIN_DENSE_VALUE_COUNT * compute_dot_product(ratios, ratios);
+}
+
 /* Overwrites the finite `values`. With 8 bits, the rounding is always stochastic. */
 INLINE void encode_unit(float *restrict values, uint8_t *restrict unit, int bits, uint32_t seed,
                         bool is_stochastic) {
@@ -83,12 +95,15 @@ INLINE void encode_unit(float *restrict values, uint8_t *restrict unit, int bits
     }
     int32_t levels[UNIT_LENGTH];
     uint16_t scale;
-    if (bits == 8) {
-        scale = (uint16_t)((get_bits(magnitude / 127.0f) >> 16) + 1);
+    if (bits == 8 || is_stochastic) {
+        /* The outermost levels enclose all values, since clipping one would bias it. */
+        const float max_level = bits == 8 ? 127.0f : (float)(1 << (bits - 1)) - 0.5f;
+        scale = (uint16_t)((get_bits(magnitude / max_level) >> 16) + 1);
+        if (bits < 8) scale |= 0x8000; /* A negative scale marks the unit for later sums. */
         float factor = 1.0f / widen_bfloat16(scale);
         FOR_EACH_VALUE {
             float noise = create_noise(values[i], seed + (uint32_t)i);
-            levels[i] = (int32_t)(values[i] * factor + (127.0f + noise));
+            levels[i] = Py_MIN((int32_t)(values[i] * factor + (max_level + noise)), (1 << bits) - 1);
         }
     } else {
         const float center = (float)(1 << (bits - 1)), spacing = get_spacing(bits);
@@ -96,11 +111,8 @@ INLINE void encode_unit(float *restrict values, uint8_t *restrict unit, int bits
         FOR_EACH_VALUE values[i] *= reciprocal;
         float squared_norm = compute_dot_product(values, values);
         float factor = 8.0f / spacing / sqrtf(squared_norm);
-        float offsets[UNIT_LENGTH];
-        FOR_EACH_VALUE offsets[i] = center;
-        if (is_stochastic) FOR_EACH_VALUE offsets[i] += create_noise(values[i], (uint32_t)i) - 0.5f;
         FOR_EACH_VALUE {
-            int32_t level = (int32_t)(values[i] * factor + offsets[i]);
+            int32_t level = (int32_t)(values[i] * factor + center);
             levels[i] = Py_MIN(Py_MAX(level, 0), (1 << bits) - 1);
             rounded[i] = (float)levels[i] + (0.5f - center);
         }
@@ -153,11 +165,13 @@ VECTORIZED static float encode_array(const char *source, int format, Py_ssize_t 
         else FOR_EACH_VALUE values[i] = widen_float16(halves[i]);
         int32_t magnitude = find_magnitude_bits(values);
         largest = Py_MAX(largest, magnitude);
+        bool is_stochastic = bits < 8 && is_mostly_zero(values);
         if (bits < 8) {
             FOR_EACH_VALUE values[i] *= signs[i] / UNIT_LENGTH;
             transform_unit(values);
         }
-        SPECIALIZE(encode_unit(values, units, BITS, mix_bits(seed) + (uint32_t)start, false));
+        uint32_t unit_seed = mix_bits(seed) + (uint32_t)start;
+        SPECIALIZE(encode_unit(values, units, BITS, unit_seed, is_stochastic));
     }
     return get_float((uint32_t)largest);
 }
@@ -186,17 +200,23 @@ VECTORIZED static void decode_array(char *destination, int format, Py_ssize_t le
     }
 }
 
-/* Returns whether the other operands add less than half a level to the one with the largest scale.
- * Rounding the sum to the nearest level would then restore that operand, and discard them. */
-INLINE bool has_dominant_operand(const Operands *operands, Py_ssize_t offset, int bits) {
-    double total = 0.0, largest = 0.0;
+/* Returns whether the nearest level would bias the sum of the units at `offset`. */
+INLINE bool needs_stochastic_sum(const Operands *operands, Py_ssize_t offset, int bits) {
+    double total = 0.0, stochastic_total = 0.0, largest = 0.0, smallest = INFINITY;
     for (Py_ssize_t k = 0; k < operands->count; k++) {
-        double scale = get_scale((uint8_t *)operands->views[k].buf + offset);
-        total += scale * scale;
-        largest = Py_MAX(largest, scale * scale);
+        double scale = get_scale((uint8_t *)operands->views[k].buf + offset), square = scale * scale;
+        total += square;
+        if (scale < 0.0) stochastic_total += square;
+        largest = Py_MAX(largest, square);
+        if (square > 0.0) smallest = Py_MIN(smallest, square);
     }
+    /* If the other operands add less than half a level, the sum would equal the largest one. */
     double limit = 0.25 * get_spacing(bits) * get_spacing(bits) * largest;
-    return total > largest && total - largest < limit;
+    bool has_dominant_operand = total > largest && total - largest < limit;
+    /* A sum of a few operands with four levels has too few distinct values. */
+    bool is_uneven = bits == 2 && total > largest
+                     && (total < 1.72 * largest || smallest < 0.2 * largest);
+    return has_dominant_operand || is_uneven || 2.0 * stochastic_total > total;
 }
 
 /* The rotation is linear and equal for all operands, so the sum needs none. */
@@ -209,7 +229,7 @@ VECTORIZED static void sum_arrays(const Operands *operands, uint8_t *output, Py_
         for (Py_ssize_t k = 1; k < operands->count; k++)
             SPECIALIZE(add_unit((uint8_t *)operands->views[k].buf + offset, total, BITS, false));
         FOR_EACH_VALUE total[i] *= factor;
-        bool is_stochastic = bits < 8 && has_dominant_operand(operands, offset, bits);
+        bool is_stochastic = bits < 8 && needs_stochastic_sum(operands, offset, bits);
         SPECIALIZE(encode_unit(total, output + offset, BITS, 0, is_stochastic));
     }
 }
