@@ -48,7 +48,6 @@ def run_weighted_job(create_job, weights, **attributes):
     return job.wait_for_event("finished")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gradients are multiplied by 0")
 def test_weights_that_are_all_zero_give_the_plain_mean(create_job):
     assert run_weighted_job(create_job, [0, 0]).weighted == [1.5, 0.5]
 
@@ -57,19 +56,23 @@ def test_zero_weight_does_not_count_beside_another_weight(create_job):
     assert run_weighted_job(create_job, [0, 4]).weighted == [2, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the weight is accepted")
 def test_weight_whose_reciprocal_overflows_float32_is_refused():
     with pytest.raises(ConfigurationError, match="weight="):
         validate_weight(math.exp(-95))
 
 
-@pytest.mark.xfail(strict=True, raises=TypeError, reason="numpy cannot multiply in that dtype")
 @pytest.mark.parametrize("dtype", ["float8_e5m2", "float8_e4m3fn"])
 def test_weighted_8_bit_floats_become_float32(dtype):
     (scaled,) = scale_gradients({"a": np.array([0.875, 1.75], dtype)}, 1001.0, None).values()
     assert (scaled.dtype, scaled.tolist()) == (np.float32, [875.875, 1751.75])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every magnitude is divided")
 def test_weight_does_not_hide_an_outlier_in_an_unweighted_tensor(create_job):
     assert run_weighted_job(create_job, [65536] * 3, outlier_step=2).unweighted == [3]
+
+
+@pytest.mark.parametrize("dtype", ["bfloat16", "float32", "float64"])
+def test_zero_weight_removes_huge_values_and_keeps_infinity(dtype):
+    (scaled,) = scale_gradients({"a": np.array([1e7, -1e30, math.inf], dtype)}, 0.0, None).values()
+    assert scaled.dtype == dtype
+    assert np.abs(scaled[:2]).max() < 1e-16 and not np.isfinite(scaled[2])

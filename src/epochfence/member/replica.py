@@ -31,6 +31,7 @@ from epochfence.state.gradients import Gradients, describe_gradients
 from epochfence.state.metrics import (
     Metrics,
     StepMetrics,
+    find_unweighted_magnitude,
     pack_metrics,
     pack_weighted_names,
     scale_gradients,
@@ -112,6 +113,7 @@ class Replica:
         self._apply_update, self._compute_summand = apply_update, compute_summand
         self._weighted = None if weighted is None else frozenset(weighted)
         self._weighted_marker = pack_weighted_names(self._weighted)
+        self._has_unweighted_gradients = weighted is not None
         self._weight: float | None = None
         self._metric_names: dict[str, None] | None = None
         """None until this process submits a metric or a weight."""
@@ -332,6 +334,9 @@ class Replica:
     def _apply_weight(self, gradients: Gradients) -> Gradients:
         if self._weight is None or not isinstance(gradients, Mapping):
             return gradients
+        if self._has_unweighted_gradients:
+            magnitude = find_unweighted_magnitude(gradients, self._weighted or ())
+            self._executor.record_unweighted_magnitude(self._get_unsubmitted_step(), magnitude)
         return scale_gradients(gradients, self._weight, self._weighted)
 
     def submit_partial_gradients(self, gradients: Gradients) -> None:

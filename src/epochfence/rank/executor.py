@@ -292,6 +292,9 @@ class RankExecutor:
     def set_magnitude_factor(self, command: ranks.Compute, factor: float) -> None:
         self._updates.set_magnitude_factor(command, factor)
 
+    def record_unweighted_magnitude(self, command: ranks.Compute, magnitude: float) -> None:
+        self._updates.record_unweighted_magnitude(command, magnitude)
+
     def withdraw_gradients(self, command: ranks.Compute) -> None:
         self._updates.withdraw_gradients(command)
 

@@ -23,10 +23,12 @@ class GradientProgress(InputProgress):
     magnitude: float = 0.0
     magnitude_factor: float = 1.0
     """Removes the weight. It is 0 if the magnitude is only that of flags and buffers."""
+    unweighted_magnitude: float = 0.0
+    """Of the tensors that the weight has not scaled."""
     may_be_outlier: bool = False
 
     def update_moments(self) -> None:
-        magnitude = self.magnitude * self.magnitude_factor
+        magnitude = max(self.magnitude * self.magnitude_factor, self.unweighted_magnitude)
         self.moments[:] = compute_moments(magnitude, self.may_be_outlier)
 
 

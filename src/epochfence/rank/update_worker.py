@@ -96,6 +96,10 @@ class UpdateWorker:
     def set_magnitude_factor(self, command: Compute, factor: float) -> None:
         self._get_submission(command).progress.magnitude_factor = factor
 
+    def record_unweighted_magnitude(self, command: Compute, magnitude: float) -> None:
+        progress = self._get_submission(command).progress
+        progress.unweighted_magnitude = max(progress.unweighted_magnitude, magnitude)
+
     def withdraw_gradients(self, command: Compute) -> None:
         """An all-reduce of the earlier parts never gets its last block, and so never ends."""
         self._submission = (command.request_id, Submission())

@@ -47,7 +47,9 @@ class MaximumEncoding(Encoding):
 
 
 def scale_values(values: Array, factor: float) -> Array:
-    """Return `factor` times the numbers in `values`. float16 and integers are widened."""
+    """Return `factor` times the numbers in `values`. Narrow floats and integers are widened."""
+    if values.itemsize == 1 and values.dtype.kind in "fV" and np.can_cast(values.dtype, np.float32):
+        values = values.astype(np.float32)
     if values.dtype.kind == "S" or (
         factor == 1 and values.dtype.kind not in "biu" and values.dtype != np.float16
     ):

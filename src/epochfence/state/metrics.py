@@ -19,7 +19,10 @@ METRIC_PREFIX = f"{RESERVED_PREFIX}metric."
 WEIGHTED_NAMES_PREFIX = f"{RESERVED_PREFIX}weighted."
 UNWEIGHTED_PREFIX = f"{RESERVED_PREFIX}unweighted."
 """Of the names of metrics whose mean ignores the gradients' weights."""
-MAX_WEIGHT = 1e12
+MIN_WEIGHT, MAX_WEIGHT = 1e-12, 1e12
+ZERO_WEIGHT_FACTOR = 2.0**-80
+"""Stands for weight 0. It vanishes beside MIN_WEIGHT, and gives the plain mean if all have it."""
+MAX_ZERO_WEIGHT_PRODUCT = 2.0**-56
 _UNIT = 2.0**-600
 """An exact factor, which keeps a metric from counting as the largest value of its gradient."""
 _MAX_FINITE_METRIC = 1e30
@@ -37,8 +40,10 @@ def _convert_number(name: str, value: Any) -> float:
 
 
 def validate_weight(weight: SupportsFloat) -> float:
-    if not 0 <= (value := _convert_number("weight", weight)) <= MAX_WEIGHT:
-        raise ConfigurationError(f"weight={value} is outside 0..{MAX_WEIGHT:g}")
+    if (value := _convert_number("weight", weight)) and not MIN_WEIGHT <= value <= MAX_WEIGHT:
+        raise ConfigurationError(
+            f"weight={value} is neither 0 nor in {MIN_WEIGHT:g}..{MAX_WEIGHT:g}"
+        )
     return value
 
 
@@ -46,7 +51,7 @@ def pack_metrics(metrics: Metrics, weight: float) -> dict[str, Array]:
     """A value that is not finite is only counted, so that it does not reject the gradient."""
     if not isinstance(metrics, Mapping) or not all(isinstance(name, str) for name in metrics):
         raise ConfigurationError(f"metrics={metrics!r} is not a mapping from names to numbers")
-    arrays = {WEIGHT_KEY: np.array([weight * _UNIT])}
+    arrays = {WEIGHT_KEY: np.array([(weight or ZERO_WEIGHT_FACTOR) * _UNIT])}
     for name, metric in metrics.items():
         row = arrays[METRIC_PREFIX + name] = np.zeros(9)
         if metric is not None:
@@ -114,6 +119,24 @@ def separate_metrics(gradients: dict[str, Any]) -> tuple[dict[str, Any], StepMet
     return gradients, metrics
 
 
+def _apply_factor(values: Array, factor: float) -> Array:
+    scaled = scale_values(values, factor or ZERO_WEIGHT_FACTOR)
+    if factor or scaled.dtype.kind == "S":
+        return scaled
+    # A huge value would not vanish beside the other gradients.
+    is_huge = np.isfinite(scaled) & (np.abs(scaled) > MAX_ZERO_WEIGHT_PRODUCT)
+    return np.where(is_huge, np.zeros((), scaled.dtype), scaled)
+
+
+def find_unweighted_magnitude(gradients: Gradients, weighted: Collection[str]) -> float:
+    """Return the largest absolute value of the gradients that `weighted` does not name."""
+    unweighted = (gradient for name, gradient in gradients.items() if name not in weighted)
+    arrays = (np.asarray(g.values if isinstance(g, SparseGradient) else g) for g in unweighted)
+    numbers = (scale_values(a, 1) for a in arrays if a.size and np.can_cast(a.dtype, np.complex128))
+    with np.errstate(invalid="ignore"):
+        return max((float(np.abs(array).max()) for array in numbers), default=0.0)
+
+
 def scale_gradients(
     gradients: Gradients, factor: float, names: Collection[str] | None
 ) -> dict[str, Any]:
@@ -123,8 +146,8 @@ def scale_gradients(
         if name.startswith(RESERVED_PREFIX) or (names is not None and name not in names):
             continue
         if isinstance(gradient, SparseGradient):
-            values = scale_values(np.asarray(gradient.values), factor)
+            values = _apply_factor(np.asarray(gradient.values), factor)
             scaled[name] = SparseGradient(gradient.indexes, values, gradient.shape)
         else:
-            scaled[name] = scale_values(np.asarray(gradient), factor)
+            scaled[name] = _apply_factor(np.asarray(gradient), factor)
     return scaled

@@ -138,6 +138,8 @@ class Replica:
             },
             **settings,
         )
+        # The other tensors are flags and buffers, which must not hide an outlying gradient.
+        self._core._has_unweighted_gradients = False
         self._stream = GradientStream(self._core, model, training.gradients)
         layout = ModelLayout(model)
         self.declare_inputs = self._core.declare_inputs
