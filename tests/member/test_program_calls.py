@@ -61,7 +61,8 @@ class EvaluatingTrainer(Trainer):
 
 def test_use_saved_state_yields_only_saved_steps(create_job):
     results = [e.result for e in run_job(create_job, EvaluatingTrainer).get_events("evaluation")]
-    assert results == ["StepRefusedError", "RuntimeError", 3, 5]
+    # A single group applies each update twice.
+    assert results == ["StepRefusedError", "RuntimeError", "RuntimeError", 3, 5]
 
 
 def test_use_saved_state_refuses_the_state_of_an_interrupted_replay(start_job):

@@ -324,9 +324,11 @@ def test_force_drops_a_corrupt_step_that_a_single_group_may_have_saved(start_job
     step = job.block_trainer("apply", corrupt)
     job.wait_for_step(step - 1)
     job.kill(service)
-    job.fail_comparison(corrupt)
+    job.set_flag("flip_bit", corrupt)  # The second application would correct a single flip.
+    job.clear_flag("apply", corrupt)
     wait_for_result(lambda: get_acknowledged_step(corrupt) == step, "a synced acknowledgement")
     job.kill(corrupt)
+    job.clear_flag("flip_bit", corrupt)
     job.start(service, removed, corrupt)
     assert job.wait_for_stall("checksum_mismatch").saved_step in (None, step - 1)
     assert not send_recover(job, force=False).is_successful

@@ -12,6 +12,7 @@ class FaultyTrainer(Trainer):
 
     final_step = 5
     fault = ""
+    call_count = 0
 
     def create_state(self):
         return {"total": np.zeros(64)}
@@ -31,6 +32,11 @@ class FaultyTrainer(Trainer):
         state["total"] += gradients["total"]
         if self.consume_fault("update", step_index):
             state["total"][0] *= -1
+        if (self.fault, step_index) == ("stuck_bit", 3):
+            state["total"][0] *= -1
+        if self.fault == "counter":
+            self.call_count += 1
+            state["total"] += self.call_count
 
     def corrupt_next_gradient(self):
         store_gradients = GradientBuffer.store_gradients
@@ -50,6 +56,13 @@ class FaultyTrainer(Trainer):
             self.replica.submit_gradients({"total": np.ones(64)})
             if self.consume_fault("write", step.index):
                 self.state["total"] += 100
+            if self.consume_fault("small_write", step.index):
+                self.state["total"][0] = 100
+            if self.consume_fault("state", step.index):
+                self.state["total"][0] *= -1
+            if self.consume_fault("saved_copy", step.index):
+                with self.replica.use_saved_state():
+                    self.replica._executor.shard._saved.data[7] ^= 1
 
 
 def start_faulty_job(create_job, fault):
@@ -58,9 +71,15 @@ def start_faulty_job(create_job, fault):
     return job
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the update is applied only once")
-def test_bit_that_flips_in_an_update_is_not_saved(create_job):
-    assert start_faulty_job(create_job, "update").wait_for_event("finished").total == 5
+@pytest.mark.parametrize("fault", ["update", "state", "saved_copy"])
+def test_flipped_bit_is_not_saved_and_ends_no_process(create_job, fault):
+    assert start_faulty_job(create_job, fault).wait_for_event("finished").total == 5
+
+
+def test_update_that_cannot_be_replayed_is_not_saved(create_job):
+    job = start_faulty_job(create_job, "counter")
+    assert "must be deterministic" in job.run_until_error(*job.get_members(0))
+    assert job.require_status().saved_step == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stored gradient has no checksum")
@@ -68,7 +87,15 @@ def test_bit_that_flips_in_a_submitted_gradient_is_not_saved(create_job):
     assert start_faulty_job(create_job, "gradient").wait_for_event("finished").total == 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write is taken for a flipped bit")
-def test_single_write_of_the_loop_is_refused(create_job):
-    job = start_faulty_job(create_job, "write")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both applications have the fault")
+def test_stuck_bit_is_not_saved(create_job):
+    assert start_faulty_job(create_job, "stuck_bit").wait_for_event("finished").total == 5
+
+
+LIKE_FLIPPED_BITS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="one word changes")
+
+
+@pytest.mark.parametrize("fault", ["write", pytest.param("small_write", marks=LIKE_FLIPPED_BITS)])
+def test_single_write_of_the_loop_is_refused(create_job, fault):
+    job = start_faulty_job(create_job, fault)
     assert "state tensor 'total' was modified" in job.run_until_error(*job.get_members(0))

@@ -75,6 +75,8 @@ class ApplyUpdate(Struct, frozen=True):
     link: UpdateLink
     """Not for a downloaded update, which has its own."""
     stripe: Stripe | None
+    is_single_group: bool = False
+    """No other group's checksum will verify the result."""
 
 
 class StoreUpdate(Struct, frozen=True):

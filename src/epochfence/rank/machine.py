@@ -259,7 +259,10 @@ class RankMachine:
         )
         update, self._update = self._update, None
         self._applied = _AppliedStep(command.request_id, update)
-        self._effects.append(work.ApplyUpdate(command.request_id, update, link, command.stripe))
+        is_single_group = len(self.epoch.peers) == 1
+        self._effects.append(
+            work.ApplyUpdate(command.request_id, update, link, command.stripe, is_single_group)
+        )
         self._await_completion(work.StateHashed, command.request_id, self._record_result)
         self._await_completion(work.UpdateStored, command.request_id, self._record_result)
 

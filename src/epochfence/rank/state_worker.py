@@ -1,5 +1,6 @@
 """Applies, stores, saves and restores a rank's training state."""
 
+import logging
 import time
 from collections.abc import Callable, MutableMapping
 from concurrent.futures import Future
@@ -7,6 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
+from epochfence.errors import EpochfenceError, ReplayMismatchError
 from epochfence.healing.catalog import Catalog
 from epochfence.protocol.records import NO_STEP, Stripe
 from epochfence.protocol.steps import JobRollback, SavedStep
@@ -22,7 +24,9 @@ from epochfence.state.memory import Array
 from epochfence.state.saved_copy import RowChanges
 from epochfence.state.sparse import ChangedRows
 
+logger = logging.getLogger(__name__)
 State = MutableMapping[str, Array]
+MAX_APPLICATION_COUNT = 4
 MAX_VERIFICATION_AGE_SECONDS = 1.0
 """After a longer wait for the commit, another verification costs little and may find a bit flip."""
 
@@ -103,14 +107,46 @@ class StateWorker:
             self._shard.check_bindings()
         return result
 
+    def _apply_timed(self, update: Update, link: UpdateLink) -> tuple[object, float]:
+        start_time = time.monotonic()
+        return self.call_apply_update(update, link), time.monotonic() - start_time
+
+    def _apply_until_reproduced(
+        self, update: Update, link: UpdateLink
+    ) -> tuple[object, float, Manifest]:
+        """Apply `update` to the saved step until two results are equal."""
+        shard = self._shard
+        shard.repair_saved_copy()
+        checksums: list[str] = []
+        while len(checksums) < MAX_APPLICATION_COUNT:
+            if checksums and not shard.restore_state():
+                raise EpochfenceError(
+                    f"the saved copy of step {link.step - 1} is corrupt; restart this process"
+                )
+            result, apply_seconds = self._apply_timed(update, link)
+            if (manifest := shard.compute_manifest()).checksum in checksums:
+                return result, apply_seconds, manifest
+            if checksums:
+                logger.warning("two applications of update %d differ; repeating it", link.step)
+            checksums.append(manifest.checksum)
+        raise ReplayMismatchError(
+            f"{len(checksums)} applications of update {link.step} gave different states, so no "
+            "restart could replay it. apply_update must be deterministic and read only its "
+            "arguments"
+        )
+
     def _apply_step(self, effect: work.ApplyUpdate) -> None:
         held: HeldUpdate = effect.update
         link, request_id = held.get_link(effect.link), effect.request_id
-        start_time = time.monotonic()
-        result = self.call_apply_update(held.update, link)
-        apply_seconds = time.monotonic() - start_time
+        reproduced = None
+        if effect.is_single_group:
+            result, apply_seconds, reproduced = self._apply_until_reproduced(held.update, link)
+        else:
+            result, apply_seconds = self._apply_timed(held.update, link)
         # Hashed later, they could include a write of the loop that no replay repeats.
-        exposed_digests = self._applied_digests = self._shard.hash_exposed_chunks()
+        exposed_digests = self._applied_digests = self._shard.hash_exposed_chunks(reproduced)
+        # With several contributors, the service identifies a write by its equal digests.
+        column_sums = self._shard.sum_exposed_columns() if link.contributor_count == 1 else None
 
         def seal_and_store() -> None:
             if held.seal_update(link):
@@ -120,7 +156,8 @@ class StateWorker:
                 self._complete(work.UpdateStored(request_id, "", 0, None))
 
         def hash_state() -> None:
-            manifest = self._shard.compute_manifest(exposed_digests)
+            manifest = reproduced or self._shard.compute_manifest(exposed_digests)
+            self.guard.record_column_sums(manifest.checksum, column_sums)
             if isinstance(result, ChangedRows):
                 changes = RowChanges(link.base_checksum, manifest.checksum, result.rows)
                 self._shard.record_row_changes(changes)

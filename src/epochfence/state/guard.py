@@ -4,7 +4,7 @@ import logging
 from collections.abc import Collection, Iterator, MutableMapping, Sequence
 from contextlib import contextmanager
 
-from epochfence.errors import ConfigurationError
+from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.protocol.service_messages import StateModified
 from epochfence.state.bindings import Bindings
 from epochfence.state.manifest import compute_digest
@@ -13,6 +13,8 @@ from epochfence.state.shard import Shard
 
 logger = logging.getLogger(__name__)
 MAX_LISTED_TENSORS = 8
+MAX_FLIPPED_WORD_COUNT = 4
+"""A change of more 32-bit words in one step is a write of the program."""
 
 
 def _format_names(names: Sequence[str]) -> str:
@@ -59,6 +61,7 @@ class StateGuard:
         self.has_last_verification_failed = False
         self._tensor_digests: dict[str, str] | None = None
         """Of the state before the current computation, if the last one changed it."""
+        self._column_sums: dict[str, Array] = {}
         self.set_write_access(False)
         self._bindings = Bindings(state)
 
@@ -90,11 +93,21 @@ class StateGuard:
         if self.has_last_verification_failed:
             self._tensor_digests = self._shard.compute_tensor_digests()
 
+    def record_column_sums(self, checksum: str, sums: Array | None) -> None:
+        """Let a failed verification of state `checksum` count the changed words."""
+        self._column_sums = {} if sums is None else {checksum: sums}
+
+    def _is_written(self) -> bool:
+        sums = self._column_sums.get(self._shard.position[1])
+        return sums is not None and bool(
+            (sums != self._shard.sum_exposed_columns()).sum() > MAX_FLIPPED_WORD_COUNT
+        )
+
     def verify_state(self) -> tuple[bool, StateModified | None]:
         """Return whether the state that the computation read equals the shard's position.
 
-        Raises ConfigurationError if two consecutive computations changed it. A flipped bit does
-        not recur once the state has been restored.
+        Raises ConfigurationError if the change is large, or the second in a row. A
+        flipped bit does not recur once the state has been restored.
         """
         if not self._shard.position[1]:
             return False, None
@@ -106,6 +119,10 @@ class StateGuard:
             if names := [name for name in suspects if digests[name] != expected[name]]:
                 raise _create_error(names, "was modified")
         if suspects:
+            change = "was modified" if len(suspects) == 1 else "(or one of them) was modified"
+            message = str(_create_error(suspects, change))
+            if self._is_written():
+                raise create_unsaved_change_error(message)
             logger.warning(
                 "the state of step %d changed outside the update, in %s%s; the change and the "
                 "gradient are discarded",
@@ -114,6 +131,5 @@ class StateGuard:
                 _format_names(suspects),
             )
             digest = compute_digest(self._shard.hash_exposed_chunks().values()).hex()
-            change = "was modified" if len(suspects) == 1 else "(or one of them) was modified"
-            return False, StateModified(digest, str(_create_error(suspects, change)))
+            return False, StateModified(digest, message)
         return True, None

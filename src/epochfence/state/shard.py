@@ -10,7 +10,7 @@ from epochfence.errors import ConfigurationError
 from epochfence.protocol.records import NO_STEP, Stripe
 from epochfence.state.bindings import Bindings
 from epochfence.state.layout import Layout
-from epochfence.state.manifest import ChunkSet, Manifest
+from epochfence.state.manifest import ChunkSet, Manifest, compute_digests, split_chunks
 from epochfence.state.memory import Array, stop_helper_threads
 from epochfence.state.saved_copy import InheritedBase, Pin, RowChanges, SavedCopy, Staging
 
@@ -46,9 +46,14 @@ class Shard:
         """Hash the live arrays, but for the chunks in `known_digests`."""
         return self._layout.compute_manifest(known_digests)
 
-    def hash_exposed_chunks(self) -> dict[int, bytes]:
-        """Hash the chunks that a computation can read or write."""
+    def hash_exposed_chunks(self, manifest: Manifest | None = None) -> dict[int, bytes]:
+        """Hash the chunks that a computation can read or write, or take them from `manifest`."""
+        if manifest is not None:
+            return {index: manifest.get_digest(index) for index in self._exposed_chunks}
         return self._layout.hash_chunks(self._exposed_chunks)
+
+    def sum_exposed_columns(self) -> Array:
+        return self._layout.sum_columns(self._exposed_chunks)
 
     def find_suspect_tensors(self) -> list[str]:
         """Return the tensors in the exposed chunks that differ from the position."""
@@ -115,6 +120,14 @@ class Shard:
             if self._is_saved:
                 self._is_saved = False
                 self._saved.discard_content()
+
+    def repair_saved_copy(self) -> None:
+        """Rewrite the saved copy if it is corrupt. The live arrays must equal the position."""
+        with self._lock:
+            digests = compute_digests(split_chunks(self._saved.data, self._layout.chunk_bytes))
+            if self._manifest is not None and digests != self._manifest.digests:
+                self.discard_saved_copy()
+            self.ensure_saved()
 
     def restore_state(self) -> bool:
         """Make the live arrays equal the position. On failure the position becomes invalid."""
