@@ -12,16 +12,18 @@ from epochfence.cli import options
 from epochfence.cli.errors import CommandError
 from epochfence.cli.requests import RETRY_SECONDS, execute_operation, fetch_recovered_status
 from epochfence.errors import ConfigurationError
-from epochfence.protocol.records import MAX_GROUP_COUNT
+from epochfence.protocol.records import MAX_GROUP_COUNT, get_lineage_id
 
 
-def _wait_for_copies(quorum: str, token_file: Path | None, deadline: float) -> None:
+def _wait_for_copies(quorum: str, token_file: Path | None, job_id: str, deadline: float) -> None:
     """Return once the machines of the removed groups may be switched off."""
     reported_steps: list[int] = []
     while True:
         with suppress(OSError, CommandError):  # The service may be restarting.
             status = fetch_recovered_status(quorum, token_file)
-            if not status.is_surplus_needed:
+            if status.job_id and get_lineage_id(status.job_id) != get_lineage_id(job_id):
+                break  # The run has ended, and another job listens at its address.
+            if status.job_id and not status.is_surplus_needed:
                 return
             if status.is_finished:
                 break
@@ -83,5 +85,5 @@ def resize_job(
     )
     is_repeated = (groups, min_replicas) == (status.group_count, status.min_replicas)
     if groups < status.group_count or is_repeated:
-        _wait_for_copies(quorum, token_file, deadline)
+        _wait_for_copies(quorum, token_file, status.job_id or "", deadline)
     print(result)
