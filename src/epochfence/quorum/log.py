@@ -21,6 +21,7 @@ from epochfence.protocol.records import (
     LogRecord,
     TransferRecord,
 )
+from epochfence.quorum.log_reserve import LogReserve
 from epochfence.system.directories import create_directory, sync_directory
 from epochfence.system.directory_lock import DirectoryLock, DirectoryLockedError
 
@@ -145,6 +146,7 @@ class ServiceLog:
     def __init__(self, directory: Path) -> None:
         self._path = directory / LOG_FILE_NAME
         self._append_count = 0
+        self._reserve = LogReserve(directory)
         self._open_log()
 
     def _open_log(self) -> None:
@@ -159,12 +161,16 @@ class ServiceLog:
         with ExitStack() as stack:
             stack.callback(lock.release)
             try:
-                self.initial_records = _read_or_replace_log(self._path)
+                self.initial_records = self._reserve.retry_write(
+                    lambda: _read_or_replace_log(self._path)
+                )
                 self._database = stack.enter_context(closing(sqlite3.connect(self._path)))
-                self._create_table()
+                self._reserve.retry_write(self._create_table)
                 self._file_status = self._path.stat()
             except (OSError, sqlite3.Error) as error:
                 raise StorageError(f"cannot open {self._path}: {error}") from error
+            self._reserve.allocate_space()
+            stack.callback(self._reserve.delete_file)
             self._resources = stack.pop_all()
 
     def _create_table(self) -> None:
@@ -200,15 +206,20 @@ class ServiceLog:
         payloads = [(type(record).__name__, msgspec.msgpack.encode(record)) for record in records]
         self._append_count += 1
         try:
-            with self._database:
-                self._database.executemany(
-                    "INSERT INTO records (kind, payload, crc) VALUES (?, ?, ?)",
-                    [(kind, payload, zlib.crc32(payload)) for kind, payload in payloads],
-                )
-                if self._append_count % PRUNE_INTERVAL == 0:
-                    self._prune_commits()
+            self._reserve.retry_write(lambda: self._insert_payloads(payloads))
         except sqlite3.Error as error:
             raise StorageError(f"cannot write {self._path}: {error}") from error
+        if not self._reserve.is_allocated:
+            self._reserve.allocate_space()
+
+    def _insert_payloads(self, payloads: list[tuple[str, bytes]]) -> None:
+        with self._database:
+            self._database.executemany(
+                "INSERT INTO records (kind, payload, crc) VALUES (?, ?, ?)",
+                [(kind, payload, zlib.crc32(payload)) for kind, payload in payloads],
+            )
+            if self._append_count % PRUNE_INTERVAL == 0:
+                self._prune_commits()
 
     def _prune_commits(self) -> None:
         self._database.execute(
