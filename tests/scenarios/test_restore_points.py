@@ -13,6 +13,7 @@ from epochfence.protocol.records import (
     Schedule,
     Term,
 )
+from epochfence.quorum.state.group import STORAGE_RETRY_SECONDS
 
 
 def create_points(epoch, steps, version=1, **fields):
@@ -23,8 +24,8 @@ def create_points(epoch, steps, version=1, **fields):
 
 
 class RetainingJob(ScriptedJob):
-    def __init__(self, group_count, min_replicas):
-        log = [create_epoch(group_count, min_replicas), COMMIT]
+    def __init__(self, group_count, min_replicas, commit=COMMIT):
+        log = [create_epoch(group_count, min_replicas), commit]
         super().__init__(group_count, min_replicas, log, retained_checkpoints=8)
 
     def report_points(self, group, points, **fields):
@@ -97,6 +98,77 @@ def test_disk_that_stays_full_loses_one_restore_point_at_a_time():
         assert job.list_steps() == expected_steps
         expected = messages.Retain((0, *expected_steps, 10), -1, full_step=10)
         assert job.get_messages(messages.Retain)[-1] == expected
+
+
+def test_one_full_disk_deletes_only_its_own_stripes():
+    job = start_job(2, 2)
+    for expected_steps in ([2, 4, 6], [4, 6], [6], [], []):
+        job.send_message(0, messages.StorageFailed("full", True, True))
+        job.wait_for_epoch()
+        assert job.list_steps() == [2, 4, 6]
+        assert job.get_messages(messages.Retain, 0)[-1].checkpoint_steps == (0, *expected_steps, 10)
+        assert job.get_messages(messages.Retain, 1)[-1].checkpoint_steps == (0, 2, 4, 6, 10)
+
+
+def test_evicted_stripe_is_copied_again_once_its_disk_is_no_longer_suspended():
+    job = start_job(2, 2, steps=[4])
+    suspended_at = job.now
+    for _ in range(2):
+        job.send_message(0, messages.StorageFailed("full", True, True))
+        job.finish_checkpoint(1)
+        job.wait_for_epoch()
+    job.finish_checkpoint()
+    count = len(job.get_messages(messages.CopyCheckpoint, 0))
+
+    def save_step_and_answer_copy():
+        job.save_step()
+        request = job.get_messages(messages.CopyCheckpoint, 1)[-1]
+        job.send_message(1, messages.StripeCopied(request.request_id))
+
+    job.wait_until(
+        lambda: job.get_messages(messages.CopyCheckpoint, 0)[count:], save_step_and_answer_copy
+    )
+    assert job.get_messages(messages.CopyCheckpoint, 0)[-1].snapshot.step == 4
+    assert job.now >= suspended_at + STORAGE_RETRY_SECONDS
+
+
+def test_disk_that_fills_right_after_a_synced_checkpoint_gets_a_new_one():
+    commit = replace(COMMIT, checkpoint=COMMIT.value.snapshot)
+    job = RetainingJob(2, 2, commit)
+    for group in range(2):
+        job.report_points(group, create_points(job.epoch, []), commit=commit)
+    job.wait_until(lambda: job.get_messages(messages.WriteCheckpoint))
+    job.finish_checkpoint()
+    job.save_step()
+    job.fill_disks(is_reserve_exhausted=False)
+    assert not any(message.releases_reserve for message in job.get_messages(messages.Retain))
+    assert job.get_messages(messages.WriteCheckpoint)[-1].snapshot.step == 11
+
+
+@pytest.mark.parametrize("is_reserve_sufficient", [True, False])
+def test_last_checkpoint_is_repeated_once_in_the_reserve(is_reserve_sufficient):
+    def fail_checkpoint(is_reserve_exhausted):
+        for group in range(2):
+            job.send_message(group, messages.StorageFailed("full", True, is_reserve_exhausted))
+        job.run_tick()
+
+    job = start_job(2, 2)
+    job.finish_checkpoint()
+    for group in range(2):
+        job.send_message(group, messages.PendingDrain(is_forced=True))
+    job.save_step()
+    job.wait_until(lambda: job.get_messages(messages.WriteCheckpoint)[-1].snapshot.step == 11)
+    job.clear_messages()
+    fail_checkpoint(is_reserve_exhausted=False)
+    assert not job.get_messages(messages.Release)
+    if is_reserve_sufficient:
+        job.finish_checkpoint()
+    else:
+        fail_checkpoint(is_reserve_exhausted=True)
+    job.run_for(1)
+    assert len(job.get_messages(messages.WriteCheckpoint, 0)) == 1
+    assert job.get_receivers(messages.Release) == {0, 1}
+    assert job.commit.checkpoint.step == (11 if is_reserve_sufficient else 10)
 
 
 def test_disk_that_fills_before_the_truncation_needs_no_second_checkpoint():
@@ -192,6 +264,28 @@ def test_rollback_waits_for_a_running_export(is_cancelled):
     job.disconnect_group(export_connection)
     job.run_for(2)
     assert job.get_receivers(messages.Exclude) == (set() if is_cancelled else {0, 1})
+
+
+@pytest.mark.parametrize("heartbeat_count", [0, 2])
+def test_rollback_waits_for_an_export_until_it_is_silent(heartbeat_count):
+    job, export_connection, command_connection = start_job(2, 2), 100, 101
+    job.finish_checkpoint()
+
+    def save_steps(seconds):
+        for _ in range(seconds):
+            job.save_step()
+            job.run_for(1)
+
+    job.send_message(export_connection, messages.RequestSnapshot())
+    job.send_message(command_connection, messages.RollBackJob("job", 4))
+    for _ in range(heartbeat_count):
+        save_steps(40)
+        job.send_message(export_connection, messages.ExportHeartbeat())
+    save_steps(59)
+    assert "waiting until a running export ends" in job.get_status().operation
+    deadline = job.now + 5
+    job.wait_until(lambda: job.get_receivers(messages.Exclude) == {0, 1}, job.finish_checkpoint)
+    assert job.now < deadline
 
 
 @pytest.mark.parametrize(("group_count", "host_count"), [(6, 2), (9, 3), (12, 4), (16, 2), (24, 8)])

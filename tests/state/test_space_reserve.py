@@ -149,3 +149,29 @@ def test_release_admits_the_updates_that_precede_the_next_truncation(disk):
     store.record_full_disk(step, releases_reserve=True)
     store.write_update(update := create_update(step + 1), WHOLE_SHARD)
     assert store.find_stripe_files(update.manifest.checksum)
+
+
+def test_rollback_before_the_truncation_restores_the_reserve(disk):
+    disk.capacity_bytes = 4 * SHARD_BYTES
+    store = disk.create_store("rank-0")
+    write_checkpoint(store, step := fill_disk(store))
+    store.record_full_disk(step, releases_reserve=True)
+    store.retain_objects([0, step], 0).result()
+    store.delete_abandoned_files(saved_step=1)
+    write_checkpoint(store, fill_disk(store, first_step=3))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=store_module.ReserveExhaustedError,
+    reason="the reserve needs four updates beside the two that follow the checkpoint",
+)
+def test_disk_for_two_checkpoints_and_five_updates_accepts_updates_after_a_truncation(disk):
+    disk.capacity_bytes = 2 * SHARD_BYTES + int(5.9 * UPDATE_BYTES)
+    store = disk.create_store("rank-0")
+    write_checkpoint(store, step := fill_disk(store))
+    store.record_full_disk(step, releases_reserve=True)
+    for later_step in (step + 1, step + 2):
+        store.write_update(create_update(later_step), WHOLE_SHARD)
+    store.retain_objects([step], step).result()
+    store.write_update(create_update(step + 3), WHOLE_SHARD)

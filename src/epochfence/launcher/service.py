@@ -148,19 +148,21 @@ async def export_final_step(
     if settings.export_directory is None or settings.data_directory is None:
         return
     from epochfence.healing import export  # It imports numpy.
-    from epochfence.healing.export.file import find_export_info
+    from epochfence.healing.export.file import find_any_rank_info
 
     default_output = output = settings.export_directory / f"final-step-{status.saved_step or 0}"
     stored_id = status.job_id
-    if output.exists():
-        stored_id = stored.job_id if (stored := find_export_info(output)) else None
+    if export.is_output_occupied(output):
+        stored_id = stored.job_id if (stored := find_any_rank_info(output)) else None
     if stored_id != status.job_id:
         # The scheduler may wipe the data directory, so the result is stored before the error.
         output = output.with_name(f"{output.name}-{status.job_id}")
     if output.exists():
-        export.rename_abandoned_export(output, export.read_head_info([settings.data_directory]))
+        head_info = export.read_head_info([settings.data_directory])
+        export.rename_abandoned_export(output, head_info, requires_all_ranks=True)
     arguments = [f"--data-dir={settings.data_directory}", f"--output={output}"]
-    if not output.exists() and (exit_code := await _run_export(settings, arguments)):
+    is_exported = export.is_output_occupied(output)
+    if not is_exported and (exit_code := await _run_export(settings, arguments)):
         message = f"the job {outcome}, but the export to {output} failed"
         raise CommandError(message, max(exit_code, ExitCode.FAILURE))
     if get_lineage_id(stored_id or "") != get_lineage_id(status.job_id or ""):

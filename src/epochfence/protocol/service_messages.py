@@ -553,6 +553,10 @@ class RequestSnapshot(Message, frozen=True):
     """If this is the last saved step, the lease begins at the next multiple."""
 
 
+class ExportHeartbeat(Message, frozen=True):
+    """The export on this connection is neither paused nor blocked, so a rollback waits for it."""
+
+
 class RequeueBatches(Message, frozen=True):
     batch_indexes: tuple[int, ...] | None
     """None for the whole quarantine."""
@@ -612,7 +616,7 @@ ToService = (
     | GradientLayouts | TransferFailed | Leave | GroupBroken | Superseded | GetStatus
     | Subscribe | Drain | PendingDrain
     | ProcessExited | RankRefused | Recover | ClaimExports
-    | RequestSnapshot | UpdateAbsent | LinksProbed | Declaration
+    | RequestSnapshot | ExportHeartbeat | UpdateAbsent | LinksProbed | Declaration
     | Resize | RollBackJob | StripeCopied | RequeueBatches | StateModified
     | GradientMismatch | ReportConfirmed
     | Stop

@@ -1,7 +1,5 @@
 """Checkpoints: when to write one, which one a learner copies, and what may be deleted."""
 
-from msgspec.structs import replace
-
 from epochfence.protocol.records import NO_STEP, STRIPE_COPY_COUNT, Snapshot, order_holders
 from epochfence.protocol.service_messages import Retain, StorageFailed, WriteCheckpoint
 from epochfence.quorum import restore_points
@@ -113,23 +111,23 @@ def is_freeing_space(state: JobState) -> bool:
 
 
 def handle_full_disk(state: JobState, group: Group, failure: StorageFailed) -> None:
-    """Delete abandoned checkpoints, and one restore point per epoch if that is too little."""
+    """Delete abandoned checkpoints, and one retained stripe per epoch if that is too little."""
     table, commit, epoch = state.checkpoints, state.commit, state.epoch
+    if not failure.is_reserve_exhausted:
+        table.record_unused_reserve()
     if commit is None or epoch is None or group.id not in epoch.holders or state.history.rollback:
         return
     shortage = table.record_full_disk(group.id, state.saved_step, epoch.number)
     if not _needs_space(state):
         return
-    used_steps = _list_used_steps(state)
-    can_free_space = any(
-        group.id in point.holders and point.step not in used_steps
-        for point in state.restore_points.points
-    )
+    evictable_steps = set(_list_retained_steps(state, group.id)) - _list_used_steps(state)
+    points = state.restore_points.points
+    oldest = next((p for p in points if group.id in p.holders and p.step in evictable_steps), None)
     is_repeated = failure.is_reserve_exhausted and shortage.epoch < epoch.number
     is_rolling_back = state.is_rollback_pending or commit.epoch < epoch.job.fork_epoch
-    if is_repeated and can_free_space and not is_rolling_back:
+    if is_repeated and oldest and not is_rolling_back:
         shortage.record_deletion(epoch.number)
-        restore_points.delete_oldest_point(state, group)
+        restore_points.evict_stripes(state, oldest, group, shortage.groups)
     _send_shortage(state)
 
 
@@ -137,16 +135,16 @@ def _send_shortage(state: JobState) -> None:
     """Permit all deletions that need no further commit, and direct the use of the reserves."""
     table, shortage = state.checkpoints, state.checkpoints.shortage
     assert shortage is not None and state.commit is not None and state.epoch is not None
-    retention = Retain((), NO_STEP)
     # Until a fork has saved a step, a fault returns the job to its parent's files.
-    if state.commit.epoch >= state.epoch.job.fork_epoch:
-        floor = table.synced.step if table.synced else NO_STEP
-        retention = Retain(_list_retained_steps(state), floor)
-    state.send_message((g for g in state.get_members() if g.id not in shortage.groups), retention)
-    state.send_message(
-        (member for member in state.get_members() if member.id in shortage.groups),
-        replace(retention, full_step=shortage.step, releases_reserve=_is_truncation_pending(state)),
-    )
+    may_delete = state.commit.epoch >= state.epoch.job.fork_epoch
+    steps = _list_retained_steps(state) if may_delete else ()
+    floor = table.synced.step if may_delete and table.synced else NO_STEP
+    members = state.get_members()
+    state.send_message((g for g in members if g.id not in shortage.groups), Retain(steps, floor))
+    for group in (member for member in members if member.id in shortage.groups):
+        steps = _list_retained_steps(state, group.id) if may_delete else ()
+        retention = Retain(steps, floor, shortage.step, _is_truncation_pending(state))
+        state.send_message([group], retention)
 
 
 def start_checkpoint(state: JobState) -> bool:
@@ -321,8 +319,9 @@ def _list_used_steps(state: JobState) -> set[int]:
     return {snapshot.step for snapshot in snapshots if snapshot}
 
 
-def _list_retained_steps(state: JobState) -> tuple[int, ...]:
-    point_steps = (point.step for point in state.restore_points.points)
+def _list_retained_steps(state: JobState, full_group: int | None = None) -> tuple[int, ...]:
+    table = state.restore_points
+    point_steps = (p.step for p in table.points if full_group not in table.evicted_holders[p.step])
     return tuple(sorted(_list_used_steps(state).union(point_steps)))
 
 

@@ -135,7 +135,8 @@ def store_head(state: JobState) -> bool:
         writers = checkpoints.list_possible_writers(state)
         writer_count = sum(state.now >= group.disk.retry_at for group in writers)
         has_all_copies = writer_count >= min(STRIPE_COPY_COUNT, len(state.epoch.holders))
-        if has_all_copies or table.newest != head or (writer_count and table.last_written != head):
+        can_retry = writer_count > 0 or table.has_unused_reserve
+        if has_all_copies or table.newest != head or (can_retry and table.last_written != head):
             checkpoints.start_checkpoint(state)
             if has_all_copies and (write := state.checkpoints.write):
                 write.accept_holders()

@@ -35,6 +35,8 @@ def subtract_pause(state: JobState, seconds: float) -> None:
             group.reset_blocking_timer()
             group.mark_blocking(blocking_since + seconds)
         group.heal.renew_lease(group.heal.progressed_at + seconds)
+    if state.operation:
+        state.operation.subtract_pause(seconds)
     state.suspicion.record_pause(seconds, state.now)
 
 

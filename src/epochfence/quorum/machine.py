@@ -449,6 +449,9 @@ class QuorumMachine:
                 state.send_reply(connection, result)
             case messages.RequestSnapshot():
                 transfers.handle_lease_request(state, connection, message)
+            case messages.ExportHeartbeat():
+                if state.operation:
+                    state.operation.record_export_heartbeat(connection, state.now)
             case _:
                 # A session of an earlier term, or a client that skipped its Hello.
                 state.count_events(Counter.STALE_MESSAGES)

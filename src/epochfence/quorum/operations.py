@@ -21,7 +21,7 @@ from epochfence.quorum.resizing import (
 from epochfence.quorum.sessions import close_session
 from epochfence.quorum.state import JobState
 from epochfence.quorum.state.group import Role
-from epochfence.quorum.state.operation import JobOperation, OperationPhase
+from epochfence.quorum.state.operation import EXPORT_SILENCE_SECONDS, JobOperation, OperationPhase
 
 RUN_ENDED_REASON = "the run has ended or is ending; start the job with a later final step first"
 QUORUM_TIMEOUT_SECONDS = 10.0
@@ -80,10 +80,9 @@ def handle_command(state: JobState, connection: int, command: Resize | RollBackJ
     elif _is_in_effect(state, command):
         state.set_operation(JobOperation(command, connection, state.now, OperationPhase.STARTED))
     elif not (error := _find_error(state, command)):
-        exports = frozenset(state.readers.leases if isinstance(command, RollBackJob) else ())
-        state.set_operation(
-            JobOperation(command, connection, state.now, export_connections=exports)
-        )
+        exports = state.readers.leases if isinstance(command, RollBackJob) else ()
+        heard_at = dict.fromkeys(exports, state.now)
+        state.set_operation(JobOperation(command, connection, state.now, export_heard_at=heard_at))
         state.add_notice(f"the operator requests a {command}")
     if error:
         result = CommandResult(False, error, is_retryable=not state.is_recovered)
@@ -139,6 +138,9 @@ def _start_rollback(state: JobState, operation: JobOperation, command: RollBackJ
     if not runs.has_steps_left(state, runs.list_open_groups(state)):
         operation.record_quorum(state.now)
         return  # The programs either call `iter_steps` again, or end the run.
+    if operation.remove_silent_exports(state.now).intersection(state.readers.leases):
+        text = f"the {command} abandons an export that was silent for {EXPORT_SILENCE_SECONDS:g} s"
+        state.add_notice(text, is_warning=True)
     if operation.waits_for_export(state.readers.leases):
         operation.record_quorum(state.now)
         return

@@ -108,11 +108,18 @@ def _keep_newest(state: JobState, points: Iterable[RestorePoint], count: int) ->
     publish_points(state, map(by_step.__getitem__, steps[excess:]), deleted_step)
 
 
-def delete_oldest_point(state: JobState, group: Group) -> None:
-    oldest, *others = state.restore_points.points
-    text = f"its disk is full, so the retained checkpoint of step {oldest.step} is deleted"
-    state.add_notice(text, group, is_warning=True)
-    publish_points(state, others, oldest.step)
+def evict_stripes(
+    state: JobState, point: RestorePoint, group: Group, full_groups: set[int]
+) -> None:
+    """Delete the stripes of `full_groups`, and `point` itself once a chunk may have no copy."""
+    table, subject = state.restore_points, f"the retained checkpoint of step {point.step}"
+    table.record_eviction(point.step, full_groups)
+    evicted = table.evicted_holders[point.step].intersection(point.holders)
+    if len(evicted) < min(STRIPE_COPY_COUNT, len(point.holders)):
+        subject = f"its stripe of {subject}"
+    else:
+        publish_points(state, (each for each in table.points if each.step > point.step), point.step)
+    state.add_notice(f"its disk is full, so {subject} is deleted", group, is_warning=True)
 
 
 def _is_absence_expired(state: JobState, group: int) -> bool:
@@ -143,6 +150,9 @@ def advance_repairs(state: JobState) -> None:
     table.record_absences(all_holders.difference(epoch.holders), state.now)
     for point in table.list_repair_order(state.now):
         writers = table.get_unverified_holders(point).intersection(epoch.holders)
+        # An immediate copy would fill the disk that the eviction has freed.
+        evicted = table.evicted_holders[point.step]
+        writers -= {group for group in evicted if state.now < state.groups[group].disk.retry_at}
         if _needs_other_holders(state, point, epoch.holders):
             point, writers = replace(point, holders=epoch.holders), set(epoch.holders)
         groups = [state.groups[group] for group in sorted(writers)]

@@ -55,5 +55,5 @@ class JobIdentity:
         Abandoned files of steps that the fork has passed expire with the fork's own.
         """
         if self._purged_fork_epoch < (fork_epoch := self._fork_epoch or 0) <= commit.epoch:
-            self._purged_fork_epoch, entries = fork_epoch, self._store.list_stripe_files()
-            self._store.delete_files(e for e in entries if e.step > commit.value.step + 1)
+            self._purged_fork_epoch = fork_epoch
+            self._store.delete_abandoned_files(commit.value.step)

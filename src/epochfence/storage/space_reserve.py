@@ -47,6 +47,11 @@ class SpaceReserve:
         if (full_step := self._full_step) is not None and log_floor >= full_step:
             self._full_step, self.is_allocation_pending = None, True
 
+    def record_rollback(self, saved_step: int) -> None:
+        """The files after `saved_step`, which may have filled the disk, are deleted."""
+        if (full_step := self._full_step) is not None and full_step > saved_step:
+            self.record_truncation(full_step)
+
     def allocate_space(self, checkpoint_bytes: int, update_bytes: int) -> None:
         sizes = {
             self._checkpoint_path: checkpoint_bytes + HEADER_ALLOWANCE_BYTES,

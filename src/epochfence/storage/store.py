@@ -431,6 +431,11 @@ class DiskStore:
         with suppress(RuntimeError):  # The store is closed.
             self._cleaner.submit(self._delete_paths, paths)
 
+    def delete_abandoned_files(self, saved_step: int) -> None:
+        """Delete the files of a parent history, once its fork has saved `saved_step`."""
+        self.delete_files(e for e in self.list_stripe_files() if e.step > saved_step + 1)
+        self._reserve.record_rollback(saved_step)
+
     def _delete_paths(self, paths: list[Path]) -> None:
         for path in paths:
             try:

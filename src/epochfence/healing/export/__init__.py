@@ -1,6 +1,7 @@
 """Writes a saved step as safetensors, from a running job or from a stopped job's disks."""
 
 import logging
+import math
 import re
 import shutil
 import threading
@@ -26,7 +27,9 @@ from epochfence.healing.environment import describe_environment
 from epochfence.healing.export.file import (
     ExportInfo,
     create_tensor_views,
+    find_any_rank_info,
     find_export_info,
+    list_incomplete_ranks,
     load_export,
     locate_weights,
     write_rank_file,
@@ -36,7 +39,12 @@ from epochfence.healing.fetcher import Fetcher, FetchScope, MissingDataError, Tr
 from epochfence.healing.history import History
 from epochfence.healing.messages import TransferTag
 from epochfence.protocol.records import Address, Snapshot, format_job_id, get_lineage_id
-from epochfence.protocol.service_messages import CommandResult, RequestSnapshot, SnapshotGrant
+from epochfence.protocol.service_messages import (
+    CommandResult,
+    ExportHeartbeat,
+    RequestSnapshot,
+    SnapshotGrant,
+)
 from epochfence.state import Manifest, Shard
 from epochfence.state.manifest import split_chunks
 from epochfence.state.memory import Array, allocate_buffer
@@ -58,12 +66,19 @@ __all__ = [
 logger = logging.getLogger(__name__)
 EXPORT_TIMEOUT_SECONDS = 60.0
 POLL_SECONDS = 0.1
+HEARTBEAT_SECONDS = 5.0
+MIN_WRITE_BYTES_PER_SECOND = 5e6
+"""A write that takes `timeout` longer than this rate allows is blocked, and sends no heartbeat."""
 ApplyUpdate = Callable[[dict[str, Array], dict[str, Array], int], Any]
 _PERIODIC_NAME = re.compile(r"(?:step|weights)-(?:r\d{10,}-)?\d{10,}")
 
 
+def is_output_occupied(output: Path) -> bool:
+    return output.exists() and (not output.is_dir() or any(output.iterdir()))
+
+
 def _check_output(output: Path) -> None:
-    if output.exists() and (not output.is_dir() or any(output.iterdir())):
+    if is_output_occupied(output):
         raise ConfigurationError(f"output {output} exists and is not an empty directory")
 
 
@@ -90,19 +105,24 @@ def _delete_interrupted_exports(output: Path) -> None:
                     _delete_atomically(path)
 
 
-def rename_abandoned_export(output: Path, info: ExportInfo) -> None:
+def rename_abandoned_export(
+    output: Path, info: ExportInfo, *, requires_all_ranks: bool = False
+) -> None:
     """Free the name `output` if it has another state for the job and step of `info`.
 
     A job repeats its steps after its data directories are restored from a backup.
     """
-    stored = find_export_info(output)
+    stored = find_any_rank_info(output)
     if stored is None or (stored.job_id, stored.step) != (info.job_id, info.step):
         return
     if stored.checksums != info.checksums:
-        abandoned = output.rename(
-            output.with_name(f"abandoned-{output.name}-{uuid.uuid4().hex[:8]}")
-        )
-        logger.warning("%s had the state of an abandoned history, and is now %s", output, abandoned)
+        reason = "the state of an abandoned history"
+    elif requires_all_ranks and (ranks := list_incomplete_ranks(output, stored)):
+        reason = f"no complete files of the ranks {ranks}"
+    else:
+        return
+    abandoned = output.rename(output.with_name(f"abandoned-{output.name}-{uuid.uuid4().hex[:8]}"))
+    logger.warning("%s had %s, and is now %s", output, reason, abandoned)
 
 
 @contextmanager
@@ -161,6 +181,7 @@ class _Lease:
         self._lock = threading.Lock()
         self._rank = 0
         self._is_fetching = False
+        self._heartbeat_at, self._write_deadline = time.monotonic(), math.inf
         self._error: Exception | None = None
         self._thread = threading.Thread(target=self._follow_grants, daemon=True)
         self._scope = FetchScope(threading.Event())
@@ -170,6 +191,7 @@ class _Lease:
         self._client.send_message(request)
         deadline = time.monotonic() + self._timeout
         while (grant := self._receive_grant(POLL_SECONDS)) is None:
+            self._send_heartbeat()
             if stopped.is_set() or time.monotonic() >= deadline:
                 raise _NoGrantError(f"the service granted no snapshot within {self._timeout} s")
         self._grant = grant
@@ -185,6 +207,15 @@ class _Lease:
             grant.quarantined_batch_indexes,
             skipped_batches=grant.skipped_batches,
         )
+
+    def _send_heartbeat(self) -> None:
+        if (
+            self._heartbeat_at + HEARTBEAT_SECONDS
+            <= (now := time.monotonic())
+            < self._write_deadline
+        ):
+            self._heartbeat_at = now
+            self._client.send_message(ExportHeartbeat())
 
     def _receive_grant(self, timeout: float) -> SnapshotGrant | None:
         with suppress(TimeoutError, BlockingIOError):
@@ -213,6 +244,7 @@ class _Lease:
                         raise _SnapshotReplacedError
                     self._grant = grant
                     self._select_sources()
+                self._send_heartbeat()
                 missing = next(iter(self._fetcher.missing.copy().values()), None)
                 previous_bytes, received_bytes = received_bytes, self._fetcher.state_bytes
                 is_idle = self._is_fetching and received_bytes == previous_bytes
@@ -231,7 +263,7 @@ class _Lease:
         )
 
     def export_rank(self, directory: Path, rank: int, info: ExportInfo) -> None:
-        self._rank, self._is_fetching = rank, True
+        self._rank, self._is_fetching, self._write_deadline = rank, True, math.inf
         self._select_sources()
         try:
             state, manifest = _fetch_state(
@@ -245,6 +277,8 @@ class _Lease:
             assert self._error is not None
             raise self._error from None
         self._is_fetching = False
+        write_seconds = sum(array.nbytes for array in state.values()) / MIN_WRITE_BYTES_PER_SECOND
+        self._write_deadline = time.monotonic() + self._timeout + write_seconds
         write_rank_file(directory, rank, state, manifest.tensors, info)
 
     def close(self) -> None:

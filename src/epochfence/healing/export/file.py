@@ -5,7 +5,7 @@ import logging
 import math
 import os
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import accumulate
 from pathlib import Path
 from typing import Any
@@ -276,15 +276,45 @@ def find_export_info(directory: Path) -> ExportInfo | None:
         return None
 
 
+def find_any_rank_info(directory: Path) -> ExportInfo | None:
+    """Like `find_export_info`, for an export that may have lost the file of rank 0."""
+    for path in sorted(directory.glob("rank-*.safetensors")):
+        with suppress(ValueError, ConfigurationError, StorageError):
+            return read_metadata(directory, int(path.stem.removeprefix("rank-")))[1]
+    return None
+
+
+def _check_file_size(descriptor: int, header_bytes: int, tensors: tuple[TensorSpec, ...]) -> int:
+    """Return the byte count of `tensors`."""
+    byte_count = sum(math.prod(spec.shape) * spec.item_bytes for spec in tensors)
+    if 8 + header_bytes + byte_count != (file_bytes := os.fstat(descriptor).st_size):
+        raise ValueError(f"it has {file_bytes} bytes, expected {8 + header_bytes + byte_count}")
+    return byte_count
+
+
+def list_incomplete_ranks(directory: Path, info: ExportInfo) -> list[int]:
+    """Return the ranks whose files are absent, truncated or of another state. Reads no tensor."""
+
+    def is_rank_complete(rank: int) -> bool:
+        try:
+            with files.open_descriptor(get_rank_path(directory, rank)) as descriptor:
+                encoding = _read_header(descriptor)
+                tensors, stored = _decode_metadata(_decode_verified_header(encoding))
+                _check_file_size(descriptor, len(encoding), tensors)
+        except _READ_ERRORS:
+            return False
+        return stored.checksums == info.checksums
+
+    return [rank for rank in range(len(info.checksums)) if not is_rank_complete(rank)]
+
+
 def _read_rank_file(path: Path, rank: int) -> tuple[dict[str, Array], ExportInfo]:
     with files.open_descriptor(path) as descriptor:
         encoding = _read_header(descriptor)
         metadata, header_bytes = _decode_verified_header(encoding), len(encoding)
         entries = msgspec.json.decode(encoding, type=dict[str, _HeaderEntry])
         tensors, info = _decode_metadata(metadata)
-        byte_count = sum(math.prod(spec.shape) * spec.item_bytes for spec in tensors)
-        if 8 + header_bytes + byte_count != (file_bytes := os.fstat(descriptor).st_size):
-            raise ValueError(f"it has {file_bytes} bytes, expected {8 + header_bytes + byte_count}")
+        byte_count = _check_file_size(descriptor, header_bytes, tensors)
         buffer = allocate_buffer(byte_count)
         views = create_tensor_views(tensors, buffer)
         for name, view in views.items():

@@ -1,10 +1,12 @@
 """An operator's resize or rollback, from its request to its first saved step."""
 
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from epochfence.protocol.service_messages import Resize, RollBackJob
+
+EXPORT_SILENCE_SECONDS = 60.0
 
 
 class OperationPhase(Enum):
@@ -21,11 +23,26 @@ class JobOperation:
     connection: int | None
     quorum_seen_at: float
     phase: OperationPhase = OperationPhase.REQUESTED
-    export_connections: frozenset[int] = frozenset()
-    """Those with a lease at the request. A rollback would delete their checkpoints."""
+    export_heard_at: dict[int, float] = field(default_factory=dict)
+    """By connection with a lease at the request. A rollback would delete their checkpoints."""
 
     def waits_for_export(self, leases: Iterable[int]) -> bool:
-        return not self.export_connections.isdisjoint(leases)
+        return not self.export_heard_at.keys().isdisjoint(leases)
+
+    def record_export_heartbeat(self, connection: int, now: float) -> None:
+        if connection in self.export_heard_at:
+            self.export_heard_at[connection] = now
+
+    def subtract_pause(self, seconds: float) -> None:
+        for connection in self.export_heard_at:
+            self.export_heard_at[connection] += seconds
+
+    def remove_silent_exports(self, now: float) -> set[int]:
+        """Stop waiting for the connections without a recent heartbeat, and return them."""
+        silent = {c for c, at in self.export_heard_at.items() if now - at > EXPORT_SILENCE_SECONDS}
+        for connection in silent:
+            del self.export_heard_at[connection]
+        return silent
 
     def enter_phase(self, phase: OperationPhase) -> None:
         self.phase = phase

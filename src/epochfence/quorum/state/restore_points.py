@@ -32,6 +32,8 @@ class RestorePointTable:
         """By group, since when it is not among the epoch's holders."""
         self._verified: dict[int, set[int]] = {}
         """By step, the holders that have confirmed their stripes in their current sessions."""
+        self.evicted_holders: dict[int, set[int]] = {}
+        """By step, the holders that have deleted their stripes to free a full disk."""
         self._failures: dict[int, tuple[float, int]] = {}
         """By step, the time of the next repair and the number of failed ones."""
         self._repair_count = 0
@@ -43,6 +45,11 @@ class RestorePointTable:
     def set_record(self, record: RestorePoints) -> None:
         self.record = record
         self._verified = {p.step: self._verified.get(p.step, set()) for p in record.points}
+        self.evicted_holders = {s: self.evicted_holders.get(s, set()) for s in self._verified}
+
+    def record_eviction(self, step: int, groups: Iterable[int]) -> None:
+        self.evicted_holders[step].update(groups)
+        self._verified[step] -= self.evicted_holders[step]
 
     def set_candidate(self, point: RestorePoint | None) -> None:
         self.candidate, self.candidate_holders = point, set(point.holders if point else ())
@@ -52,6 +59,7 @@ class RestorePointTable:
 
     def verify_holders(self, step: int, groups: Iterable[int]) -> None:
         self._verified[step].update(groups)
+        self.evicted_holders[step] -= self._verified[step]
 
     def distrust_disk(self, group: int) -> None:
         for groups in (self.candidate_holders, *self._verified.values()):

@@ -63,6 +63,8 @@ class Checkpoints:
         self.synced: Snapshot | None = None
         """The checkpoint that every member's commit record names, once this term knows it."""
         self.shortage: SpaceShortage | None = None
+        self.has_unused_reserve = False
+        """Since the last write began, a disk was full whose reserve can hold the next one."""
         self.write: CheckpointWrite | None = None
         self.needs_repair = False
         self.failed_at = math.inf
@@ -108,7 +110,7 @@ class Checkpoints:
             self._write_count, snapshot, holders, set(holders), now, is_intact
         )
         self.needs_repair &= not is_intact
-        self.newest, self.failed_at = snapshot, math.inf
+        self.newest, self.failed_at, self.has_unused_reserve = snapshot, math.inf, False
         return self._write_count
 
     def finish_write(self) -> None:
@@ -127,10 +129,14 @@ class Checkpoints:
         self._complete_holder_limit = max(self._complete_holder_limit, self._epoch_holder_limit)
         self.synced_holder_limit = max(self.synced_holder_limit, self._complete_holder_limit)
 
+    def record_unused_reserve(self) -> None:
+        self.has_unused_reserve = True
+
     def record_full_disk(self, group: int, saved_step: int, epoch: int) -> SpaceShortage:
         # A checkpoint that only waits for its truncation has used the reserves already.
         step = self.complete.step if self.complete else NO_STEP
-        if step <= self.retention.log_floor or saved_step - step >= TRUNCATION_COMMIT_COUNT:
+        floor = max(self.retention.log_floor, self.synced.step if self.synced else NO_STEP)
+        if step <= floor or saved_step - step >= TRUNCATION_COMMIT_COUNT:
             step = saved_step
         self.shortage = self.shortage or SpaceShortage(set(), step, epoch)
         self.shortage.add_report(group, step)
