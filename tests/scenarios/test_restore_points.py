@@ -6,6 +6,7 @@ from scenarios.scripted_job import COMMIT, ScriptedJob, create_epoch, create_rep
 
 from epochfence.protocol import service_messages as messages
 from epochfence.protocol.records import (
+    NO_STEP,
     Address,
     CommitRecord,
     RestorePoint,
@@ -16,11 +17,11 @@ from epochfence.protocol.records import (
 from epochfence.quorum.state.group import STORAGE_RETRY_SECONDS
 
 
-def create_points(epoch, steps, version=1, **fields):
+def create_points(epoch, steps, version=1, deleted_step=NO_STEP):
     values = map(create_value, steps)
     commits = (CommitRecord(value, 1, 0, value.snapshot) for value in values)
     points = tuple(RestorePoint(commit, Schedule(), epoch.holders, 0.0) for commit in commits)
-    return RestorePoints(epoch.job.history_key, (Term(1, 1), version), points, **fields)
+    return RestorePoints(epoch.job.history_key, (Term(1, 1), version), points, deleted_step)
 
 
 class RetainingJob(ScriptedJob):
@@ -223,6 +224,37 @@ def test_old_list_revives_no_deleted_point():
     job.report_points(1, create_points(job.epoch, [4, 8], version=2, deleted_step=2))
     job.wait_until(lambda: job.get_messages(messages.Directive))
     assert job.list_steps() == [4, 8]
+
+
+@pytest.mark.parametrize(
+    ("newest_steps", "is_old_list_late"),
+    [
+        ([6, 8], False),
+        ([6, 8], True),
+        ([], False),
+        pytest.param(
+            [2, 8],
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, reason="deleted_step covers no gap between points"
+            ),
+        ),
+    ],
+)
+def test_lists_without_a_deleted_step_revive_no_point(newest_steps, is_old_list_late):
+    def report_released_format(group, steps, version):
+        record = create_points(job.epoch, steps, version)
+        job.report_points(group, RestorePoints(record.history_key, record.version, record.points))
+
+    job = RetainingJob(4, 3)
+    if not is_old_list_late:
+        report_released_format(3, [2, 4, 6], version=1)
+    for group in range(3):
+        report_released_format(group, newest_steps, version=2)
+    job.wait_until(lambda: job.get_messages(messages.Directive))
+    if is_old_list_late:
+        report_released_format(3, [2, 4, 6], version=1)
+    assert job.list_steps() == newest_steps
 
 
 def test_holder_that_reconnects_during_a_checkpoint_verifies_its_stripe():

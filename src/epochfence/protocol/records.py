@@ -267,8 +267,11 @@ class RestorePoints(Message, frozen=True):
     version: tuple[Term, int] = (Term(), 0)
     points: tuple[RestorePoint, ...] = ()
     """In ascending order of steps."""
-    deleted_step: int = NO_STEP
-    """The points up to this step are deleted. A later one may only be unknown to this list."""
+    deleted_step: int | None = None
+    """The points up to this step are deleted. A later one may only be unknown to this list.
+
+    None in the lists of 0.4.0, for which every absent point was deleted.
+    """
 
 
 class Claim(Record, frozen=True):

@@ -29,7 +29,7 @@ def publish_points(
     """Have every group sync the list, since the service's disk may be lost."""
     assert state.epoch is not None
     table, history_key = state.restore_points, state.epoch.job.history_key
-    if table.record.history_key == history_key:
+    if table.record.history_key == history_key and table.record.deleted_step is not None:
         deleted_step = max(deleted_step, table.record.deleted_step)
     version = (state.term, table.record.version[1] + 1)
     table.set_record(RestorePoints(history_key, version, tuple(points), deleted_step))
@@ -40,16 +40,22 @@ def _merge_records(state: JobState, records: list[RestorePoints]) -> RestorePoin
     """Return the union of the lists with the first one's history, less the recorded deletions."""
     current = (record for record in records if record.history_key == records[0].history_key)
     ordered = sorted(current, key=lambda record: record.version)
-    deleted_step = max(record.deleted_step for record in ordered)
+    deleted_step, by_step = NO_STEP, dict[int, RestorePoint]()
+    for record in ordered:
+        if (floor := record.deleted_step) is None:
+            floor = record.points[0].step - 1 if record.points else max(by_step, default=NO_STEP)
+        deleted_step = max(deleted_step, floor)
+        by_step.update((point.step, point) for point in record.points)
     # A forced recovery may continue from an earlier step.
     last_step = commit.value.step if (commit := state.history.logged_commit) else NO_STEP
-    by_step = {point.step: point for record in ordered for point in record.points}
     points = tuple(by_step[step] for step in sorted(by_step) if deleted_step < step <= last_step)
     return replace(ordered[-1], points=points, deleted_step=deleted_step)
 
 
 def recover_points(state: JobState, epoch: EpochRecord, reports: Iterable[Report]) -> None:
-    records = [RestorePoints(epoch.job.history_key, points=epoch.restore_points)]
+    records = [
+        RestorePoints(epoch.job.history_key, points=epoch.restore_points, deleted_step=NO_STEP)
+    ]
     records += (report.membership.restore_points for report in reports)
     state.restore_points.set_record(_merge_records(state, records))
 
@@ -62,6 +68,7 @@ def synchronize_points(state: JobState, group: Group, reported: RestorePoints) -
         return
     merged = _merge_records(state, [table.record, reported])
     if merged.points != table.points:
+        assert merged.deleted_step is not None
         publish_points(state, merged.points, merged.deleted_step)
     else:
         state.send_message([group], table.record)
