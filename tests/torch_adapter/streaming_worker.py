@@ -7,6 +7,7 @@ import json
 import os
 import signal
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from pathlib import Path
 
@@ -16,11 +17,20 @@ from torch import nn
 from torch.distributed.fsdp import fully_shard
 
 import epochfence
-from epochfence.torch import Replica
+from epochfence.torch import Replica, streaming
 from epochfence.torch.tensors import get_local_tensor
 
 WIDTH, STEP_COUNT, KILL_STEP = 257, 8, 4
 DIRECTORY, FEATURES = Path(sys.argv[1]), sys.argv[2:]
+
+
+class BlockingExecutor(ThreadPoolExecutor):
+    """The backward pass waits for each copy, so `early_count` does not depend on scheduling."""
+
+    def submit(self, *arguments):
+        future = super().submit(*arguments)
+        future.result()
+        return future
 
 
 def create_objects():
@@ -67,6 +77,7 @@ def train_replica():
         saved_batches[saved.index] = [*saved.batch_indexes.values()]
 
     saved_batches = {}
+    streaming.ThreadPoolExecutor = BlockingExecutor
     epochfence.Replica.submit_partial_gradients = record_and_submit
     with Replica(model, optimizer, on_saved=record_saved_step) as replica:
         is_victim = (replica.settings.group, dist.get_rank() + 1) == (1, dist.get_world_size())
