@@ -59,6 +59,7 @@ class MemberRuntime:
             self._task = self._loop.create_task(self.client.run())
             thread = threading.Thread(target=self._run_loop, name="epochfence-loop", daemon=True)
             thread.start()
+            self._thread = thread
             resources.callback(thread.join)
             resources.callback(self._loop.call_soon_threadsafe, self._task.cancel)
             self.close = resources.pop_all().close
@@ -69,6 +70,8 @@ class MemberRuntime:
 
     def send_heartbeat(self) -> None:
         """Return once the event loop has sent it."""
+        if not self._thread.is_alive():  # As in a forked child.
+            return
         sent = threading.Event()
         self._call_on_loop(lambda: self.client.send_reply(self.executor.create_heartbeat()))
         # The loop writes to its sockets at the end of an iteration.

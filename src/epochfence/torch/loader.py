@@ -11,9 +11,11 @@ from torch.utils.data import DataLoader, Dataset, default_collate, default_conve
 from epochfence.errors import ConfigurationError
 from epochfence.protocol.steps import Step
 from epochfence.torch.determinism import derive_seed, seed_generators
+from epochfence.torch.item_copies import copy_item
 from epochfence.torch.loader_options import is_stream
 from epochfence.torch.sampling import SampleOrder
-from epochfence.torch.sequential_source import MAX_STEP_PARTS, SequentialSource, copy_item
+from epochfence.torch.sequential_source import MAX_STEP_PARTS, SequentialSource
+from epochfence.torch.source_digest import compute_source_digest
 
 
 class _BatchDataset(Dataset[Any]):
@@ -32,7 +34,11 @@ class _BatchDataset(Dataset[Any]):
         self.source = None
         if source is not None:
             self.source = SequentialSource(
-                source, order.seed, order.batch_size, order.data_parallel_size
+                source,
+                order.seed,
+                order.batch_size,
+                order.data_parallel_size,
+                is_stream=is_stream(dataset),
             )
 
     def initialize_worker(self, initialize: Callable[[int], None] | None, worker_id: int) -> None:
@@ -126,6 +132,9 @@ class BatchLoader:
         self._on_load, self._sampler = on_load, _RequestSampler()
         # The iterator never ends, so its workers persist, and stop when it is dropped.
         self._has_persistent_workers = options.pop("persistent_workers", False)
+        self._worker_inputs = dataset, collate_fn, options.get("worker_init_fn")
+        self._worker_digest: int | None = None
+        self._is_iteration_new = False
         self._loader = DataLoader(
             self._batches,
             batch_size=None,
@@ -161,6 +170,7 @@ class BatchLoader:
     def load_batch(self, batch_index: int, forecast: Sequence[int] = ()) -> Any:
         """Return batch `batch_index` and prefetch `forecast`. A wrong forecast costs only time."""
         self._on_load(batch_index)
+        self._stop_outdated_workers()
         previous, self._last_batch_index = self._last_batch_index, batch_index
         # After a join or a rollback, a source may be read from its start.
         is_seeking = self._batches.source and (
@@ -177,6 +187,7 @@ class BatchLoader:
             if self._iterator is None:
                 if self._batches.source:
                     self._batches.source.close()
+                self._worker_digest = self._compute_worker_digest()
                 self._iterator = iter(self._loader)
             while batch_index not in sampler.loaded:
                 batch, pass_starts = next(self._iterator)
@@ -189,9 +200,23 @@ class BatchLoader:
             raise
         return sampler.loaded.pop(batch_index)
 
+    def _compute_worker_digest(self) -> int | None:
+        """Only a stream needs one, since its new worker reads the current pass from the start."""
+        is_needed = self._has_temporary_workers() and is_stream(self.dataset)
+        return compute_source_digest(self._worker_inputs) if is_needed else None
+
+    def _has_temporary_workers(self) -> bool:
+        return self._loader.num_workers > 0 and not self._has_persistent_workers
+
     def begin_iteration(self) -> None:
-        """Like `iter()` of a DataLoader, let new workers copy the dataset, unless they persist."""
-        if self._loader.num_workers and not self._has_persistent_workers:
+        """Like `iter()` of a DataLoader, give workers the current dataset, unless they persist."""
+        self._is_iteration_new = self._has_temporary_workers()
+
+    def _stop_outdated_workers(self) -> None:
+        """Runs at the first load, since a framework's hook may change the dataset before that."""
+        is_new, self._is_iteration_new = self._is_iteration_new, False
+        digest = self._worker_digest
+        if is_new and (digest is None or digest != self._compute_worker_digest()):
             self.close()
 
     def close(self) -> None:

@@ -1,6 +1,5 @@
 """Random access to a sampler or a stream, which can only be iterated from its start."""
 
-import copy
 import random
 from bisect import bisect_right
 from collections import deque
@@ -11,12 +10,12 @@ from typing import Any
 
 import numpy as np
 import torch
-from torch.utils._pytree import tree_leaves
 from torch.utils.data._utils import worker
 
 from epochfence.errors import ConfigurationError
 from epochfence.torch.determinism import derive_seed, seed_generators
 from epochfence.torch.extra_state import compute_value_digest
+from epochfence.torch.item_copies import StreamItemCopier, copy_index
 
 DIGEST_ITEM_COUNT = 16
 MIN_WINDOW_PARTS = 64
@@ -24,12 +23,6 @@ WINDOW_STEPS = 16
 """A failed group's batches are issued again within a few steps."""
 MAX_STEP_PARTS = 4096
 _GeneratorStates = tuple[torch.Tensor, Any, Any]
-
-
-def copy_item(item: Any) -> Any:
-    """Return a deep copy, but of only the viewed part of each tensor's storage."""
-    tensors = (leaf for leaf in tree_leaves(item) if isinstance(leaf, torch.Tensor))
-    return copy.deepcopy(item, {id(tensor): tensor.clone() for tensor in tensors})
 
 
 def _get_generator_states() -> _GeneratorStates:
@@ -82,7 +75,10 @@ def compute_order_digest(source: Iterable[Any], seed: int) -> str:
 class SequentialSource:
     """Splits the passes over `source` into parts. One rank reads every `stride`-th part."""
 
-    def __init__(self, source: Iterable[Any], seed: int, part_size: int, stride: int) -> None:
+    def __init__(
+        self, source: Iterable[Any], seed: int, part_size: int, stride: int, *, is_stream: bool
+    ) -> None:
+        self._is_stream, self._copier = is_stream, StreamItemCopier()
         self._source, self._seed, self._part_size, self._stride = source, seed, part_size, stride
         self._pass_starts = [0]
         self._reported_pass_count = 1
@@ -93,7 +89,7 @@ class SequentialSource:
         self._window = MIN_WINDOW_PARTS
 
     def __getstate__(self) -> dict[str, Any]:
-        return {**vars(self), "_iterator": None, "_recent": {}}
+        return {**vars(self), "_iterator": None, "_recent": {}, "_copier": StreamItemCopier()}
 
     def close(self) -> None:
         """Call this before a fork, whose child would share the offsets of open files."""
@@ -136,6 +132,7 @@ class SequentialSource:
             self._recent = {}
         elif distance <= MAX_STEP_PARTS:
             self._window = max(MIN_WINDOW_PARTS, self._window - 1, WINDOW_STEPS * distance)
+        copy_item = self._copier.copy_next_item if self._is_stream else copy_index
         iterator, self._iterator = self._iterator, None  # An exception ends a generator.
         with _isolate_iteration():
             if self._generator_states:
