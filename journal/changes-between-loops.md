@@ -9,7 +9,7 @@
 instead of before it.
 
 **Fix.** Both are refused, as are changes in `on_rollback` and in a handler of `StepRefusedError`. Deferring them
-to the next step would lose them in a resume. An abandoned step's changes are undone, and buffers that change after
+to the next step would lose them in a resume. Buffers that change after
 the last loop stay as the program set them.
 
 **Cost.** Such programs must move the change into a step.

@@ -2,6 +2,7 @@
 
 import math
 from contextlib import nullcontext
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -116,6 +117,43 @@ def test_wrapped_scheduler_stateless_scheduler_and_rate_monitor_are_accepted():
     torch.testing.assert_close(program.model.state_dict(), create_program().run_plain(3))
 
 
+class RateLogger(RateMonitor):
+    def step(self):
+        fields = {}
+        fields["lr"] = self.optimizer.param_groups[0]["lr"]
+        return fields, super().step()
+
+
+class OptionallyIndexedSchedule(IndexedSchedule):
+    def step(self, step_index=None):
+        super().step(step_index or self.step_count + 1)
+
+
+@pytest.mark.parametrize("schedule_type", [IndexedSchedule, OptionallyIndexedSchedule])
+def test_rate_logger_and_schedule_that_gets_the_index_are_accepted(schedule_type):
+    program, method = StatefulProgram(), RateLogger.step
+    schedule, logger = schedule_type(program.optimizer), RateLogger(program.optimizer)
+    program.begin_step = lambda index: (schedule.step(index), logger.step())
+    with program.create_replica():
+        program.run_loop(3)
+    assert (program.optimizer.param_groups[0]["lr"], RateLogger.step) == (0.03, method)
+
+
+@pytest.mark.parametrize(
+    "create_scheduler", [OptionallyIndexedSchedule, lambda each: schedulers.StepLR(each, 5)]
+)
+def test_scheduler_that_a_saved_object_only_refers_to_is_refused(create_scheduler):
+    program = StatefulProgram()
+    scheduler = create_scheduler(program.optimizer)
+    holder = SimpleNamespace(scheduler=scheduler, state_dict=dict, load_state_dict=dict)
+    program.begin_step = lambda _: scheduler.step()
+    with (
+        pytest.raises(ConfigurationError, match="stepped, but is not saved"),
+        program.create_replica(state={"holder": holder}),
+    ):
+        program.run_loop(3)
+
+
 CHANGES = {
     "the scheduler": lambda program: program.plateau.step(1.0),
     "state": lambda program: program.progress.update(evaluation_count=1),
@@ -168,19 +206,6 @@ def test_changes_after_the_last_loop_are_kept(is_left_by_break):
     assert (program.model.offset.tolist(), program.progress["evaluation_count"]) == ([7, 7], 1)
 
 
-def test_changes_of_an_abandoned_step_are_not_repeated():
-    program = StatefulProgram()
-
-    def count_step(_):
-        program.progress["step_count"] += 1
-
-    program.begin_step = count_step
-    with program.create_replica() as replica:
-        count_step(next(replica.iter_steps(3)))
-        program.run_loop(3)
-    assert program.progress["step_count"] == 3
-
-
 class EvaluatingProgram(StatefulProgram):
     """Changes its small state before and inside an evaluation in each step."""
 
@@ -220,6 +245,45 @@ def test_change_of_one_value_before_and_inside_an_evaluation_is_refused():
         program.progress["step_count"] += 1
         with replica.use_saved_state():
             program.progress["step_count"] += 1
+
+
+NUMERIC_RESET = pytest.mark.xfail(strict=True, reason="assigning the saved number is undetectable")
+
+
+@pytest.mark.parametrize(
+    ("idle", "pending"),
+    [(False, True), (None, 5), ("train", "evaluate"), pytest.param(0, 1, marks=NUMERIC_RESET)],
+)
+def test_evaluation_resets_a_flag_that_its_step_has_set(idle, pending):
+    def evaluate_model(_):
+        program.progress["request"] = pending
+        with program.replica.use_saved_state():
+            program.progress["request"] = idle
+
+    program, saved_values = StatefulProgram(), set()
+    program.progress["request"], program.begin_step = idle, evaluate_model
+    with program.create_replica(on_saved=lambda _: saved_values.add(program.progress["request"])):
+        program.run_loop(3)
+    assert saved_values == {idle}
+
+
+def test_evaluation_continues_from_the_previous_one():
+    def evaluate_twice(_):
+        program.progress["step_count"] += 1
+        for split in "ab":
+            with program.replica.use_saved_state():
+                program.progress["history"].append(split)
+                with program.replica.use_saved_state():
+                    program.progress["history"].append("n")
+
+    program = StatefulProgram()
+    program.progress["history"], program.begin_step = [], evaluate_twice
+    with program.create_replica():
+        program.run_loop(2)
+        program.progress["history"].append("-")
+        evaluate_twice(None)
+    assert "".join(program.progress["history"]) == "anbnanbn-anbn"
+    assert program.progress["step_count"] == 3
 
 
 def test_flushing_denormals_after_the_loop_began_is_refused():

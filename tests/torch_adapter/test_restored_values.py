@@ -13,6 +13,9 @@ from torch_adapter.test_differential import Program, Scheduled
 from epochfence.healing.export import export_from_service
 from epochfence.testing.cluster import Cluster
 from epochfence.torch import Replica, load_export
+from epochfence.torch.constructor_values import ConstructorValues
+from epochfence.torch.loaded_values import LoadedValues
+from epochfence.torch.training_state import TrainingState
 
 pytestmark = pytest.mark.filterwarnings("ignore:Detected call of")
 OVERRIDE = {"override_hyperparameters": ["lr"]}
@@ -144,6 +147,39 @@ def test_export_restores_requires_grad_and_metrics(tmp_path):
     torch.testing.assert_close(program.model.state_dict(), expected, rtol=0, atol=0)
     assert program.initial_metrics == {"loss": 0.5}
     assert other.model[1].weight.equal(exported["1.weight"]), "another program's freeze was undone"
+
+
+@pytest.mark.parametrize(
+    "is_unfrozen_in_a_step",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="no initial mask"))],
+)
+def test_export_without_an_initial_mask_freezes_no_trained_layer(is_unfrozen_in_a_step, caplog):
+    program = Program()
+    state = TrainingState(program.model, program.optimizer)
+    state.hyperparameters.requires_grad_mask = "f0" if is_unfrozen_in_a_step else "30"
+    exported = state.decode_exported_flags()
+    state.hyperparameters.requires_grad_mask = None
+    program.model[0].requires_grad_(not is_unfrozen_in_a_step)
+    state.record_initial_flags(exported)
+    state.load_requires_grad()
+    assert program.model[0].weight.requires_grad
+    assert "began before 0.5.0" in caplog.text
+
+
+@pytest.mark.parametrize("is_replayed", [False, True])
+def test_override_is_repeated_if_other_groups_replace_its_aborted_step(is_replayed):
+    program = Program(lr=0.25)
+    state = TrainingState(program.model, program.optimizer)
+    values = ConstructorValues(state.optimizers, state.hyperparameters, ["lr"], LoadedValues())
+    state.hyperparameters.requires_grad_mask = "f0"
+    state.hyperparameters.program_values = {"param_groups[0]['lr']": 0.25}
+    values.assign_overrides(6)  # Step 5 has the override, and is applied but not saved.
+    assert values._confirmed_step_index == 6
+    state.hyperparameters.program_values, program.optimizer.param_groups[0]["lr"] = {}, 0.5
+    if is_replayed:
+        values.record_update(5)
+    values.assign_overrides(7 if is_replayed else 9)
+    assert program.optimizer.param_groups[0]["lr"] == 0.25
 
 
 class RolledBack(Unfreezing):

@@ -58,7 +58,8 @@ class ConstructorValues:
         for path in self._plateau_paths:
             self._initial_record.setdefault(str(path), current[path])
         self._confirmed_step_index: int | None = None
-        """Of the first step that began with all overrides in its state."""
+        """Of a step that began with all overrides in its state, which may still be aborted."""
+        self._are_overrides_saved = False
         self._has_reported = False
         self._replaced: dict[ScalarPath, tuple[object, float, float]] = {}
         """The option's object, its saved value and the constructor's, until they are reported."""
@@ -146,13 +147,21 @@ class ConstructorValues:
     def repeat_overrides(self) -> None:
         """A rollback may have restored the values that were overridden."""
         self._confirmed_step_index, self._has_reported = None, False
+        self._are_overrides_saved = False
+
+    def record_update(self, step_index: int) -> None:
+        """An update of a step before the confirmed one replaces an aborted update."""
+        if step_index < (self._confirmed_step_index or 0):
+            self._confirmed_step_index = None
 
     def assign_overrides(self, step_index: int) -> None:
         """Assign as a loop would, until a saved step has the overrides.
 
         Afterwards, a member that restarts with other values may replace them.
         """
-        if step_index > (self._confirmed_step_index or step_index):
+        # After a gap, a heal may have replaced the aborted step that had the overrides.
+        self._are_overrides_saved |= self._confirmed_step_index == step_index - 1
+        if self._are_overrides_saved:
             return
         state = self._hyperparameters
         values = {p: v for p, v in self._find_differences().items() if self._is_overridden(p)}

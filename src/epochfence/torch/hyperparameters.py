@@ -81,6 +81,16 @@ def _load_object(value: Any, state: Any) -> None:
         value.load_state_dict(state)
 
 
+def _copy_flags(saved: Any, step: Any) -> Any:
+    """Return `saved` with the step's flags, since a reset of a hidden flag would have no effect."""
+    if not (isinstance(saved, dict) and isinstance(step, dict)):
+        return copy.deepcopy(step) if isinstance(saved, bool | str | None) else saved
+    result = copy.copy(saved)
+    for key in saved.keys() & step.keys():
+        result[key] = _copy_flags(saved[key], step[key])
+    return result
+
+
 def _merge_changes(name: str, saved: Any, step: Any, block: Any) -> Any:
     """Combine the changes of `saved` by a step and by a later block that read `saved`."""
     saved_text, step_text, block_text = (
@@ -166,6 +176,9 @@ class Hyperparameters:
         """The program's constructor values and initial flags, as last applied to the job."""
         self._proposed_values: dict[str, Any] = {}
         self._overridden_texts: list[str] = []
+        self._block_texts: list[str] = []
+        """The objects as this step's last `use_saved_state()` left them."""
+        self._are_changes_hidden = False
         self._codec = OptionCodec(list(map(_get_options, optimizers.param_groups)))
         self._groups = [_GroupOptions(self._codec, optimizers, i) for i in range(group_count)]
         self._initial_objects = self.format_objects()
@@ -221,23 +234,37 @@ class Hyperparameters:
             *map(parse_value, self._live_objects.values()),
         ]
 
+    def _list_states_for_block(self, live_states: list[Any]) -> list[Any]:
+        """A block continues from the earlier blocks of its step."""
+        states = list(map(parse_value, self._block_texts)) or self._list_states_before_step()
+        return list(map(_copy_flags, states, live_states))
+
     @contextmanager
-    def hide_changes(self) -> Iterator[None]:
+    def hide_changes(self, *, is_callback: bool) -> Iterator[None]:
         """Undo the changes of the step in progress, and then merge them with the block's."""
-        objects = zip(
-            self._list_live_objects().items(), self._list_states_before_step(), strict=True
+        if self._are_changes_hidden:
+            yield
+            return
+        objects = self._list_live_objects()
+        live = list(map(_copy_object, objects.values()))
+        shown = (
+            self._list_states_before_step() if is_callback else self._list_states_for_block(live)
         )
         hidden = [
             (name, value, saved, changed)
-            for (name, value), saved in objects
-            if format_value(saved) != format_value(changed := _copy_object(value))
+            for (name, value), saved, changed in zip(objects.items(), shown, live, strict=True)
+            if format_value(saved) != format_value(changed)
         ]
         for _, value, saved, _ in hidden:
             _load_object(value, saved)
         saved_texts = [_format_object(value) for _, value, _, _ in hidden]
+        self._are_changes_hidden = True
         try:
             yield
         finally:
+            self._are_changes_hidden = False
+            if not is_callback:
+                self._block_texts = list(map(_format_object, objects.values()))
             # Groups may share a tensor, so all objects are read before one is loaded.
             merged = [
                 (value, _merge_changes(name, parse_value(text), changed, _copy_object(value)))
@@ -245,9 +272,6 @@ class Hyperparameters:
             ]
             for value, state in merged:
                 _load_object(value, state)
-
-    def discard_changes(self) -> None:
-        self._load_encoding(self._loaded_encoding)
 
     def _format_automatic_schedule(self) -> str:
         return format_value([scheduler.state_dict() for scheduler in self.schedulers.automatic])
@@ -262,6 +286,7 @@ class Hyperparameters:
         }
 
     def _record_live_state(self) -> None:
+        self._block_texts = []
         self._record_options()
         self._automatic_schedule = self._format_automatic_schedule()
         self._live_objects, self._live_schedule = self.format_objects(), self.format_schedule()

@@ -18,8 +18,8 @@ class ReplacedScalar(NamedTuple):
 
 
 class ExportedFlag(NamedTuple):
-    initial: bool
-    """`requires_grad` in step 0 of the exported job's program."""
+    initial: bool | None
+    """`requires_grad` in step 0 of the exported job's program. None if it began before 0.5.0."""
     final: bool
 
 

@@ -80,6 +80,10 @@ class ModelParameters:
     def record_versions(self) -> None:
         self._versions = [parameter._version for parameter in self.named.values()]
 
+    def has_new_versions(self) -> bool:
+        """Return whether the program has written a parameter, as `load_state_dict` does."""
+        return self._versions != [parameter._version for parameter in self.named.values()]
+
     def _check_identities(self) -> None:
         expected_ids = set(map(id, self.named.values()))
         if _find_parameter_ids(self._model) == expected_ids:

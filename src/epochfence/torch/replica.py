@@ -2,8 +2,10 @@
 
 import sys
 import threading
+import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
+from functools import partial
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Self, SupportsFloat, Unpack
 
@@ -46,7 +48,7 @@ from epochfence.torch.parallelism import (
 from epochfence.torch.sampling import SampleOrder
 from epochfence.torch.sequential_source import compute_order_digest
 from epochfence.torch.streaming import GradientStream
-from epochfence.torch.training_state import TrainingState
+from epochfence.torch.training_state import GRADIENT_DESCRIPTION, TrainingState
 from epochfence.torch.unsaved_schedulers import SchedulerGuard
 from epochfence.torch.unsaved_state import StepCallGuard
 
@@ -108,13 +110,17 @@ class Replica:
             training.optimizers, hyperparameters, override_hyperparameters, loaded
         )
         self._scheduler_guard = SchedulerGuard(
-            training.optimizers, [*hyperparameters.schedulers.members, *(state or {}).values()]
+            training.optimizers, hyperparameters, (state or {}).values()
         )
         self._is_flushing_denormals: bool | None = None
         """As of the first iteration, and None before it."""
         self._is_step_unsubmitted = self._has_loop_ended = False
         self._expected_values = training.describe_assignable(includes_flags=False)
         """What must not change until the next step begins. Empty inside a step."""
+        self._values_at_break: dict[str, object] = {}
+        """As of the release of an iterator whose last step is unsubmitted."""
+        self._iterator_id: int | None = None
+        """Of the core's iterator that yielded the last step."""
         self._submitted_index = self._step_index = 0
         self._seed, self._on_saved = seed, on_saved
         self._on_rollback = on_rollback
@@ -168,7 +174,7 @@ class Replica:
     def __enter__(self) -> Self:
         self._core.__enter__()
         self._resources.enter_context(disable_heap_trimming())
-        self._resources.callback(lambda: self._state.load_final_objects(self._expected_values))
+        self._resources.callback(self._load_final_objects)
         self._resources.enter_context(self._scheduler_guard.observe_steps())
         for optimizer in self._optimizers:
             self._resources.enter_context(
@@ -187,6 +193,16 @@ class Replica:
     ) -> None:
         with self._resources:
             self._core.__exit__(error_type, error, traceback)
+
+    def _load_final_objects(self) -> None:
+        """Undo an unsubmitted step's changes of buffers, unless the program has replaced them."""
+        state, expected, self._iterator_id = self._state, self._expected_values, None
+        at_break = self._values_at_break.items()
+        if state.parameters.has_new_versions() or (
+            at_break and not state.buffers.compute_digests().items() <= at_break
+        ):
+            expected = {**state.buffers.compute_digests(is_saved=True)}
+        state.load_final_objects(expected)
 
     def open(self) -> Self:
         """Begin a `with` block that `close` ends."""
@@ -207,6 +223,7 @@ class Replica:
 
     def _apply_update(self, arrays: object, update: Any, step_index: int) -> object:
         proposals = self._state.hyperparameters.proposals
+        self._constructor_values.record_update(step_index)
         proposals.begin_update(is_contributed=step_index == self._submitted_index)
         result = self._state.apply_update(arrays, update, step_index, self._core.update_metrics)
         self._scheduler_guard.check_schedulers()
@@ -217,14 +234,16 @@ class Replica:
         return result
 
     @contextmanager
-    def _expose_state(self) -> Iterator[None]:
+    def _expose_state(self, *, is_callback: bool) -> Iterator[None]:
         """Let user code run the model on the state, with no effect on the step in progress."""
         guard = self._optimizer_guard
         loop_thread, guard.loop_thread = guard.loop_thread, None
-        may_have_changes = self._is_step_unsubmitted or self._has_loop_ended
+        may_have_changes = self._is_step_unsubmitted or (is_callback and self._has_loop_ended)
         try:
             with (
-                self._state.expose_saved_values(may_have_changes=may_have_changes),
+                self._state.expose_saved_values(
+                    may_have_changes=may_have_changes, is_callback=is_callback
+                ),
                 torch.random.fork_rng(devices=[]),
             ):
                 yield
@@ -232,7 +251,7 @@ class Replica:
             guard.loop_thread = loop_thread
 
     def _run_callback(self, name: str, callback: Callable[[Any], object], argument: object) -> None:
-        with self._expose_state():
+        with self._expose_state(is_callback=True):
             expected = self._state.describe_small_state()
             callback(argument)
             if self._state.describe_small_state() != expected:
@@ -296,6 +315,9 @@ class Replica:
     def _begin_step(self, steps: Iterator[Step]) -> Step | None:
         self._contribution = self._weight = None
         self._stream.begin_step()
+        self._iterator_id = id(steps)
+        if self._values_at_break:
+            self._expected_values, self._values_at_break = self._values_at_break, {}
         self._check_program()
         if self._is_flushing_denormals is None:
             self._is_flushing_denormals = is_flushing_denormals()
@@ -303,8 +325,8 @@ class Replica:
             self._scheduler_guard.find_custom_schedulers()
         if self._has_loop_ended:
             self._state.check_unmodified()
-        if self._is_step_unsubmitted:  # A new iterator yields the abandoned step again.
-            self._state.hyperparameters.discard_changes()
+        # A new iterator yields an unsubmitted step again, with its changes of small state.
+        is_continued = self._is_step_unsubmitted
         self._is_step_unsubmitted = self._has_loop_ended = False
         with self._guard_refusal():
             step = next(steps, None)
@@ -312,7 +334,8 @@ class Replica:
         if step is None:
             self._state.check_unmodified()
         self._state.load_objects()
-        self._state.load_requires_grad()
+        if not is_continued:
+            self._state.load_requires_grad()
         self._constructor_values.report_differences()
         self._state.clear_gradients()
         self._state.gradients.release_submitted()
@@ -321,7 +344,7 @@ class Replica:
             self._record_expected_values()
         else:
             self._is_step_unsubmitted = True
-            if not step.is_warmup:
+            if not (step.is_warmup or is_continued):
                 self._constructor_values.assign_overrides(step.index)
             self._loaders.current_batch_index = step.batch_index
             self._step_index = 0 if step.is_warmup else step.index
@@ -337,7 +360,15 @@ class Replica:
         The iterator can be resumed after a StepRefusedError.
         """
         steps = self._core.iter_steps(final_step)
-        return iter(lambda: self._begin_step(steps), None)
+        begin_step = partial(self._begin_step, steps)
+        weakref.finalize(begin_step, self._record_break, id(steps))
+        return iter(begin_step, None)
+
+    def _record_break(self, iterator_id: int) -> None:
+        """A `for` statement releases its iterator at `break`. Later changes are between loops."""
+        if self._is_step_unsubmitted and iterator_id == self._iterator_id:
+            self._values_at_break = self._state.describe_assignable(includes_flags=True)
+            del self._values_at_break[GRADIENT_DESCRIPTION]
 
     def create_loader(
         self,
@@ -456,6 +487,7 @@ class Replica:
                 self._stream.withdraw_parts()
             self._contribution = self._stream.select_remainder(contribution)
             self._submitted_index, self._is_step_unsubmitted = self._step_index, False
+            self._values_at_break = {}
         is_empty = not self._contribution[PRESENCE_KEY].any()
         with self._guard_refusal():
             self._core.submit_gradients(
@@ -489,7 +521,7 @@ class Replica:
         # A nested block must not compare the buffers, which this block may change.
         expected, self._expected_values = self._expected_values, {}
         try:
-            with self._core.extend_deadline(timeout), self._expose_state():
+            with self._core.extend_deadline(timeout), self._expose_state(is_callback=False):
                 yield step_index
         finally:
             self._expected_values = expected

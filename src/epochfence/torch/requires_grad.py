@@ -61,10 +61,21 @@ class RequiresGradFlags:
             else parameter.requires_grad
             for parameter in self._parameters.values()
         ]
+        for name, parameter in self._parameters.items():
+            if exported.get(id(parameter)) == (None, not parameter.requires_grad):
+                logger.warning(
+                    "requires_grad of %r is %s in this program and %s in the export, whose job "
+                    "began before 0.5.0; this program's flags are used",
+                    name,
+                    parameter.requires_grad,
+                    not parameter.requires_grad,
+                )
+                break
 
     def decode_exported_flags(self, initial: str | None, final: str) -> dict[int, ExportedFlag]:
-        """The mask `initial` is None if the exported job's program began with no frozen one."""
-        initial_flags = self._decode_mask(initial).tolist() if initial else repeat(True)
+        """The mask `initial` is empty if no parameter was frozen, and None if it is unknown."""
+        default = None if initial is None else True
+        initial_flags = self._decode_mask(initial).tolist() if initial else repeat(default)
         flags = map(ExportedFlag, initial_flags, self._decode_mask(final).tolist())
         return dict(zip(map(id, self._parameters.values()), flags, strict=True))
 

@@ -31,6 +31,7 @@ from epochfence.torch.optimizers import OptimizerArgument, Optimizers
 from epochfence.torch.parameters import ModelParameters, unwrap_model
 from epochfence.torch.requires_grad import REQUIRES_GRAD_KEY, RequiresGradFlags
 
+GRADIENT_DESCRIPTION = "a parameter's grad"
 CLIPPING_EPSILON = 1e-6
 """As in torch.nn.utils.clip_grad_norm_."""
 
@@ -114,7 +115,7 @@ class TrainingState:
 
     def record_initial_flags(self, exported: Mapping[int, ExportedFlag]) -> None:
         """Call this before joining the job, since a replay changes `requires_grad`."""
-        self._initial_mask = None if all(self._flags.read_flags()) else self._flags.encode_mask()
+        self._initial_mask = "" if all(self._flags.read_flags()) else self._flags.encode_mask()
         self._flags.record_initial_flags(exported)
 
     def decode_exported_flags(self) -> dict[int, ExportedFlag]:
@@ -156,7 +157,7 @@ class TrainingState:
             **{f"state[{n!r}]": text for n, text in self.hyperparameters.format_objects().items()},
             **({"param_groups": self.hyperparameters.format_options()} if includes_flags else {}),
             **({REQUIRES_GRAD_KEY: self._flags.read_flags()} if includes_flags else {}),
-            **({"a parameter's grad": has_gradient} if includes_flags else {}),
+            **({GRADIENT_DESCRIPTION: has_gradient} if includes_flags else {}),
         }
 
     def describe_small_state(self) -> object:
@@ -165,14 +166,17 @@ class TrainingState:
         return texts, self._flags.read_flags()
 
     @contextmanager
-    def expose_saved_values(self, *, may_have_changes: bool) -> Iterator[None]:
+    def expose_saved_values(self, *, may_have_changes: bool, is_callback: bool) -> Iterator[None]:
         """Hide the step in progress, and undo the block's changes to buffers and gradients."""
         buffers = self.buffers.copy_buffers()
         self.load_objects()
+        if not is_callback and self.parameters.has_new_versions():
+            self.buffers.load_buffers(buffers)  # They belong to the weights that were loaded.
+        hiding = self.hyperparameters.hide_changes(is_callback=is_callback)
         gradients = [parameter.grad for parameter in self._optimized.values()]
         self.clear_gradients()
         try:
-            with self.hyperparameters.hide_changes() if may_have_changes else nullcontext():
+            with hiding if may_have_changes else nullcontext():
                 yield
         finally:
             self.parameters.reshard_modules()

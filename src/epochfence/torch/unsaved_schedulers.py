@@ -1,18 +1,20 @@
 """Refuses schedulers whose progress no heal, resume or rollback would restore."""
 
-import dis
 import gc
 import inspect
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
-from types import CodeType
+import operator
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, contextmanager
+from functools import wraps
 from typing import Any
+from unittest.mock import patch
 
 from torch import nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from epochfence.errors import create_unsaved_change_error
+from epochfence.torch.hyperparameters import Hyperparameters
 from epochfence.torch.optimizers import Optimizers
 from epochfence.torch.schedulers import needs_argument
 
@@ -45,25 +47,22 @@ def _find_contained_objects(roots: Iterable[object]) -> dict[int, object]:
     return found
 
 
-def _may_write_options(code: CodeType) -> bool:
-    return "param_groups" in code.co_names and (
-        not {"update", "fill_"}.isdisjoint(code.co_names)
-        or any(each.opname == "STORE_SUBSCR" for each in dis.get_instructions(code))
-    )
-
-
-def _has_scheduler_interface(value_type: type) -> bool:
-    """Return whether `value_type` has `step`, and a method that writes `param_groups`."""
-    namespaces = list(map(vars, value_type.__mro__))
-    return (
-        any(inspect.isfunction(namespace.get("step")) for namespace in namespaces)
-        and not issubclass(value_type, Optimizer | nn.Module)
-        and any(
-            inspect.isfunction(member) and _may_write_options(member.__code__)
-            for namespace in namespaces
-            for member in namespace.values()
-        )
-    )
+def _find_scheduler_methods(value_type: type) -> dict[str, Callable[..., Any]]:
+    """Return `step` and the methods that name `param_groups`, if `value_type` has both."""
+    namespaces = list(map(vars, reversed(value_type.__mro__)))
+    if not any(inspect.isfunction(each.get("step")) for each in namespaces) or issubclass(
+        value_type, Optimizer | nn.Module
+    ):
+        return {}
+    members = {name: value for each in namespaces for name, value in each.items()}
+    methods = {n: v for n, v in members.items() if inspect.isfunction(v) and n != "__init__"}
+    names = {
+        name
+        for each in namespaces
+        for name, value in each.items()
+        if inspect.isfunction(value) and "param_groups" in value.__code__.co_names
+    }
+    return {n: method for n, method in methods.items() if names and n in {"step", *names}}
 
 
 def _read_counters(scheduler: object) -> dict[str, int]:
@@ -71,12 +70,17 @@ def _read_counters(scheduler: object) -> dict[str, int]:
 
 
 class SchedulerGuard:
-    def __init__(self, optimizers: Optimizers, saved_objects: list[object]) -> None:
-        """A scheduler is saved if it is in `saved_objects`, or if one of those wraps it."""
-        self._optimizers, self._saved_objects = optimizers, saved_objects
-        self._contained: dict[int, object] = {}
+    def __init__(
+        self, optimizers: Optimizers, hyperparameters: Hyperparameters, objects: Iterable[object]
+    ) -> None:
+        """`objects` are those of `state=`."""
+        self._optimizers, self._hyperparameters = optimizers, hyperparameters
+        self._objects = list(objects)
+        self._saved = {id(each): each for each in self._objects}
         self._stepped: dict[int, object] = {}
-        self._custom_counters: list[tuple[object, dict[str, int]]] = []
+        self._idle_candidates: dict[int, object] = {}
+        """Possible custom schedulers, except those that are inside a method."""
+        self._patches = ExitStack()
 
     def _is_own_optimizer(self, value: Any) -> bool:
         """A framework's wrapper shares the parameter groups of the optimizer that it wraps."""
@@ -96,38 +100,89 @@ class SchedulerGuard:
         _active_guards.append(self)
         LRScheduler.__setattr__ = _set_scheduler_attribute  # type: ignore[assignment,method-assign]
         try:
-            yield
+            with self._patches:
+                yield
         finally:
             _active_guards.remove(self)
             if not _active_guards:
                 del LRScheduler.__setattr__
 
+    def _list_options(self) -> list[object]:
+        return [value for group in self._optimizers.param_groups for value in group.values()]
+
+    def _observe_method(self, method: Callable[..., Any]) -> Callable[..., Any]:
+        """A call is a step if it changes a counter and assigns an option, but gets no index."""
+
+        @wraps(method)
+        def call_method(owner: object, /, *arguments: Any, **keywords: Any) -> Any:
+            if self._idle_candidates.pop(id(owner), None) is None:
+                return method(owner, *arguments, **keywords)
+            counters, options = _read_counters(owner), self._list_options()
+            text = self._hyperparameters.format_options()
+            try:
+                result = method(owner, *arguments, **keywords)
+            finally:
+                self._idle_candidates[id(owner)] = owner
+            if (
+                int not in map(type, (*arguments, *keywords.values()))
+                and _read_counters(owner) != counters
+                and (
+                    any(map(operator.is_not, options, self._list_options()))
+                    or text != self._hyperparameters.format_options()
+                )
+            ):
+                self._stepped[id(owner)] = owner
+            return result
+
+        return call_method
+
     def find_custom_schedulers(self) -> None:
-        """Record the counters of objects that hold an optimizer but no model, and have `step()`."""
+        """Observe the unsaved objects that hold an optimizer but no model, and have `step()`."""
         values = gc.get_objects()
         types = {id(type(value)): type(value) for value in values}  # A type may be unhashable.
-        type_ids = {
-            key for key, value_type in types.items() if _has_scheduler_interface(value_type)
-        }
+        methods = {key: _find_scheduler_methods(value_type) for key, value_type in types.items()}
         for value in values:
-            if id(type(value)) in type_ids:
+            if methods[id(type(value))]:
                 attributes = list(_list_children(value))
                 if (
                     any(map(self._is_own_optimizer, attributes))
                     and not any(issubclass(type(each), nn.Module) for each in attributes)
                     and not needs_argument(value)
+                    and not self._is_saved(value)
                 ):
-                    self._custom_counters.append((value, _read_counters(value)))
+                    self._idle_candidates[id(value)] = value
+        for key in {id(type(value)) for value in self._idle_candidates.values()}:
+            for name, method in methods[key].items():
+                observer = self._observe_method(method)
+                self._patches.enter_context(patch.object(types[key], name, observer))
+
+    def _has_saved_counters(self, scheduler: object) -> bool:
+        """Return whether `state=` depends on them. An object may only refer to `scheduler`."""
+        counters, texts = _read_counters(scheduler), self._hyperparameters.format_objects()
+        if "last_epoch" in counters:
+            counters = {"last_epoch": counters["last_epoch"]}
+        vars(scheduler).update({name: count + 1 for name, count in counters.items()})
+        try:
+            return not counters or self._hyperparameters.format_objects() != texts
+        finally:
+            vars(scheduler).update(counters)
+
+    def _is_saved(self, scheduler: object) -> bool:
+        key = id(scheduler)
+        if key not in self._saved and (
+            key in _find_contained_objects(self._hyperparameters.schedulers.saved)
+            or (
+                key in _find_contained_objects(self._objects)
+                and self._has_saved_counters(scheduler)
+            )
+        ):
+            self._saved[key] = scheduler
+        return key in self._saved
 
     def check_schedulers(self) -> None:
-        stepped, self._stepped = list(self._stepped.values()), {}
-        stepped += [
-            each for each, counts in self._custom_counters if _read_counters(each) != counts
-        ]
-        for scheduler in stepped:
-            if id(scheduler) not in self._contained:
-                self._contained = _find_contained_objects(self._saved_objects)
-            if id(scheduler) not in self._contained:
+        stepped, self._stepped = self._stepped, {}
+        for scheduler in stepped.values():
+            if not self._is_saved(scheduler):
                 raise create_unsaved_change_error(
                     f"scheduler {type(scheduler).__name__} stepped, but is not saved; pass the "
                     "scheduler to Replica and do not call scheduler.step(), or put it in state=. "
