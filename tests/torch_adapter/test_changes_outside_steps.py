@@ -1,6 +1,8 @@
 """Changes that no update records are refused, and callbacks see only saved values."""
 
 import math
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from types import SimpleNamespace
 
@@ -13,7 +15,7 @@ from torch_adapter.test_replica import cluster  # noqa: F401
 
 from epochfence import ConfigurationError
 from epochfence.protocol.steps import JobRollback
-from epochfence.torch import Replica
+from epochfence.torch import Replica, unsaved_schedulers
 
 pytestmark = [
     pytest.mark.usefixtures("cluster"),
@@ -152,6 +154,28 @@ def test_scheduler_that_a_saved_object_only_refers_to_is_refused(create_schedule
         program.create_replica(state={"holder": holder}),
     ):
         program.run_loop(3)
+
+
+def test_scheduler_search_references_no_tuple_that_another_thread_builds(monkeypatch):
+    """CPython raises SystemError when it resizes a tuple that has a second reference."""
+    started, resumed = threading.Event(), threading.Event()
+
+    def iter_items():
+        started.set()
+        yield resumed.wait(60)
+
+    def finish_tuple(_):
+        resumed.set()
+        return future.exception()
+
+    monkeypatch.setattr(unsaved_schedulers, "needs_argument", finish_tuple)
+    program = StatefulProgram()
+    program.candidate = WarmupSchedule(program.optimizer)
+    with ThreadPoolExecutor(1) as executor, program.create_replica():
+        future = executor.submit(tuple, iter_items())
+        assert started.wait(60)
+        program.run_loop(1)
+    assert future.result() == (True,)
 
 
 CHANGES = {

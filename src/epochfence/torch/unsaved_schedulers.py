@@ -47,6 +47,17 @@ def _find_contained_objects(roots: Iterable[object]) -> dict[int, object]:
     return found
 
 
+def _find_types() -> dict[int, type]:
+    """Return all classes by their ids, since a class may be unhashable."""
+    types: dict[int, type] = {}
+    pending: list[type] = [object]
+    while pending:
+        if id(value_type := pending.pop()) not in types:
+            types[id(value_type)] = value_type
+            pending += type.__subclasses__(value_type)
+    return types
+
+
 def _find_scheduler_methods(value_type: type) -> dict[str, Callable[..., Any]]:
     """Return `step` and the methods that name `param_groups`, if `value_type` has both."""
     namespaces = list(map(vars, reversed(value_type.__mro__)))
@@ -138,11 +149,11 @@ class SchedulerGuard:
 
     def find_custom_schedulers(self) -> None:
         """Observe the unsaved objects that hold an optimizer but no model, and have `step()`."""
-        values = gc.get_objects()
-        types = {id(type(value)): type(value) for value in values}  # A type may be unhashable.
+        types = _find_types()
         methods = {key: _find_scheduler_methods(value_type) for key, value_type in types.items()}
-        for value in values:
-            if methods[id(type(value))]:
+        # gc.get_objects() would reference the unfinished tuples of other threads, which then crash.
+        for value in gc.get_referrers(*(types[key] for key in types if methods[key])):
+            if methods.get(id(type(value))):
                 attributes = list(_list_children(value))
                 if (
                     any(map(self._is_own_optimizer, attributes))
