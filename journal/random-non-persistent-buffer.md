@@ -7,3 +7,6 @@ The first 16 values of each such buffer, rounded to bfloat16, are now an input o
 refused. A digest of all bytes would also refuse caches of another length, or from another CPU.
 
 Test: `tests/torch_adapter/test_values_outside_state.py`.
+
+The error is a `ProgramRefusedError`. The tester's script accepts only the name of its base class, `RefusedError`,
+so it reports this refusal as a failed setup.
