@@ -66,7 +66,8 @@ def run_function(function_name, script, directory, environment, keywords):
 
 
 class ScriptJob:
-    def __init__(self, directory, function, group_count=1):
+    def __init__(self, directory, function, group_count=1, **service_options):
+        self._service_options = service_options
         self.directory, self._group_count = directory, group_count
         # Other processes cannot import a test module by the name that pytest gives it.
         self._function_name = f"{function.__module__.removeprefix('tests.')}:{function.__name__}"
@@ -103,7 +104,7 @@ class ScriptJob:
     def run_groups(self, *, kill_steps=(), rollback=None, restart_limit=0, **keywords):
         """Return the results of the groups whose function returned. Another call resumes."""
         directory, deadline = self.directory, time.monotonic() + TIMEOUT_SECONDS
-        options = SERVICE_OPTIONS | {"min_replicas": self._group_count}
+        options = SERVICE_OPTIONS | {"min_replicas": self._group_count} | self._service_options
         cluster = Cluster(
             directory, group_count=self._group_count, command=["true"], service_options=options
         )

@@ -370,3 +370,52 @@ def prepare_file(script):
 
 def test_groups_enter_main_process_first_in_turn(tmp_path):
     assert ScriptJob(tmp_path, prepare_file, 2).run_groups() == ["complete"] * 2
+
+
+def break_with_spare(script):
+    """One contributor leaves, and the other stays until the spare has replaced it."""
+    training = Training(script)
+    for _ in training.iter_epochs(2):
+        for batch in training.loader:
+            training.accelerator.backward(-training.model(batch).mean())
+            training.optimizers[0].step()
+            training.model.zero_grad()
+            if training.weight >= 5:
+                break
+        if training.weight >= 5:
+            Path(f"reached-{script.group}").touch()
+            try:
+                Path("first").touch(exist_ok=False)
+            except FileExistsError:
+                for group in range(3):
+                    wait_for_file(f"reached-{group}")
+            break
+    return training.weight
+
+
+def test_promoted_spare_leaves_on_the_step_of_the_others(tmp_path):
+    job = ScriptJob(tmp_path, break_with_spare, 3, min_replicas=2, contributors=2)
+    assert job.run_groups() == [5, 5, 5]
+
+
+def gather_after_evaluation(script):
+    def gather_results(_):
+        texts = [str(batch.item()) for batch in validation]
+        results.append(accelerator.gather_for_metrics(texts))
+        with pytest.raises(ConfigurationError, match="of a training batch"):
+            accelerator.gather_for_metrics(torch.ones(1))
+
+    def gather_training_values():
+        with pytest.raises(ConfigurationError, match="of a training batch"):
+            accelerator.gather_for_metrics(["sample"])
+
+    training, results = Training(script, step_count=2), []
+    accelerator = training.accelerator
+    validation = accelerator.prepare(DataLoader(torch.arange(2)))
+    for _ in training.iter_epochs(1):
+        training.run_epoch(gather_training_values, gather_results)
+    return results
+
+
+def test_objects_of_an_evaluation_inside_an_epoch_are_gathered(tmp_path):
+    assert ScriptJob(tmp_path, gather_after_evaluation).run_groups() == [[["0", "1"]] * 2]

@@ -1,6 +1,9 @@
 """The README's known issues of the integrations."""
 
+import atexit
 import os
+import sys
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -8,6 +11,8 @@ from frameworks.script_job import ScriptJob
 from frameworks.test_accelerate_scripts import SavedValues, Training
 from frameworks.test_lightning_scripts import Module, fit_module
 from safetensors.torch import load_file
+
+from epochfence.frameworks.options import JobOptions
 
 
 def overwrite_best(script):
@@ -78,3 +83,53 @@ def log_after_step(script):
 @pytest.mark.xfail(strict=True, reason="a repeated epilogue gets the batch of its dry run")
 def test_value_of_a_batch_that_is_logged_after_its_step_survives_a_kill(tmp_path):
     assert ScriptJob(tmp_path, log_after_step).run_groups(kill_steps=(4,)) == [4.5]
+
+
+def exit_in_loop(script, uses_break):
+    training = Training(script)
+    with suppress(SystemExit):
+        for _ in training.iter_epochs(2):
+            training.run_epoch()
+            training.accelerator.wait_for_everyone()
+            if uses_break:
+                break
+            sys.exit(0)
+    atexit._run_exitfuncs()
+
+
+def count_ended_runs(script):
+    return JobOptions({}).run_number
+
+
+UNKNOWN_EXIT_CODE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="neither a generator nor atexit sees the exit code"
+)
+
+
+@pytest.mark.parametrize("uses_break", [True, pytest.param(False, marks=UNKNOWN_EXIT_CODE)])
+def test_exit_with_code_zero_ends_the_run(tmp_path, uses_break):
+    ScriptJob(tmp_path, exit_in_loop).run_groups(uses_break=uses_break)
+    assert ScriptJob(tmp_path, count_ended_runs).run_groups() == [1]
+
+
+def count_applied_steps(script):
+    """The first attempt of the second epoch's first step is aborted."""
+
+    def corrupt_gradient(gradient):
+        return gradient * (factors.pop() if factors and training.weight == 10 else 1)
+
+    def count_step(_):
+        counts[-1] += training.accelerator.sync_gradients
+
+    training, factors, counts = Training(script), [float("nan")], []
+    training.model.weight.register_hook(corrupt_gradient)
+    for _ in training.iter_epochs(2):
+        counts.append(0)
+        training.run_epoch(run_after_step=count_step)
+    return counts
+
+
+@pytest.mark.xfail(strict=True, reason="a jump to another epoch must end the inner loop")
+def test_each_epoch_has_an_applied_step(tmp_path):
+    (counts,) = ScriptJob(tmp_path, count_applied_steps).run_groups()
+    assert 0 not in counts

@@ -11,6 +11,7 @@ import torch
 import torchmetrics
 from frameworks.script_job import ScriptJob, wait_for_file
 from lightning.pytorch.callbacks import EarlyStopping, LambdaCallback, ModelCheckpoint
+from lightning.pytorch.plugins.io import TorchCheckpointIO
 from torch.utils.data import DataLoader
 
 from epochfence import ConfigurationError
@@ -265,6 +266,21 @@ def test_pending_early_stop_survives_a_kill(tmp_path):
     assert job.run_groups(kill_steps=(25,)) == [job.run_plain()] == [40]
 
 
+def request_early_stop(script, **arguments):
+    def request_stop(trainer, *_):
+        trainer.should_stop |= trainer.global_step == 5
+
+    callbacks = [LambdaCallback(on_train_batch_end=request_stop)]
+    return fit_module(script, Module(), max_epochs=4, callbacks=callbacks, **arguments).global_step
+
+
+@pytest.mark.parametrize("limit", [{"min_epochs": 2}, {"min_steps": 20}])
+def test_deferred_stop_ends_only_one_run(tmp_path, limit):
+    job = ScriptJob(tmp_path, request_early_stop)
+    assert job.run_groups(kill_steps=(20,), **limit) == [20]
+    assert job.run_groups(**limit) == [40]
+
+
 def reduce_rate_on_plateau(script):
     class PlateauModule(Module):
         def configure_optimizers(self):
@@ -339,3 +355,34 @@ def prepare_file(script):
 
 def test_groups_prepare_data_in_turn(tmp_path):
     assert ScriptJob(tmp_path, prepare_file, 2).run_groups() == ["complete"] * 2
+
+
+def save_before_fit(script):
+    trainer = lightning.Trainer(strategy=EpochfenceStrategy(), logger=False)
+    trainer.strategy.connect(Module())
+    trainer.save_checkpoint("initial.ckpt")
+    return torch.load("initial.ckpt")["state_dict"]["weight"].item()
+
+
+def test_connected_module_is_saved_without_fit(tmp_path):
+    assert ScriptJob(tmp_path, save_before_fit).run_groups() == [0]
+
+
+def rotate_with_plugin(script):
+    class TwoFileIO(TorchCheckpointIO):
+        def save_checkpoint(self, checkpoint, path, storage_options=None):
+            super().save_checkpoint(checkpoint, path)
+            Path(f"{path}.weights").touch()
+
+        def remove_checkpoint(self, path):
+            os.remove(path)
+            os.remove(f"{path}.weights")
+
+    callback = ModelCheckpoint("output", "{step}")
+    fit_module(script, Module(), max_steps=20, callbacks=[callback], plugins=[TwoFileIO()])
+    return sorted(path.name for path in Path("output").glob("step*"))
+
+
+def test_rotation_uses_the_checkpoint_plugin(tmp_path):
+    expected = ["step=20.ckpt", "step=20.ckpt.weights"]
+    assert ScriptJob(tmp_path, rotate_with_plugin, 2).run_groups() == [expected] * 2

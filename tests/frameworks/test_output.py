@@ -72,6 +72,19 @@ def test_removed_file_is_retained_while_a_restore_point_has_it(tmp_path):
     assert {path.read_text() for path in tmp_path.rglob("content")} == {"a 10 0", "a 30 0"}
 
 
+def test_expired_file_is_deleted_by_the_framework(tmp_path):
+    def delete_file(name):
+        deleted.append(Path(name).read_text())
+        os.remove(name)
+
+    deleted = []
+    for step_index in (10, 20, 30):
+        write_text(tmp_path / str(step_index), "a", step_index, 0)
+        writer = OutputWriter("a", step_index, 0, True, delete_path=delete_file)
+        writer.remove_path(tmp_path / str(step_index - 10), is_retained=True)
+    assert deleted == ["a 10 0"]
+
+
 def test_name_is_reserved_before_its_file_exists(tmp_path):
     writers = [OutputWriter(job_id, 5, group, True) for group in (0, 1) for job_id in "ab"]
     assert [writer.reserve_name(tmp_path / "last") for writer in writers] == [True, False] * 2

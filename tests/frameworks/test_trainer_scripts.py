@@ -1,6 +1,7 @@
 """The Trainer's checkpoints, counts and log through faults. Each step adds 1 to the weight."""
 
 import os
+import shutil
 from pathlib import Path
 
 import pytest
@@ -8,6 +9,7 @@ import torch
 import transformers
 from frameworks import programs
 from frameworks.script_job import ScriptJob
+from safetensors.torch import load_file
 from transformers.trainer_callback import ExportableState
 
 from epochfence.frameworks.output import OutputWriter
@@ -169,6 +171,42 @@ def test_best_checkpoint_that_no_group_has_is_an_error(tmp_path):
     job = ScriptJob(tmp_path, move_to_another_machine)
     (message,) = job.run_groups(kill_steps=(18,), moved_groups=[0])
     assert "load_best_model_at_end=False" in message
+
+
+def test_best_checkpoint_that_was_lost_after_the_run_is_an_error(tmp_path):
+    job = ScriptJob(tmp_path, move_to_another_machine, 2)
+    assert job.run_groups(moved_groups=[]) == [15, 15]
+    for directory in tmp_path.glob("machine-*"):
+        shutil.rmtree(directory)
+    first, second = job.run_groups(moved_groups=[])
+    assert first == second and "load_best_model_at_end=False" in first
+
+
+def save_final_model(script, max_steps, has_second_trainer=False):
+    arguments = {"max_steps": max_steps, "save_total_limit": 2, "load_best_model_at_end": False}
+    trainer = create_trainer(script, model := Model(), **arguments)
+    trainer.train()
+    trainer.save_model()
+    if has_second_trainer:
+        model.weight.data.neg_()
+        create_trainer(script, model).save_model()
+    return load_file("output/model.safetensors")["weight"].item(), list_checkpoints()
+
+
+def test_second_trainer_replaces_the_model_of_the_first(tmp_path):
+    job = ScriptJob(tmp_path, save_final_model)
+    assert job.run_groups(max_steps=10, has_second_trainer=True) == [[-10, ["checkpoint-10"]]]
+
+
+def test_restored_backup_replaces_the_outputs_of_abandoned_steps(tmp_path):
+    original, backup = tmp_path / "original", tmp_path / "backup"
+    original.mkdir()
+    ScriptJob(original, save_final_model).run_groups(max_steps=10)
+    shutil.copytree(original, backup, ignore=shutil.ignore_patterns("output"))
+    ScriptJob(original, save_final_model).run_groups(max_steps=60)
+    (original / "output").rename(backup / "output")
+    expected = [30, ["checkpoint-20", "checkpoint-30"]]
+    assert ScriptJob(backup, save_final_model).run_groups(max_steps=30) == [expected]
 
 
 def read_log_history(script):

@@ -271,12 +271,17 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
     def clip_grad_value_(self, *_: Any, **__: Any) -> NoReturn:
         _refuse_call("clip_grad_value_", "use clip_grad_norm_ or optimizer.register_step_pre_hook")
 
-    def _check_evaluation(self, call: str) -> None:
+    def _check_evaluation(self, call: str, *, may_follow_loader: bool = False) -> None:
         """Each group evaluates all samples, so only a training batch would need a collective."""
         driver = self._driver
-        if driver and driver.expects_batches and not self.gradient_state.in_dataloader:
-            _refuse_call(f"{call} of a training batch", "read accelerator.mean_loss after the step")
         is_evaluation = self._has_evaluated or self.gradient_state.in_dataloader
+        is_allowed = is_evaluation if may_follow_loader else self.gradient_state.in_dataloader
+        if driver and driver.expects_batches and not is_allowed:
+            _refuse_call(
+                f"{call} of a training batch",
+                "read accelerator.mean_loss after the step. For an evaluation inside an epoch, "
+                "call it in the loop over the evaluation's loader",
+            )
         if self.num_processes > 1 and not is_evaluation:
             _refuse_call(
                 f"{call} of a value that may cover only one group's samples",
@@ -289,7 +294,8 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         return super().gather(tensor)
 
     def gather_for_metrics(self, *arguments: Any, **keywords: Any) -> Any:
-        self._check_evaluation("gather_for_metrics()")
+        # Tensors also pass through gather(), since they may be a training loss.
+        self._check_evaluation("gather_for_metrics()", may_follow_loader=True)
         return super().gather_for_metrics(*arguments, **keywords)
 
     def reduce(self, tensor: Any, reduction: str = "sum", scale: float = 1.0) -> Any:

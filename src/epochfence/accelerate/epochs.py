@@ -243,7 +243,9 @@ class EpochDriver:
 
     def _finish_job(self) -> None:
         """Leave the job, or end the process if the script has left its loop on an undone step."""
-        if self._is_exit_undone:
+        loop = self.loop
+        # A promoted spare or a healed group jumps to the step on which the others have left.
+        if self._is_exit_undone and (loop.is_warmup or not loop.has_finished_group()):
             _exit_for_restart()
         try:
             self.loop.wait_until_saved()

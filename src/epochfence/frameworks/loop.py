@@ -8,9 +8,11 @@ state precedes its epilogue, and after any discontinuity a group first repeats t
 import copy
 import logging
 import math
+import time
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
+from dataclasses import replace
 from typing import Any, SupportsFloat
 
 from torch import Tensor, nn
@@ -28,6 +30,8 @@ from epochfence.torch.determinism import derive_seed, seed_generators
 from epochfence.torch.loader_options import is_stream
 
 logger = logging.getLogger(__name__)
+_latest_writers: dict[str, OutputWriter] = {}
+"""By lineage id: this process's position, for a framework instance that has no loop."""
 
 
 class StepUndoneError(Exception):
@@ -90,6 +94,7 @@ class FrameworkLoop:
     ) -> None:
         self.replica.declare_inputs(**{WORLD_SIZE_INPUT: self._options.world_size}, **inputs)
         self._loader = self.replica.create_loader(source, micro_batch_count=micro_batch_count)
+        self._join_time = time.time()
         self.replica.__enter__()
         self._is_open = True
         try:
@@ -106,6 +111,10 @@ class FrameworkLoop:
             # Closing loads the saved step, but the script goes on with what its epilogue changed.
             with nullcontext() if error else self.undo_changes():
                 self.replica.__exit__(type(error) if error else None, error, None)
+            if error:
+                _latest_writers.clear()
+            else:
+                self.create_writer()  # Records the last step in `_latest_writers`.
 
     def stop_job(self) -> None:
         """End on the completed step. Groups that have not decided so end on a later one."""
@@ -113,6 +122,9 @@ class FrameworkLoop:
             self.wait_until_saved()
             self.replica.request_stop()
             self.leave_job()
+
+    def has_finished_group(self) -> bool:
+        return self._options.has_finished_group(self.completed_index)
 
     def _record_saved_step(self, saved: SavedStep) -> None:
         self._saved_step = saved
@@ -340,7 +352,7 @@ class FrameworkLoop:
         """Raises StepUndoneError."""
         self.wait_until_saved()
         epoch = self._options.read_stored_epoch()
-        return OutputWriter(
+        writer = OutputWriter(
             str(self.replica.job_id),
             self.completed_index,
             self._options.settings.group,
@@ -348,7 +360,10 @@ class FrameworkLoop:
             epoch.job.generation if epoch else 0,
             self.get_first_steps(),
             self._options.fetch_restore_points,
+            self._join_time,
         )
+        _latest_writers[writer.position.lineage_id] = replace(writer, is_training=False)
+        return writer
 
 
 def write_output(
@@ -356,7 +371,8 @@ def write_output(
 ) -> None:
     """Call `write` while the model equals a saved step. Raises StepUndoneError."""
     if loop is None:  # A restarted process is at step 0 until it joins.
-        write(OutputWriter(options.lineage_id, 0, options.settings.group, is_training=False))
+        initial = OutputWriter(options.lineage_id, 0, options.settings.group, is_training=False)
+        write(_latest_writers.get(options.lineage_id, initial))
     elif loop.is_interrupted:
         logger.warning(
             "skipping a write: an exception has ended training, so the model may equal no saved "

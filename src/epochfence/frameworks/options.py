@@ -4,12 +4,12 @@ import logging
 import math
 import time
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from typing import Any
 
 from epochfence.errors import ConfigurationError, EpochfenceError
 from epochfence.frameworks.records import NO_JOB_ID
-from epochfence.frameworks.work_directory import lock_path
+from epochfence.frameworks.work_directory import get_work_path, lock_path, renew_lock
 from epochfence.member.settings import SettingKeywords, load_settings
 from epochfence.protocol.records import EpochRecord, HardState, get_lineage_id
 from epochfence.protocol.status import Status
@@ -44,7 +44,7 @@ class JobOptions:
                 "process per group; use more groups, or epochfence.torch.Replica to shard a model"
             )
         self._stored_epoch: EpochRecord | None = None
-        self._is_preparing = False
+        self._is_preparing, self._preparation_count = False, 0
         status = self._wait_for_status()
         # A service without its log learns of the job only once the groups have joined.
         epoch = None if status.job_id else self.read_stored_epoch()
@@ -52,6 +52,8 @@ class JobOptions:
         self.world_size = int(job.inputs.get(WORLD_SIZE_INPUT, status.planned_contributor_count))
         """The contributors that the job began with. It fixes the steps of an epoch."""
         self.lineage_id = get_lineage_id(job.job_id or NO_JOB_ID)
+        self.run_number = status.ended_run_count
+        """Of the run that is in progress, or that this process begins."""
 
     def read_stored_epoch(self) -> EpochRecord | None:
         """Return the last epoch on this group's disk."""
@@ -62,23 +64,42 @@ class JobOptions:
                 self._stored_epoch = membership.epoch
         return self._stored_epoch
 
+    def _try_fetch_status(self) -> Status | None:
+        with suppress(OSError, EpochfenceError):
+            return fetch_status(self.settings.quorum, self.settings.token)
+        return None
+
+    def has_finished_group(self, step_index: int) -> bool:
+        """Return whether the job is at `step_index`, and a group has finished its loop."""
+        status = self._try_fetch_status()
+        if status is None or status.saved_step != step_index:
+            return False
+        return status.is_finished or any(each.state == "finished" for each in status.group_details)
+
     def fetch_restore_points(self) -> list[int] | None:
         """Return the possible targets of a rollback, or None if no service knows them now."""
-        with suppress(OSError, EpochfenceError):
-            status = fetch_status(self.settings.quorum, self.settings.token)
+        if status := self._try_fetch_status():
             return [checkpoint.step for checkpoint in status.retained_checkpoints] or None
         return None
 
     @contextmanager
     def lock_preparation(self) -> Iterator[None]:
-        """Admit one of the groups that share this data directory at a time. Reentrant."""
+        """Admit one of the groups that share this data directory at a time. Reentrant.
+
+        A paused holder times out, unless no process has completed its block yet.
+        """
         if self._is_preparing:
             yield
             return
-        with lock_path(self.settings.data_directory.parents[1] / "preparation", has_timeout=False):
+        path = self.settings.data_directory.parents[1] / "preparation"
+        marker = get_work_path(path, f"{self._preparation_count}.completed")
+        first_lock = lock_path(path.with_name("first-preparation"), has_timeout=False)
+        self._preparation_count += 1
+        with lock_path(path), renew_lock(path), nullcontext() if marker.exists() else first_lock:
             self._is_preparing = True
             try:
                 yield
+                marker.touch()
             finally:
                 self._is_preparing = False
 

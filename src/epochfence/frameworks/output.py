@@ -5,8 +5,10 @@ skip it. Groups without a shared file system each write their own copy. Each pat
 its last write or removal, and a process at an earlier step leaves the path unchanged.
 """
 
+import logging
 import os
 import shutil
+import time
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
@@ -25,6 +27,8 @@ from epochfence.frameworks.work_directory import (
     sync_tree,
 )
 from epochfence.storage.files import sync_directory
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -68,6 +72,10 @@ class OutputWriter:
     """The step from which this job, and each that a rollback has forked it from, continued."""
     fetch_restore_points: Callable[[], list[int] | None] = list
     """Returns the steps that a rollback can return to, or None if they are unknown."""
+    join_time: float = 0.0
+    """The Unix time before this process joined, when the job was at no later step than this."""
+    delete_path: Callable[[str], object] | None = None
+    """The framework's own removal, which may cover further files."""
 
     @property
     def position(self) -> WriteRecord:
@@ -83,9 +91,19 @@ class OutputWriter:
     def is_foreign(self, record: WriteRecord | None) -> bool:
         return record is not None and record.lineage_id not in (self.position.lineage_id, NO_JOB_ID)
 
+    def _is_abandoned(self, path: Path, record: WriteRecord) -> bool:
+        """A later step's record from before `join_time` is of a history that a backup replaced."""
+        if not record.is_newer_than(self.position):
+            return False
+        record_path = get_work_path(path, "record")
+        (clock_path := record_path.with_name("clock")).touch()
+        clock_lag = max(0.0, time.time() - clock_path.stat().st_mtime)  # That of a file server.
+        return record_path.stat().st_mtime + clock_lag < self.join_time
+
     def is_superseded(self, path: Path) -> bool:
-        record = read_record(path)
-        return record is not None and record.is_newer_than(self.position)
+        if (record := read_record(path)) is None:
+            return False
+        return record.is_newer_than(self.position) and not self._is_abandoned(path, record)
 
     def read_records(self, paths: Iterable[Path], last_step: int) -> dict[Path, WriteRecord]:
         """Return the records of those `paths` that this history wrote, oldest first."""
@@ -96,6 +114,7 @@ class OutputWriter:
             and 0 <= record.step_index <= last_step
             and self.is_in_history(record)
             and not record.is_removed
+            and not self._is_abandoned(path, record)
         ]
         return dict(sorted(records, key=lambda item: (item[1].step_index, item[0])))
 
@@ -131,7 +150,14 @@ class OutputWriter:
                 and record.group != self.group
                 and replace(record, group=self.group, details={}) == self.position
             )
-            if self.is_superseded(path) or (is_duplicate and self.is_training and path.exists()):
+            if self.is_superseded(path):
+                logger.warning(
+                    "not writing %s at step %d, since a later step has written or removed it",
+                    path,
+                    self.step_index,
+                )
+                return
+            if is_duplicate and self.is_training and path.exists():
                 return
             # An existing directory may be on another file system than its parent.
             parent = path if path.is_dir() else path.parent
@@ -157,6 +183,9 @@ class OutputWriter:
                 store_record(directory / "written", written)
                 store_record(directory / "removed", removed)
                 self._move_content(path, directory)
+            elif self.delete_path:
+                with suppress(FileNotFoundError):  # Another group has not waited for the lock.
+                    self.delete_path(str(path))
             else:
                 with create_temporary_directory(path.parent, self.group) as directory:
                     self._move_content(path, directory)
@@ -175,7 +204,15 @@ class OutputWriter:
             for output in outputs:
                 lifetime = range(output.written.step_index, output.removed.step_index)
                 if not any(step_index in lifetime for step_index in steps):
-                    shutil.rmtree(output.directory, ignore_errors=True)
+                    self._delete_output(output)
+
+    def _delete_output(self, output: _RetainedOutput) -> None:
+        if self.delete_path:
+            with lock_path(path := output.original_path), suppress(FileNotFoundError):
+                if read_record(path) == output.removed and not path.exists():
+                    (output.directory / "content").rename(path)
+                    self.delete_path(str(path))
+        shutil.rmtree(output.directory, ignore_errors=True)
 
     def restore_paths(self, parent: Path) -> None:
         """Undo the removals in `parent` whose steps a rollback has abandoned."""

@@ -2,7 +2,9 @@
 
 import fcntl
 import logging
+import os
 import shutil
+import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -24,17 +26,20 @@ def get_work_path(path: Path, suffix: str) -> Path:
 
 @contextmanager
 def lock_path(path: Path, *, has_timeout: bool = True) -> Iterator[None]:
-    """With `has_timeout`, the block runs without the lock after LOCK_TIMEOUT_SECONDS."""
+    """With `has_timeout`, the block runs unlocked after LOCK_TIMEOUT_SECONDS with no renewal."""
     deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
     lock = get_work_path(path, "lock")
     lock.parent.mkdir(parents=True, exist_ok=True)
     with lock.open("a") as file:
+        renewal_time = os.fstat(file.fileno()).st_mtime_ns
         while time.monotonic() < deadline:
             try:
                 fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 break
             except BlockingIOError:
                 time.sleep(_POLL_SECONDS)
+            if (modification_time := os.fstat(file.fileno()).st_mtime_ns) != renewal_time:
+                renewal_time, deadline = modification_time, time.monotonic() + LOCK_TIMEOUT_SECONDS
         else:
             if not has_timeout:
                 logger.warning("waiting until another process unlocks %s or exits", lock)
@@ -43,6 +48,23 @@ def lock_path(path: Path, *, has_timeout: bool = True) -> Iterator[None]:
             yield
         finally:
             fcntl.flock(file, fcntl.LOCK_UN)  # A forked worker may share the descriptor.
+
+
+@contextmanager
+def renew_lock(path: Path) -> Iterator[None]:
+    """Restart the timeout of those that wait in `lock_path(path)`, while this process runs."""
+    is_released = threading.Event()
+
+    def touch_lock() -> None:
+        while not is_released.wait(LOCK_TIMEOUT_SECONDS / 30):
+            get_work_path(path, "lock").touch()
+
+    (thread := threading.Thread(target=touch_lock, name="lock-renewal", daemon=True)).start()
+    try:
+        yield
+    finally:
+        is_released.set()
+        thread.join()
 
 
 @contextmanager

@@ -40,7 +40,7 @@ class FitDriver:
         self._batches: list[Any] = []
         self._dry_run: ExitStack | None = None
         self.done = self._is_position_new = False
-        self._final_step = MAX_STEP
+        self._final_step, self._run_number = MAX_STEP, options.run_number
         self.returned_paths: set[str] = set()
         """Checkpoints with which fit() may have returned on a group that has stopped earlier."""
         for callback in checkpoints.list_callbacks(trainer):
@@ -235,10 +235,25 @@ class FitDriver:
             self._adopt_checkpoints(self.loop.completed_index)
         values["callbacks"] = self._get_callback_states()
         values["callback_metrics"] = select_callback_metrics(trainer)
-        if trainer.should_stop and not self._fit_loop._can_stop_early:
+        if not trainer.should_stop:
+            values.pop("deferred_stop", None)
+        elif not self._fit_loop._can_stop_early:
             remaining = (c.time_remaining() for c in trainer.callbacks if isinstance(c, Timer))
             if all(seconds is None or seconds > 0 for seconds in remaining):  # It ends one run.
-                values["should_stop"] = True
+                stop_step = self._get_earliest_stop_step()
+                values["deferred_stop"] = {"step": stop_step, "run_number": self._run_number}
+
+    def _get_earliest_stop_step(self) -> int:
+        step_count: int = (self._trainer.min_epochs or 0) * self._epoch_step_count
+        return min(max(step_count, self._trainer.min_steps or 0), self._final_step)
+
+    def _has_deferred_stop(self, *, is_repeated: bool) -> bool:
+        """A stop that waits for `min_epochs` or `min_steps` holds until it has ended a run."""
+        if (stop := self.loop.values.get("deferred_stop")) is None:
+            return False
+        if not is_repeated or stop["run_number"] == self._run_number:
+            return True
+        return self.loop.completed_index < min(int(stop["step"]), self._get_earliest_stop_step())
 
     def finish_step(self) -> None:
         """Replaces the optimizer's step. Raises StepUndoneError."""
@@ -253,5 +268,5 @@ class FitDriver:
             self._store_progress()
             self.loop.submit_step(self._logged.collect_metrics())
         self._load_callback_states()
-        self._trainer.should_stop |= self.loop.values.get("should_stop", False)
+        self._trainer.should_stop |= self._has_deferred_stop(is_repeated=dry_run is not None)
         self._logged.publish_step()

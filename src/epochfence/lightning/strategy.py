@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Callable, Iterator
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -60,19 +61,15 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         """Lightning drops `sync_dist` without this. Outside training, it would split loaders."""
         return self._driver is not None and bool(self._trainer.training)
 
-    def connect(self, model: Any) -> None:
-        super().connect(model)
-        connector = model.trainer._data_connector
-
-        def prepare_data() -> None:
-            with self._options.lock_preparation():
-                type(connector).prepare_data(connector)
-
-        connector.prepare_data = prepare_data
+    def _prepare_data(self) -> None:
+        connector = self._trainer._data_connector
+        with self._options.lock_preparation():
+            type(connector).prepare_data(connector)
 
     def setup_environment(self) -> None:
         super().setup_environment()
         trainer = self._trainer
+        trainer._data_connector.prepare_data = self._prepare_data
         if trainer.state.fn == "fit":
             refuse_feature(self._driver, "a second fit()", "run each stage as a job of its own")
             validate_trainer(trainer)
@@ -195,7 +192,9 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         self, checkpoint: dict[str, Any], filepath: Any, storage_options: Any = None
     ) -> None:
         refuse_feature("://" in str(filepath), f"the URL {filepath}", "save to a directory")
-        details = checkpoints.describe_checkpoint(self._trainer, str(filepath))
+        assert self.lightning_module is not None
+        trainer = self.lightning_module._trainer  # None after a call of `connect` alone.
+        details = checkpoints.describe_checkpoint(trainer, str(filepath)) if trainer else {}
 
         def write_file(path: str) -> None:
             self.checkpoint_io.save_checkpoint(checkpoint, path, storage_options)
@@ -203,5 +202,9 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         self._write_output(lambda writer: writer.write_path(Path(filepath), write_file, details))
 
     def remove_checkpoint(self, filepath: Any) -> None:
+        def remove_file(writer: OutputWriter) -> None:
+            writer = replace(writer, delete_path=self.checkpoint_io.remove_checkpoint)
+            checkpoints.remove_checkpoint(Path(filepath), writer)
+
         if not (self._driver and filepath in self._driver.returned_paths):
-            self._write_output(partial(checkpoints.remove_checkpoint, Path(filepath)))
+            self._write_output(remove_file)

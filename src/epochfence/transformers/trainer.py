@@ -54,6 +54,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
     ) -> None:
         self._options = JobOptions(epochfence or {})
         self._loop: FrameworkLoop | None = None
+        self._had_best_checkpoint = False
         super().__init__(*arguments, **keywords)
         # Each group writes what its machine lacks. With this option, only LOCAL_RANK 0 would.
         self.args.save_on_each_node = False
@@ -236,7 +237,8 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         if self.control.should_training_stop:
             loop.replica.request_stop()
         counts = {"tokens": state.num_input_tokens_seen - token_count, "flos": operation_count}
-        counts["best_copies"] = self._checkpoints.find_best() is not None
+        self._had_best_checkpoint = self._checkpoints.find_best() is not None
+        counts.update(best_copies=self._had_best_checkpoint, run_number=self._options.run_number)
         state.num_input_tokens_seen = token_count
         loop.values.update(progress=self._get_progress(), rate=self._get_learning_rate())
         loop.submit_step({"loss": loss}, weight, **counts)
@@ -382,12 +384,15 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
                     super()._load_best_model()
                     return
         cause = f"the best checkpoint {self.state.best_model_checkpoint} is not on this machine"
-        if loop.compute_sum("best_copies") > 0:
+        # The count says nothing about today's files if it is of an earlier run, or includes ours.
+        run_number = round(loop.compute_sum("run_number") / loop.count_contributors())
+        is_count_current = run_number == self._options.run_number and not self._had_best_checkpoint
+        if is_count_current and loop.compute_sum("best_copies") > 0:
             logger.warning("%s; exiting, since only the groups that have it can load it", cause)
             raise MemberReleased(cause)
         raise FileNotFoundError(
-            f"{cause}, and no contributor of the last step had it; restore it and rerun the job, "
-            "or rerun with load_best_model_at_end=False for the last step's weights"
+            f"{cause}, and no other group has reported it in this run; restore it and rerun the "
+            "job, or rerun with load_best_model_at_end=False for the last step's weights"
         )
 
     def save_metrics(self, *arguments: Any, **keywords: Any) -> None:
