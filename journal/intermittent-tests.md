@@ -23,5 +23,9 @@ retains 64 checkpoints.
 **Signals.** Under `nohup`, the launcher inherited an ignored SIGHUP, which it rightly keeps. The suite now installs
 a handler instead, which is not inherited.
 
+**Views of failure loops.** The step before the blocked computation could be saved between the crashes, which reset
+their count; that test now waits for it. After only one link failure, the next epoch shows no stall for about a
+second; that test now waits for the second failure.
+
 **See also.** `missing-holders-shown-as-starting.md` and `gloo-abort-at-exit.md`, whose causes were not in the
 tests.

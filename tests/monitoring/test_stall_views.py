@@ -167,6 +167,8 @@ def isolate_groups(create_job):
     job.set_flag("isolated", *job.get_all_members())
     job.record_fault("fault", "partition", *job.get_all_members())
     job.restart(*job.get_members(1))
+    # One failure is no loop, so the epoch after it starts without a stall.
+    job.wait_until(lambda status: sum("all-reduce" in e.cause for e in status.recent_epochs) > 1)
     yield job
     job.clear_flag("isolated", *job.get_all_members())
 
@@ -174,7 +176,8 @@ def isolate_groups(create_job):
 def crash_repeatedly(create_job):
     job = start_training(create_job(group_count=2))
     (member,) = job.get_members(1)
-    job.block_trainer("compute", member)
+    # The blocked computation is speculative, and a commit of the step before it resets the count.
+    job.wait_for_step(job.block_trainer("compute", member) - 1)
     for _ in range(3):
         epoch = job.require_status().epoch
         job.restart(member)
