@@ -22,6 +22,7 @@ from epochfence.protocol.service_messages import Directive, Propose, Resize
 from epochfence.protocol.status import RESIZE_CAUSE
 from epochfence.quorum import adoption, ancestry, checkpoints, quarantine, restore_points, transfers
 from epochfence.quorum.quorums import find_missing_confirmation, list_next_predecessors
+from epochfence.quorum.recovery import review_job_id
 from epochfence.quorum.removal import require_epoch_change, send_exclusion
 from epochfence.quorum.resizing import can_resize, resize_job
 from epochfence.quorum.state import Counter, Group, JobState, format_groups
@@ -221,6 +222,8 @@ def _propose_epoch(state: JobState) -> None:
         state, select_holders(state, groups)
     ):
         return
+    if not state.recovery.is_exclusive:
+        review_job_id(state)
     record = _create_record(state, groups, resize)
     if resize:
         state.history.record_resize_proposal(record)

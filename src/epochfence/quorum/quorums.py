@@ -43,6 +43,31 @@ def find_participants(state: JobState, job: JobRecord, groups: Set[int]) -> set[
     }
 
 
+def has_lost_quorum(state: JobState, job: JobRecord) -> bool:
+    """Return whether at least `min_replicas` groups of `job` have reported empty disks."""
+    reporters = {group for group in state.recovery.reports if group < job.group_count}
+    return len(reporters - find_participants(state, job, reporters)) >= job.min_replicas
+
+
+def _find_record_participants(
+    state: JobState, record: EpochRecord | Configuration, groups: Set[int]
+) -> set[int]:
+    """Include the members that have synced `record` as a proposal, and lack only its start."""
+    participants = find_participants(state, record.job, groups)
+    admitted = set(record.groups).intersection(groups) - participants
+    reports = state.recovery.reports
+    return participants | {g for g in admitted if record in reports[g].membership.proposals}
+
+
+def _is_resize_proposal(record: EpochRecord | Configuration, epoch: EpochRecord) -> bool:
+    """Return whether `record` is a proposal that changes the size of `epoch`.
+
+    Its successors need the quorum of `epoch` until it saves a step, which one member prevents.
+    """
+    is_joint = isinstance(record, EpochRecord) and bool(record.predecessors)
+    return is_joint and not record.job.has_same_size(epoch.job)
+
+
 def _find_restarted_groups(state: JobState, groups: Set[int]) -> set[int]:
     """Return those of `groups` whose disks may be old copies."""
     return {group for group in groups if not state.recovery.reports[group].has_current_disk}
@@ -79,18 +104,19 @@ def _find_missing_sync(
     synced = {group for group in confirmers if group < old.group_count}
     # An empty or old disk may have forgotten a promise to another service, if there can be one.
     is_exclusive = state.recovery.is_exclusive
-    participants = find_participants(state, old, synced)
+    participants = _find_record_participants(state, previous, synced)
     empty_limit = old.group_count if is_exclusive else old.min_replicas
     has_few_empty_disks = old.group_count - len(participants) < empty_limit
-    if len(synced) == old.group_count and (has_few_empty_disks or state.commit is None):
+    has_all_syncs = len(synced) == old.group_count
+    # Without a commit, `recovery.review_job_id` has given the proposal a new id.
+    if has_all_syncs and (has_few_empty_disks or state.commit is None):
         return None
-    voters = synced if is_exclusive else _discount_restarted_group(state, previous, participants)
+    voters = synced if is_exclusive else participants
+    if not (is_exclusive or has_all_syncs):
+        voters = _discount_restarted_group(state, previous, participants)
     is_resize, is_current = not old.has_same_size(job), previous is state.epoch
-    # An abandoned resize must only save no step: until it has, its predecessors' rules apply too.
-    is_joint_proposal = (
-        isinstance(previous, EpochRecord) and previous.predecessors and not is_current
-    )
-    if is_resize and is_joint_proposal and old.group_count - len(voters) < old.min_replicas:
+    assert state.epoch is not None
+    if _is_resize_proposal(previous, state.epoch) and not voters.isdisjoint(previous.groups):
         return None
     absent = format_groups(set(range(old.group_count)) - synced)
     copy_count = min(STRIPE_COPY_COUNT, old.group_count) if is_resize and is_current else 0
@@ -129,6 +155,7 @@ def find_missing_old_quorum(state: JobState, job: JobRecord, confirmers: Set[int
 def find_missing_reports(
     state: JobState,
     record: EpochRecord | Configuration,
+    newest_epoch: EpochRecord,
     reporters: Set[int],
     *,
     has_saved_step: bool,
@@ -137,15 +164,18 @@ def find_missing_reports(
     job, reports = record.job, state.recovery.reports
     participants = {
         group
-        for group in find_participants(state, job, reporters)
+        for group in _find_record_participants(state, record, reporters)
         if (known := reports[group].membership.epoch) and known.job.job_id == job.job_id
     }
-    accounted = _discount_restarted_group(state, record, participants)
     has_all_reports = all(group in reporters for group in range(job.group_count))
+    accounted = (
+        participants if has_all_reports else _discount_restarted_group(state, record, participants)
+    )
     has_few_empty_disks = job.group_count - len(participants) < job.min_replicas
     if (
         job.group_count - len(accounted) < job.min_replicas
         or accounted.issuperset(record.groups)
+        or (_is_resize_proposal(record, newest_epoch) and not accounted.isdisjoint(record.groups))
         or (has_all_reports and (has_few_empty_disks or not has_saved_step))
     ):
         return None

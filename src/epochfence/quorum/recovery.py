@@ -27,8 +27,8 @@ from epochfence.quorum.layout_vote import choose_layouts, describe_layout_tie, i
 from epochfence.quorum.quorums import (
     FORCE_COMMAND,
     find_missing_reports,
-    find_participants,
     get_predecessors,
+    has_lost_quorum,
 )
 from epochfence.quorum.state import JobState, format_groups
 
@@ -168,7 +168,8 @@ def _find_missing_proof(
     has_saved_step = commit is not None
     records: list[EpochRecord | Configuration] = [epoch, *proposals]
     for record in (*records, *get_predecessors(epoch, commit)):
-        if missing := find_missing_reports(state, record, groups, has_saved_step=has_saved_step):
+        missing = find_missing_reports(state, record, epoch, groups, has_saved_step=has_saved_step)
+        if missing:
             return f"a history newer than epoch {epoch.number} may exist: {missing}"
     has_witness = any(report.knows_saved_step for report in _get_all_reports(state))
     if has_witness and not has_saved_step and _may_replace_step_zero(state, epoch):
@@ -336,9 +337,14 @@ def start_generation(state: JobState, *, lowers_minimum: bool = False) -> None:
     state.change.add_cause("forced recovery")
 
 
-def _has_lost_quorum(state: JobState, job: JobRecord) -> bool:
-    reporters = {group for group in state.recovery.reports if group < job.group_count}
-    return len(reporters - find_participants(state, job, reporters)) >= job.min_replicas
+def review_job_id(state: JobState) -> None:
+    """Give a job without a commit a new id, if its lost disks may have saved steps."""
+    epoch, job = state.epoch, state.job
+    if epoch is None or job is None or state.commit or job.id_offset != epoch.job.id_offset:
+        return
+    if has_lost_quorum(state, epoch.job):
+        state.history.configure_job(_assign_new_id(state, job))
+        state.change.add_cause("too few disks remember the start of the job")
 
 
 def _delay_cold_start(state: JobState, epoch: EpochRecord | None, reporters: set[int]) -> bool:
@@ -407,11 +413,9 @@ def try_recover(state: JobState) -> bool:
     _adopt_history(state, epoch, newer)
     if state.recovery.is_forced:
         start_generation(state)
-    elif state.commit is None and _has_lost_quorum(state, epoch.job):
-        state.history.configure_job(_assign_new_id(state, epoch.job))
-        state.change.add_cause("too few disks remember the start of the job")
     elif newer:
         state.change.add_cause("an earlier term left an epoch change unfinished")
+    review_job_id(state)
     state.add_notice(f"recovered epoch {epoch.number} at saved step {state.saved_step}")
     return True
 

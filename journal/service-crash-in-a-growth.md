@@ -1,0 +1,17 @@
+# A service crash in a large growth stalled the job
+
+The model tester `proofs-check` killed the service while it proposed a growth from three to seven groups. All groups ran, but the
+job waited for `recover --force`. Version 0.4.0 resumed.
+
+**Cause.** The proposal needed a proof in its own size, in which the four added groups counted as lost disks.
+
+**Fix.** One member that has not entered a proposed resize shows that it has saved no step, so its successors needed the old
+quorum. That member is now the proposal's proof and quorum. If the epoch has started, a member that has synced its proposal counts as if it
+had entered it: it is the same disk, and has forgotten no later promise.
+
+**Rejected.** Waiving a started epoch's quorum in the same way hides its successors from a recovery that knows an earlier commit of that size.
+
+**Remainder.** A power loss before the added groups sync a started epoch's proposal, or a second crash in the next proposal, still needs the force.
+
+**Tests.** `service-crash-after-a-growth-proposal`, `service-crash-before-a-growth-is-announced`, `member-refutes-a-started-growth` and
+`proposed-proof` in `tests/scenarios/resize/`.
