@@ -73,6 +73,7 @@ class ScenarioRunner:
         self._senders = set()
         self._sent_messages = defaultdict(list)
         self._backups = {}
+        self._replaced_machines = {}
         self._refusable_hosts = set()
         self._announced_transfers = {}
         self._lost_records = []
@@ -281,6 +282,19 @@ class ScenarioRunner:
         """Power the node off, and give it the disk of the last `copy-disk`."""
         self._run_power_off(node)
         self._replace_disk(node, copy.deepcopy(self._backups[node]))
+
+    def _run_replace_machine(self, group):
+        """The next `start` uses an empty machine. The replaced one keeps its disk and launcher."""
+        self._run_kill(group)
+        disks, members = self._get_disk(group), self.job.members[int(group)]
+        self._replaced_machines[group] = (list(disks), list(members))
+        self._replace_disk(group, [Disk() for _ in disks])
+
+    def _run_restore_machine(self, group):
+        """Power the replacement off. The next `start` uses the machine of `replace-machine`."""
+        self._run_power_off(group)
+        disks, self.job.members[int(group)] = self._replaced_machines.pop(group)
+        self._replace_disk(group, disks)
 
     def _run_reach(self, groups, services):
         """`reach 0,1 A`: these groups reach only the listed services, or `none`."""

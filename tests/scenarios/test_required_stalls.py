@@ -27,6 +27,26 @@ CASES = {
         start A,0""",
         "A 'stall_reason~disks of group 0' stall_reason~--force",
     ),
+    "one absent group and one lost disk of four": (
+        """job group_count=4 min_replicas=3
+        start A,0,1,2,3
+        save-steps A 0,1,2,3
+        lose-disk A,2,3
+        start A,2""",
+        "A 'stall_reason~for group 3' stall_reason~--force",
+    ),
+    "incomplete update that only one restarted holder refutes": (
+        """job group_count=7 min_replicas=4 group_size=2
+        start A,0,1,2,3,4,5,6
+        save-steps A 0,1,2,3,4,5,6
+        hold 0,3,5 0,3,5 Apply
+        wait-held 0,3,5
+        wait-sent 1,2,4,6 A Acknowledge
+        power-off A,0,1,2,3,4,5,6
+        release 0,3,5
+        start A,0,1,2,4,6""",
+        "A stall_kind=missing_data 'stall_reason~for groups 3, 5' stall_reason~--force",
+    ),
     "takeover with a bare majority and a restarted machine": (
         """job group_count=3 min_replicas=2 service_count=3 lists_standbys=true
         start A,B,0,1,2

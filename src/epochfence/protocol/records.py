@@ -130,6 +130,8 @@ class JobRecord(Record, frozen=True):
     """That which the service requires of new members and launchers."""
     id_offset: int = 0
     """Grows by a random amount in each recovery that may have abandoned saved steps."""
+    disk_epochs: dict[int, int] = msgspec.field(default_factory=dict)
+    """By group, the last epoch after epoch 1 that admitted it with an empty disk."""
 
     @property
     def fork_epoch(self) -> int:
@@ -333,6 +335,11 @@ class EpochRecord(Message, frozen=True):
         """The sort key by which the newest history is chosen."""
         return (self.job.generation, self.term, self.number)
 
+    @property
+    def is_operation(self) -> bool:
+        """Whether this is the epoch of a resize or a rollback."""
+        return self.number in (self.job.resize_epoch, self.job.fork_epoch)
+
 
 class ScheduleRevision(Message, frozen=True):
     """Replaces an epoch's schedule from the step after `base_commit` on.
@@ -420,9 +427,10 @@ class HardState(Message, frozen=True, tag="MembershipMemory"):
     restore_points: RestorePoints = RestorePoints()
 
     def has_participated_in(self, job: JobRecord, group: int) -> bool:
-        """Return False also for a disk from before a resize last added the index `group`."""
+        """Return False also for a disk from before the index `group` was last added or replaced."""
         added_in = max((epoch for first, epoch in job.additions if first <= group), default=0)
-        return self.has_participated and self.member_epoch >= added_in
+        replaced_in = job.disk_epochs.get(group, 0)
+        return self.has_participated and self.member_epoch >= max(added_in, replaced_in)
 
 
 class ProgressRecord(Message, frozen=True, tag="ProgressMemory"):

@@ -21,7 +21,11 @@ from epochfence.protocol.schedule import (
 from epochfence.protocol.service_messages import Directive, Propose, Resize
 from epochfence.protocol.status import RESIZE_CAUSE
 from epochfence.quorum import adoption, ancestry, checkpoints, quarantine, restore_points, transfers
-from epochfence.quorum.quorums import find_missing_confirmation, list_next_predecessors
+from epochfence.quorum.quorums import (
+    find_missing_confirmation,
+    find_participants,
+    list_next_predecessors,
+)
 from epochfence.quorum.recovery import review_job_id
 from epochfence.quorum.removal import require_epoch_change, send_exclusion
 from epochfence.quorum.resizing import can_resize, resize_job
@@ -179,6 +183,9 @@ def _create_record(state: JobState, groups: list[Group], resize: Resize | None) 
     is_new_history = state.epoch is not None and job.history_key != state.epoch.job.history_key
     points = state.restore_points.points if is_new_history else ()
     group_ids = tuple(sorted(group.id for group in groups))
+    if number > 1:  # A replaced machine may still run, with a disk that must no longer count.
+        empty = set(group_ids) - find_participants(state, job, set(group_ids))
+        job = replace(job, disk_epochs=job.disk_epochs | dict.fromkeys(sorted(empty), number))
     admitted = [group.id for group in groups if not group.is_member]
     schedule = plan_next_schedule(state, group_ids, admitted, job)
     if len(causes) > MAX_LISTED_CAUSES:
@@ -289,8 +296,7 @@ def _start_epoch(state: JobState, record: EpochRecord) -> None:
             state.checkpoints.request_repair()
         state.count_events(Counter.ABORTED_ATTEMPTS, state.change.hold is None)
     quarantine.announce_quarantine(state, record.schedule)
-    is_operation = record.number in (record.job.resize_epoch, record.job.fork_epoch)
-    if state.operation and is_operation:
+    if state.operation and record.is_operation:
         if resize := state.requested_resize:
             state.add_incident("resize", str(resize))
         state.operation.enter_phase(OperationPhase.STARTED)

@@ -20,6 +20,7 @@ from epochfence.quorum.resizing import (
 )
 from epochfence.quorum.sessions import close_session
 from epochfence.quorum.state import JobState
+from epochfence.quorum.state.epoch_change import Proposal
 from epochfence.quorum.state.group import Role
 from epochfence.quorum.state.operation import EXPORT_SILENCE_SECONDS, JobOperation, OperationPhase
 
@@ -106,9 +107,14 @@ def _end_operation(state: JobState, result: CommandResult) -> None:
     state.request_advance()
 
 
+def _get_operation_proposal(state: JobState) -> Proposal | None:
+    proposal = state.change.proposal
+    return proposal if proposal and proposal.record.is_operation else None
+
+
 def fail_operation(state: JobState, reason: str) -> None:
     assert state.operation is not None
-    if (proposal := state.change.proposal) and proposal.record.job != state.job:
+    if _get_operation_proposal(state):
         state.change.drop_proposal()
     text = f"the {state.operation.command} was dropped"
     if str(state.operation.command) in state.change.causes:
@@ -117,8 +123,8 @@ def fail_operation(state: JobState, reason: str) -> None:
 
 
 def _advance_resize(state: JobState, operation: JobOperation, command: Resize) -> None:
-    missing, proposal = find_missing_resize_quorum(state, command), state.change.proposal
-    if proposal and proposal.record.job != state.job:
+    missing, proposal = find_missing_resize_quorum(state, command), _get_operation_proposal(state)
+    if proposal:
         if state.has_reached(proposal.proposed_at + SYNC_TIMEOUT_SECONDS) and (
             missing := find_missing_confirmation(state, proposal.record.job, proposal.confirmers)
         ):

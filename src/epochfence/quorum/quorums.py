@@ -127,7 +127,9 @@ def _find_missing_sync(
             f"{required_count} of the {old.group_count} groups of epoch {previous.number}'s "
             f"configuration must sync it; waiting for {absent}{advice}"
         )
-    if len(voters) < old.min_replicas <= old.group_count - len(voters):
+    # Replacements can fill another service's epoch too, so fewer voters must be a majority. Two
+    # quorums have one old disk together, so a discounted group counts as half a vote.
+    if len(voters) < old.min_replicas and len(voters) + len(participants) <= old.group_count:
         reason = f"only {len(participants)} groups that remember the job synced it"
     elif voters.isdisjoint(previous.groups):
         reason = f"one of {format_groups(previous.groups)} of epoch {previous.number} must sync it"

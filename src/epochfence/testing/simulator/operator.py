@@ -97,12 +97,14 @@ class Operator(Process):
                 self._job.invariants.check_refusal(f"group {group}", refusal)
 
     def _may_hide_epoch(self, record: JobRecord) -> bool:
-        """Return whether the absent groups, the empty disks and one old disk could be an epoch."""
+        """Return whether the absent groups, the empty disks and one old disk could be a quorum."""
         job, groups = self._job, set(range(record.group_count))
         running = groups & {member.group for member in job.iter_members()}
         intact = [g for g in running if job.disks[g][0].membership.has_participated_in(record, g)]
         may_have_old_disk = running != groups and not all(map(job.has_current_disk, intact))
-        return record.group_count - len(intact) + may_have_old_disk >= record.min_replicas
+        voter_count = len(intact) - may_have_old_disk
+        has_no_majority = running != groups and voter_count + len(intact) <= record.group_count
+        return has_no_majority or record.group_count - voter_count >= record.min_replicas
 
     def _is_proof_destroyed(self) -> bool:
         """Return whether the running groups' disks may lack a saved step or a started epoch."""
