@@ -90,6 +90,8 @@ class Operator(Process):
     def check_sent_refusal(self, refusal: Refusal) -> None:
         """A resize may add the group before `refusal` arrives, so its index is checked now."""
         epoch = self._job.invariants.last_epoch
+        if epoch and refusal.saved_progress and refusal.saved_progress[0] < epoch.term:
+            return  # RefusalPolicy retries until that term saves a step, and it is superseded.
         if match := OUTSIDE_REASON.match(refusal.reason):
             group, records = int(match[1]), self._job.list_open_configurations()
             records += [epoch.job] if epoch else []  # A forced recovery may precede the last step.
