@@ -86,19 +86,22 @@ class ProxiedCluster(Cluster):
 
 
 @contextmanager
-def start_cluster(directory, min_replicas):
+def start_cluster(directory, min_replicas, groups=GROUPS):
     workload = WorkloadSettings(state_bytes=1 << 18, gradient_bytes=1 << 14)
     options = {"min_replicas": min_replicas, "workload": workload, "service_count": 2}
-    with ExitStack() as stack, ProxiedCluster(directory, group_count=4, **options) as cluster:
+    with (
+        ExitStack() as stack,
+        ProxiedCluster(directory, group_count=len(groups), **options) as cluster,
+    ):
         cluster.proxies = [
-            [stack.enter_context(Proxy(address)) for address in cluster.addresses] for _ in GROUPS
+            [stack.enter_context(Proxy(address)) for address in cluster.addresses] for _ in groups
         ]
-        for member, proxies in zip(cluster.get_members(*GROUPS), cluster.proxies, strict=True):
+        for member, proxies in zip(cluster.get_members(*groups), cluster.proxies, strict=True):
             addresses = (f"127.0.0.1:{proxy.server_address[1]}" for proxy in proxies)
             member.environment["EPOCHFENCE_QUORUM"] = ",".join(addresses)
-        cluster.connect_groups(GROUPS, FIRST)
+        cluster.connect_groups(groups, FIRST)
         cluster.start_all()
-        cluster.wait_for_epoch(FIRST, GROUPS)
+        cluster.wait_for_epoch(FIRST, groups)
         yield cluster
 
 
@@ -122,15 +125,16 @@ def test_report_of_a_lost_disk_completes_no_proof(tmp_path):
 
 
 def test_newer_history_of_late_groups_replaces_the_recovered_one(tmp_path):
-    with start_cluster(tmp_path, min_replicas=3) as cluster:
-        cluster.connect_groups([2, 3], SECOND)
+    groups = (*GROUPS, 4)
+    with start_cluster(tmp_path, min_replicas=4, groups=groups) as cluster:
+        cluster.connect_groups([3, 4], SECOND)
         cluster.start(cluster.services[SECOND])
         cluster.wait_for_status(SECOND, lambda status: status.epoch)
-        cluster.replace_machine(2, FIRST)
-        newer = cluster.wait_for_epoch(FIRST, (0, 1, 2))
+        cluster.replace_machine(3, FIRST)
+        newer = cluster.wait_for_epoch(FIRST, (0, 1, 2, 3))
 
-        cluster.connect_groups(GROUPS, FIRST, SECOND)
+        cluster.connect_groups(groups, FIRST, SECOND)
         status = cluster.wait_for_status(SECOND, lambda s: s.counters["commits"])
         assert status.epoch >= newer.epoch and status.saved_step > newer.saved_step
-        cluster.wait_for_epoch(SECOND, GROUPS)
+        cluster.wait_for_epoch(SECOND, groups)
         assert "move away" not in cluster.services[SECOND].read_log()
