@@ -62,7 +62,7 @@ def test_black_hole_is_reported(
         assert any(isinstance(future.exception(), CollectiveError) for future in done)
         cluster.start_round(arrays, 1, attempt=1)
         if encryption == "on":  # Lost frames close the connection, which one side may learn late.
-            run_until_success(cluster, arrays, 1, 1)
+            run_until_success(cluster, arrays, 1, 1, max_attempts=2)
         arrays.check_results()
 
 
@@ -193,9 +193,11 @@ def test_random_churn_never_gives_a_wrong_result(seed: int) -> None:
         run_until_success(cluster, arrays, 25, attempt)
 
 
-def run_until_success(cluster: Cluster, arrays: Round, step: int, first_attempt: int) -> None:
+def run_until_success(
+    cluster: Cluster, arrays: Round, step: int, first_attempt: int, max_attempts: int = MAX_ATTEMPTS
+) -> None:
     """Repeat a started operation after each failure, as the service does."""
-    for attempt in range(first_attempt + 1, first_attempt + MAX_ATTEMPTS):
+    for attempt in range(first_attempt + 1, first_attempt + max_attempts):
         done, pending = wait(arrays.futures.values(), TIMEOUT_SECONDS, FIRST_EXCEPTION)
         if not any(future.exception() for future in done):
             assert not pending, "the operation neither completed nor failed"
