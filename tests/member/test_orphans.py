@@ -46,13 +46,17 @@ def test_late_member_of_a_stopped_job_exits_and_a_new_run_continues(
     if restarts_service:
         job.restart(*job.services)
     nodes = job.get_members(2)[: rank + 1]
+    if rank:  # Without its leader, a new process cannot tell this run from the next one.
+        job.start(nodes[rank])
+        time.sleep(2 * RERUN_SECONDS)
+        assert nodes[rank].is_running
     with closing(RunFile()) as run_file:  # As from the launcher that restarts the group.
         run_file.write_run(LauncherRun(0))
         nodes[0].environment["EPOCHFENCE_RUN_FILE"] = str(run_file.path)
-        job.start(*nodes)
+        job.start(nodes[0])
         job.wait_for_success(nodes)
     text = f"arrived after the job had finished at saved step {saved_step}"
-    assert text in nodes[0].read_log()
+    assert all(text in node.read_log() for node in nodes)
     job.services[0].command = default_command
     job.restart(*job.services)
     job.start_all()
