@@ -77,12 +77,13 @@ def train_replica():
         saved_batches[saved.index] = [*saved.batch_indexes.values()]
 
     saved_batches = {}
-    streaming.ThreadPoolExecutor = BlockingExecutor
     epochfence.Replica.submit_partial_gradients = record_and_submit
     with Replica(model, optimizer, on_saved=record_saved_step) as replica:
         is_victim = (replica.settings.group, dist.get_rank() + 1) == (1, dist.get_world_size())
         for step in replica.iter_steps(STEP_COUNT):
             parts.clear()
+            if step.index == STEP_COUNT:  # In earlier steps, copies overlap the backward pass.
+                streaming.ThreadPoolExecutor = BlockingExecutor
             with replica.use_saved_state():  # Parts are sent once the previous step is saved.
                 pass
             compute_gradients(model, step.batch_index, replica.backward)
