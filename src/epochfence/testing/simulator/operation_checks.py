@@ -35,10 +35,13 @@ def _count_point_copies(job: Job, groups: list[int], point: RestorePoint) -> int
     )
 
 
-def _list_copy_counts(job: Job, groups: list[int], min_holder: int = 0) -> set[int]:
-    """Return those of the restore points that have a holder from `min_holder` on."""
-    points = job.disks[groups[0]][0].membership.restore_points.points
-    return {_count_point_copies(job, groups, p) for p in points if max(p.holders) >= min_holder}
+def _list_incomplete_points(job: Job, groups: list[int], min_holder: int = 0) -> list[RestorePoint]:
+    """Return the points with a holder from `min_holder` on, of which `groups` lack a chunk."""
+    return [
+        point
+        for point in job.disks[groups[0]][0].membership.restore_points.points
+        if max(point.holders) >= min_holder and not _count_point_copies(job, groups, point)
+    ]
 
 
 def wait_for_release(job: Job, groups: list[int]) -> list[int]:
@@ -50,13 +53,22 @@ def wait_for_release(job: Job, groups: list[int]) -> list[int]:
         is_new = leader is None or leader.epoch is None
         return is_new and any(state and group < state.options.group_count for state in states)
 
+    def list_incomplete_points() -> list[RestorePoint]:
+        return _list_incomplete_points(job, groups, job.size.group_count)
+
+    timeout = PROGRESS_SECONDS + ABSENCE_SECONDS * bool(list_incomplete_points())
+
     def is_released() -> bool:
-        if 0 in _list_copy_counts(job, groups, job.size.group_count):
-            return True  # Its repair needs the surplus groups together with a disk that is gone.
+        if points := list_incomplete_points():
+            if not set(groups).issuperset(range(job.size.group_count)):
+                return True  # Their repair needs the surplus groups together with an absent one.
+            # A point with `is_incomplete` keeps its holders until the retention replaces it.
+            if any(point.is_incomplete for point in points):
+                return True
         surplus = (g for g in groups if g >= job.size.group_count and not may_wait(g))
         return not any(job.disks[group][0].membership.has_participated for group in surplus)
 
-    supervise_until(job, groups, is_released, PROGRESS_SECONDS, "release of the surplus groups")
+    supervise_until(job, groups, is_released, timeout, "release of the surplus groups")
     return [group for group in groups if group < job.size.group_count]
 
 
@@ -144,4 +156,4 @@ def check_restore_points(job: Job, groups: list[int]) -> bool:
         ABSENCE_SECONDS + PROGRESS_SECONDS,
         "repair of the restore points",
     )
-    return 0 not in _list_copy_counts(job, groups)
+    return not _list_incomplete_points(job, groups)
