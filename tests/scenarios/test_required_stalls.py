@@ -17,6 +17,10 @@ CASES = {
         THREE_GROUPS + "power-off A,0,1,2\nstart A,0,1",
         "A 'stall_reason~for group 2' stall_reason~--force",
     ),
+    "one absent group and one lost disk of three, with a running service": (
+        THREE_GROUPS + "kill 2\nlose-disk 1\nstart 1",
+        "A stall_kind=unconfirmed_epoch 'stall_reason~for group 2' stall_reason~--force",
+    ),
     "lost machine in the first step after a shrink": (
         THREE_GROUPS
         + """resize A 1 1
@@ -74,4 +78,20 @@ def test_stall_names_its_groups_and_its_command(name):
 @pytest.mark.parametrize("name", CASES)
 def test_healthy_minimum_resumes_without_an_operator(name):
     service = CASES[name][1][0]
-    run_case(name).run_script(f"expect {service} counters.commits>0")
+    run_case(name).run_script(f"expect {service} counters.commits>0 stall_kind=None")
+
+
+@pytest.mark.parametrize(
+    ("name", "groups"),
+    [
+        ("two lost disks of three", "0,1,2"),
+        ("bare majority after a power loss", "0,1"),
+        ("one absent group and one lost disk of three, with a running service", "0,1"),
+        ("one absent group and one lost disk of four", "0,1,2"),
+    ],
+)
+def test_force_ends_the_stall_and_keeps_every_saved_step(name, groups):
+    runner = run_case(name)
+    saved = dict(runner.job.invariants.saved)
+    runner.run_script(f"force A\nsave-steps A {groups}")
+    assert saved.items() < runner.job.invariants.saved.items()
