@@ -1,6 +1,7 @@
 """A member that opens one Replica for each list of final steps, and works after each loop."""
 
 import json
+import os
 import sys
 import time
 
@@ -21,21 +22,29 @@ def record_saved_step(saved):
 
 def train_stages(stages):
     state = {"weights": np.zeros(16, np.float32)}
+    record_event("started", stages=stages)
     for final_steps in stages:
+        wait_for_flag_removal(f"hold-open-{final_steps[-1]}")
+        wait_for_flag_removal(f"hold-rank-{os.environ['EPOCHFENCE_RANK']}-open")
         with Replica(state, apply_update, on_saved=record_saved_step) as replica:
             record_event("opened", final_steps=final_steps)
             for final_step in final_steps:
+                wait_for_flag_removal(f"hold-loop-{final_step}")
                 for _ in replica.iter_steps(final_step):
                     if has_flag("stop"):
                         replica.request_stop()
                     time.sleep(0.02)
                     replica.submit_gradients({"weights": np.ones(16, np.float32)})
+                if has_flag("raise-after-loop"):
+                    raise OSError("cannot save the model")
                 with replica.use_saved_state() as index:
                     record_event("loop_ended", final_step=final_step, index=index)
                     wait_for_flag_removal(f"hold-step-{final_step}")
                     record_event("evaluated", final_step=final_step)
         record_event("closed")
     wait_for_flag_removal("hold-exit")
+    wait_for_flag_removal(f"hold-rank-{os.environ['EPOCHFENCE_RANK']}-exit")
+    record_event("completed", stages=stages)
 
 
 if __name__ == "__main__":

@@ -14,7 +14,12 @@ from epochfence.group.dialer import LocalHostFinder
 from epochfence.launcher.environment import LOOPBACK_HOST, create_rank_environment, reserve_port
 from epochfence.launcher.output import STDERR, STDOUT, ExceptionRecorder, create_line_writer
 from epochfence.launcher.placement import Assignment
-from epochfence.launcher.policy import CONNECTED_STATES, FailureHistory, HealthMonitor
+from epochfence.launcher.policy import (
+    CONNECTED_STATES,
+    FailureHistory,
+    HealthMonitor,
+    ReplicaMonitor,
+)
 from epochfence.launcher.process import ChildProcess, describe_exit, start_process
 from epochfence.launcher.rendezvous import RendezvousClient
 from epochfence.launcher.saved_copies import SavedCopyFile
@@ -44,8 +49,10 @@ UNCAUGHT_EXCEPTION_EXIT_CODE = 1
 class Outcome(Enum):
     SUCCEEDED = auto()
     STOPPED = auto()
-    """It is not needed any more: the job has finished, or the launcher is stopping."""
+    """It is not needed any more: it is drained or surplus, or the launcher is stopping."""
     ABANDONED = auto()
+    MISSED_RUN_END = auto()
+    """It failed before the last step of a run that has ended."""
     FAILED_AFTER_LEAVING = auto()
 
 
@@ -69,6 +76,11 @@ class GroupSupervisor:
         self.group = assignment.group
         self.failures = FailureHistory()
         self.health = HealthMonitor(settings.silence_timeout)
+        self.replicas = ReplicaMonitor()
+        self.exception_step: int | None = None
+        """The saved step at which the program raised, unless a restart has healed since."""
+        self.has_failed_after_run = False
+        """It failed after the last step of its run, and no restart has healed since."""
         self.rendezvous: RendezvousClient | None = None
         ranks = assignment.ranks
         if settings.restart_scope is RestartScope.GROUP and len(ranks) < settings.group_size:
@@ -86,6 +98,29 @@ class GroupSupervisor:
     def is_running(self) -> bool:
         return bool(self._processes)
 
+    @property
+    def has_opened_replica(self) -> bool:
+        state = self._watcher.get_group_state(self.group)
+        is_previous_state = state == "finished" and self.has_failed_after_run
+        return self.health.has_connected or not (state == "absent" or is_previous_state)
+
+    @property
+    def is_restartable(self) -> bool:
+        """False once another launcher of the group has finished."""
+        return not (self.rendezvous and self.rendezvous.is_last_round)
+
+    @property
+    def _is_finished(self) -> bool:
+        return self._watcher.is_job_finished or not self.is_restartable
+
+    def _record_replica_state(self) -> None:
+        watcher = self._watcher
+        if self.health.has_connected:
+            state = watcher.get_group_state(self.group)
+            self.replicas.record_state(state, watcher.saved_step, watcher.run.run_number)
+            if self.replicas.reached_step is not None:
+                self.exception_step, self.has_failed_after_run = None, False
+
     def _log_event(self, level: int, text: str) -> None:
         logger.log(level, "group %d: %s", self.group, text, extra={"group": self.group})
 
@@ -100,16 +135,24 @@ class GroupSupervisor:
                 self._record_digests_path = str(get_descriptor_path(descriptor))
             return await self._restart_until_done()
 
+    async def resume_supervision(self) -> Outcome:
+        """Handle the last failure again, now that a later run needs the group."""
+        if outcome := self._find_final_outcome("it failed before this run"):
+            return outcome
+        self._log_event(logging.WARNING, "restarting, since the job continues with another run")
+        return await self.supervise_ranks()
+
     async def _restart_until_done(self) -> Outcome:
         if self._watcher.get_group_state(self.group) in CONNECTED_STATES:
             self._log_event(logging.WARNING, "another launcher or process already runs this group")
         while not self._is_stopping:
             started_at = time.monotonic()
             if (cause := await self._run_ranks() or await self._find_eviction()) is None:
+                await self._report_success()
                 return Outcome.SUCCEEDED
             if self._is_stopping:
                 break
-            await self._watcher.refresh_status()
+            await self._record_failure_position()
             backoff = self.failures.record_failure(
                 f"in group {self.group}, {cause}{self._describe_exception()}",
                 time.monotonic() - started_at,
@@ -121,6 +164,29 @@ class GroupSupervisor:
             await asyncio.sleep(backoff)
         return Outcome.STOPPED
 
+    async def _report_success(self) -> None:
+        if self._is_stopping:
+            return
+        if not self.replicas.has_finished:
+            await self._watcher.refresh_status()
+        self._record_replica_state()
+        if self.rendezvous and self.replicas.has_finished:
+            self.rendezvous.announce_finish()
+
+    async def _record_failure_position(self) -> None:
+        await self._watcher.refresh_status()
+        self._record_replica_state()
+        replicas = self.replicas
+        if self._describe_exception() and replicas.reached_step is not None:
+            self.exception_step = replicas.reached_step
+        if replicas.has_finished:
+            self.has_failed_after_run = True
+        elif self.health.has_connected and self._watcher.is_job_finished:
+            # A group that has left the run and is not `finished` has opened another Replica.
+            defaults: dict[int, int | None] = {self.group: replicas.left_run_number}
+            count = await self._watcher.count_left_runs(self._settings.data_directory, defaults)
+            self._watcher.run.skip_runs(count)
+
     async def _find_eviction(self) -> str | None:
         """Return why ranks that exited with code 0 must wait for another launcher's replacement."""
         watcher = self._watcher
@@ -128,7 +194,7 @@ class GroupSupervisor:
             return None
         await watcher.refresh_status()
         has_left = self._has_left or watcher.has_group_left(self.group)
-        if has_left or watcher.is_job_finished or watcher.is_surplus(self.group):
+        if has_left or self._is_finished or watcher.is_surplus(self.group):
             return None
         return "its ranks left an unfinished run with those of another launcher"
 
@@ -141,10 +207,11 @@ class GroupSupervisor:
 
     def _find_final_outcome(self, cause: str) -> Outcome | None:
         watcher, max_restarts = self._watcher, self._settings.max_restarts
-        if watcher.is_job_finished:
+        if self._is_finished:
             self._log_event(logging.WARNING, f"{cause}; not restarting, since the job has finished")
-            has_left = watcher.get_group_state(self.group) == "finished"
-            return Outcome.FAILED_AFTER_LEAVING if has_left else Outcome.STOPPED
+            state = watcher.get_group_state(self.group)
+            has_left = state == "finished" or self.replicas.has_finished or not self.is_restartable
+            return Outcome.FAILED_AFTER_LEAVING if has_left else Outcome.MISSED_RUN_END
         is_drained = watcher.status is not None and self.group in watcher.status.drained_groups
         if is_drained and self.health.has_connected:
             self._log_event(logging.WARNING, f"{cause}; not restarting, since it was drained")
@@ -165,6 +232,7 @@ class GroupSupervisor:
     async def _run_ranks(self) -> str | None:
         """Run the ranks once. Return the cause of the failure, or None."""
         self.health = HealthMonitor(self._settings.silence_timeout)
+        self.replicas = ReplicaMonitor()
         self._raising_rank, self._has_left = None, False
         async with AsyncExitStack() as stack:
             try:
@@ -238,7 +306,7 @@ class GroupSupervisor:
             running = [p.exited for p in self._processes.values() if not p.exited.done()]
             round_end = self.rendezvous.round_end if self.rendezvous else None
             # A rank that fails after the group has left must not interrupt its siblings' output.
-            is_finished = watcher.is_job_finished
+            is_finished = self._is_finished
             if not (running and is_finished and watcher.get_group_state(self.group) == "finished"):
                 for rank, process in self._processes.items():
                     if process.exited.done() and (exit_code := process.exited.result()):
@@ -246,13 +314,14 @@ class GroupSupervisor:
                             self._raising_rank = rank
                         return f"rank {rank} {describe_exit(exit_code)}"
             if not running:
-                return round_end.reason if round_end and not watcher.is_job_finished else None
-            if round_end and not (round_end.is_draining or watcher.is_job_finished):
+                return round_end.reason if round_end and not is_finished else None
+            if round_end and not (round_end.is_draining or is_finished):
                 return round_end.reason
             if watcher.requested_at > started_at + STALE_STATUS_SECONDS:
                 state = watcher.get_group_state(self.group)
                 if fault := self.health.find_fault(state, watcher.requested_at):
                     return fault
+                self._record_replica_state()
                 # A restarted service also lists a program that has closed its Replica as absent.
                 if self.health.is_reconnection_overdue and await self._has_open_replica():
                     return f"it did not reconnect within {self._settings.silence_timeout:g} s"

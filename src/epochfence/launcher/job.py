@@ -196,7 +196,7 @@ class Launcher:
         while (assignments := self._selection.select_initial_groups(self._get_status())) is None:
             await self._wait_until(self._start_task(asyncio.sleep(CHECK_SECONDS)).done)
         watcher.watch_groups(assignment.group for assignment in assignments)
-        await self._wait_until(self._start_task(watcher.refresh_status()).done)
+        await self._wait_until(self._start_task(self._skip_left_runs(assignments)).done)
         exporter = None
         led_groups = [each.group for each in assignments if 0 in each.ranks]
         if led_groups and (directory := settings.export_directory):
@@ -211,17 +211,33 @@ class Launcher:
         is_whole_job = self._selection.is_whole_job
         if run_service and not is_whole_job and await self._has_service():
             serving = self._start_task(self._hand_over_or_serve(service_task, run_service))
-            await self._wait_until(serving.done)
+            await self._wait_until(lambda: self._check_groups() and serving.done())
         await _cancel_tasks([exporter] if exporter else [])
-        self._check_outcomes()
+        if not watcher.is_job_finished and (abandoned := self._find_groups(Outcome.ABANDONED)):
+            raise self._create_abandonment_error(abandoned[0])
         final_status = self._find_final_status()
-        if final_status is None or final_status.saved_step is None:
-            return
-        if watcher.is_job_finished:
-            logger.info("the job finished at saved step %d", final_status.saved_step)
-        if is_whole_job:
-            export = export_final_step(settings, final_status)
-            await self._wait_until(self._start_task(export).done)
+        if final_status is not None and final_status.saved_step is not None:
+            if watcher.is_job_finished:
+                logger.info("the job finished at saved step %d", final_status.saved_step)
+            if is_whole_job:
+                export = export_final_step(settings, final_status)
+                await self._wait_until(self._start_task(export).done)
+        self._check_final_failures()
+
+    async def _skip_left_runs(self, assignments: list[Assignment]) -> None:
+        """The groups' previous programs may have closed their Replicas in the current run."""
+        watcher = self._watcher
+        await watcher.refresh_status()
+        status = self._get_status()
+        if status.has_epoch and status.run_number >= status.ended_run_count:
+            finished = {g for g, state in status.group_states.items() if state == "finished"}
+            defaults = {
+                each.group: status.run_number if each.group in finished else None
+                for each in assignments
+            }
+            watcher.run.skip_runs(
+                await watcher.count_left_runs(self._settings.data_directory, defaults)
+            )
 
     async def _wait_for_service(self) -> None:
         """Only a stored job can have finished, so a new one waits without a timeout."""
@@ -325,18 +341,28 @@ class Launcher:
             if task.done() and not task.cancelled() and task.result() is outcome
         ]
 
+    def _resume_groups(self) -> None:
+        """Restart the groups that failed between two runs."""
+        succeeded = {group.group for group in self._find_groups(Outcome.SUCCEEDED)}
+        for outcome in (Outcome.FAILED_AFTER_LEAVING, Outcome.MISSED_RUN_END):
+            for group in self._find_groups(outcome):
+                if group.is_restartable and group.group not in succeeded:
+                    self._groups[group] = asyncio.create_task(group.resume_supervision())
+
     def _check_groups(self) -> bool:
         """Return whether all groups have ended. Raises CommandError if the job cannot go on."""
         watcher, status = self._watcher, self._get_status()
+        if not watcher.is_job_finished:
+            self._resume_groups()
         active = [group for group, task in self._groups.items() if not task.done()]
         if not active:
             return True
         spare_count = status.group_count - status.min_replicas
+        self._cancel_incomplete_groups(active)
         if watcher.is_job_finished:
             self._cancel_late_groups(active)
             return False
         self._check_rendezvous(active)
-        self._cancel_incomplete_groups(active)
         if reason := find_crash_loop([group.failures for group in active], watcher.saved_step):
             raise CommandError(f"giving up: {reason}", ExitCode.MEMBERS_FAILED)
         abandoned = self._find_groups(Outcome.ABANDONED)
@@ -363,13 +389,7 @@ class Launcher:
         All others may evaluate or save a model for any length of time, or get a release.
         """
         now = time.monotonic()
-        if any(
-            group.is_running
-            and (
-                group.health.has_connected or self._watcher.get_group_state(group.group) != "absent"
-            )
-            for group in active
-        ):
+        if any(group.is_running and group.has_opened_replica for group in active):
             self._busy_at = now
         is_waiting = not any(group.is_running for group in active)
         is_last = self._selection.is_whole_job or is_waiting
@@ -411,12 +431,14 @@ class Launcher:
             ExitCode.MEMBERS_FAILED,
         )
 
-    def _check_outcomes(self) -> None:
-        if failed := self._find_groups(Outcome.FAILED_AFTER_LEAVING):
+    def _check_final_failures(self) -> None:
+        watcher, failed = self._watcher, self._find_groups(Outcome.FAILED_AFTER_LEAVING)
+        if watcher.run.is_end_recorded:  # A program may raise before it is listed as finished.
+            failed += [g for g in self._groups if g.exception_step == watcher.saved_step]
+            failed += [g for g in self._groups if g.has_failed_after_run]
+        if failed:
             message = f"the job finished, but {failed[0].failures.last_cause}"
             raise CommandError(message, ExitCode.MEMBERS_FAILED)
-        if not self._watcher.is_job_finished and (failed := self._find_groups(Outcome.ABANDONED)):
-            raise self._create_abandonment_error(failed[0])
 
     async def _hand_over_or_serve(
         self, service_task: asyncio.Task[None], run_service: Callable[[], Coroutine[Any, Any, None]]
@@ -436,15 +458,40 @@ class Launcher:
             self._start_task(run_service())
         await self._serve_other_launchers()
 
+    def _have_programs_completed(self) -> bool:
+        """Return whether all groups have exited after their last Replica, without a drain."""
+        succeeded = self._find_groups(Outcome.SUCCEEDED)
+        return all(
+            (group in succeeded and group.replicas.has_finished)
+            or (task.done() and not group.is_restartable)
+            for group, task in self._groups.items()
+        )
+
     async def _serve_other_launchers(self) -> None:
-        """Keep the service until the other groups are gone and their launchers have seen that."""
+        """Keep the service until the other groups are gone and their launchers have seen that.
+
+        A run that starts after this launcher's programs have completed belongs to the next
+        command, which this machine can start only once the launcher has exited.
+        """
         logger.info("keeping the quorum service for the other launchers")
         watcher, active_at = self._watcher, time.monotonic()
+        left_run_count, completed_step = None, 0
         while True:
-            if watcher.get_all_states() - {"absent", "silent", "finished"}:
+            if left_run_count is None and self._have_programs_completed():
+                defaults = {group.group: group.replicas.left_run_number for group in self._groups}
+                left_run_count = await watcher.count_left_runs(
+                    self._settings.data_directory, defaults
+                )
+                completed_step = watcher.saved_step
+            is_later_run = 0 < (left_run_count or 0) <= self._get_status().run_number
+            if left_run_count and not is_later_run and watcher.saved_step > completed_step:
+                left_run_count = 0  # They left early, so the other programs may have more stages.
+            if not all(task.done() for task in self._groups.values()):
+                active_at = time.monotonic()
+            elif not is_later_run and watcher.get_all_states() - {"absent", "silent", "finished"}:
                 active_at = max(active_at, watcher.requested_at)
             timeout = IDLE_SERVICE_SECONDS
-            if watcher.is_job_finished:
+            if watcher.is_job_finished or is_later_run:
                 timeout = LATE_GROUP_SECONDS + watcher.refresh_seconds
             if time.monotonic() - active_at > timeout:
                 return

@@ -19,6 +19,7 @@ MAX_STALLED_FAILURES_OF_ALL = 6
 CONNECTED_STATES = frozenset(
     {"training", "spare", "draining", "healing", "ready", "backoff", "surplus"}
 )
+EPOCH_STATES = frozenset({"training", "spare"})
 
 
 class HealthMonitor:
@@ -50,6 +51,28 @@ class HealthMonitor:
         """Whether the group has been absent for `silence_timeout`, as after a service restart."""
         is_overdue = self._checked_at - self._changed_at >= self._silence_timeout
         return self.has_connected and self._state == "absent" and is_overdue
+
+
+class ReplicaMonitor:
+    """Follows the Replicas that one start of a group opens and closes."""
+
+    def __init__(self) -> None:
+        self.reached_step: int | None = None
+        """The job's saved step when the group last held the current state."""
+        self.left_run_number: int | None = None
+        """The job's run when the group last became `finished`."""
+        self.has_finished = False
+        """It has opened no Replica since then."""
+        self._is_at_head = False
+
+    def record_state(self, state: GroupState, saved_step: int, run_number: int | None) -> None:
+        was_at_head, self._is_at_head = self._is_at_head, state in EPOCH_STATES or state == "ready"
+        if was_at_head or self._is_at_head:
+            self.reached_step = saved_step
+        if state == "finished" and not self.has_finished:
+            self.left_run_number = run_number
+        if state != "absent":  # A restarted service lists a finished group as absent.
+            self.has_finished = state == "finished"
 
 
 @dataclass

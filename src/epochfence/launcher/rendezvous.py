@@ -46,6 +46,8 @@ class LauncherState(Message, frozen=True):
     is_stopping: bool = False
     uptime_seconds: float = 0.0
     """When the launcher opened this connection. The machines' clocks need not agree."""
+    has_finished: bool = False
+    """Its members have closed their last Replica, and exited with code 0."""
 
 
 class StartRound(Message, frozen=True):
@@ -60,7 +62,13 @@ class EndRound(Message, frozen=True):
     """The members exit by themselves, and are then started again."""
 
 
-ServerMessage = StartRound | EndRound | Refusal
+class FinishRound(Message, frozen=True):
+    """A launcher of the round has finished, so its successor may run another program."""
+
+    round_id: int
+
+
+ServerMessage = StartRound | EndRound | FinishRound | Refusal
 
 
 @dataclass
@@ -143,7 +151,9 @@ class RendezvousServer:
             if (round_id := peer.state.round_id) is None:
                 continue
             for index, other in peers.items():
-                if other.state.is_stopping or other.state.round_id != round_id:
+                if other.state.has_finished and other.state.round_id == round_id:
+                    peer.connection.send_message(FinishRound(round_id))
+                elif other.state.is_stopping or other.state.round_id != round_id:
                     action = "stopped" if other.state.is_stopping else "restarted its ranks"
                     reason = f"launcher {index} of the group {action}"
                     peer.connection.send_message(
@@ -158,6 +168,7 @@ class RendezvousClient:
         self._starts: asyncio.Queue[StartRound] = asyncio.Queue()
         self._refusal: Refusal | None = None
         self.round_end: EndRound | None = None
+        self.is_last_round = False
         self._started_at = time.clock_gettime(time.CLOCK_BOOTTIME)
 
     @property
@@ -214,6 +225,8 @@ class RendezvousClient:
             case EndRound() if message.round_id == self._state.round_id:
                 if self.round_end is None or self.round_end.is_draining:
                     self.round_end = message
+            case FinishRound() if message.round_id == self._state.round_id:
+                self.is_last_round = True
             case Refusal():
                 self._refusal = message
 
@@ -230,6 +243,9 @@ class RendezvousClient:
 
     def leave_round(self) -> None:
         self._report_state(replace(self._state, round_id=None, is_ready=False))
+
+    def announce_finish(self) -> None:
+        self._report_state(replace(self._state, has_finished=True))
 
     def announce_stop(self) -> None:
         self._report_state(replace(self._state, is_ready=False, is_stopping=True))

@@ -1,10 +1,13 @@
 """Identifies the run to which a launcher's members belong, and learns of its end."""
 
 import random
+from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 
 from epochfence.errors import StorageError
+from epochfence.launcher.policy import EPOCH_STATES
+from epochfence.protocol.member_settings import get_rank_directory
 from epochfence.protocol.records import ProgressRecord
 from epochfence.protocol.status import LauncherStatus
 from epochfence.system.run_file import LauncherRun, RunFile
@@ -13,32 +16,59 @@ MAX_READ_RECORDS = 8
 """In an outage, all launchers of a job may read one file system."""
 
 
-def count_stored_run_ends(data_directory: Path, job_id: str) -> int:
-    """Return the number of ended runs, by the records of some groups in a shared directory."""
+def _read_progress(leader_directory: Path, job_id: str) -> ProgressRecord | None:
     from epochfence.storage.record_file import RecordFile  # It imports numpy.
 
+    with suppress(OSError, StorageError):  # That group reports a failed disk.
+        if RecordFile(leader_directory / "job", str, is_read_only=True).load() == job_id:
+            path = leader_directory / "progress"
+            return RecordFile(path, ProgressRecord, is_read_only=True).load()
+    return None
+
+
+def count_stored_run_ends(data_directory: Path, job_id: str) -> int:
+    """Return the number of ended runs, by the records of some groups in a shared directory."""
     paths, count = list(data_directory.glob("group-*")), 0
     for path in random.Random().sample(paths, min(len(paths), MAX_READ_RECORDS)):
-        with suppress(OSError, StorageError):  # That group reports a failed disk.
-            stored_id = RecordFile(path / "rank-0/job", str, is_read_only=True).load()
-            record = RecordFile(path / "rank-0/progress", ProgressRecord, is_read_only=True).load()
-            if stored_id == job_id and record and record.commit:
-                count = max(count, record.commit.run_number + record.commit.is_final)
+        if (record := _read_progress(path / "rank-0", job_id)) and record.commit:
+            count = max(count, record.commit.run_number + record.commit.is_final)
     return count
 
 
+def count_left_runs(data_directory: Path, job_id: str, defaults: Mapping[int, int | None]) -> int:
+    """Return the number of runs that every group in `defaults` has left.
+
+    `defaults` has the `left_run_number` to assume for a group whose rank 0 uses another disk.
+    """
+    counts = []
+    for group, default in defaults.items():
+        record = _read_progress(get_rank_directory(data_directory, group, 0), job_id)
+        number = record.left_run_number if record else default
+        counts.append(0 if number is None else number + 1)
+    return min(counts, default=0)
+
+
 class RunTracker:
-    """A launcher takes part in every run that had not ended when it started."""
+    """A launcher takes part in every run that had not ended at its start, unless it has left it."""
 
     def __init__(self) -> None:
         self.run_number: int | None = None
-        self.has_ended = False
+        self.is_end_recorded = False
+        self._left_run_count = 0
         self.file: RunFile | None = None
         self._first_number: int | None = None
         self._has_seen_recovery = False
 
+    @property
+    def has_ended(self) -> bool:
+        return self.is_end_recorded and (self.run_number or 0) >= self._left_run_count
+
+    def skip_runs(self, count: int) -> None:
+        """Ignore the end of the first `count` runs, unless a group enters an epoch again."""
+        self._left_run_count = max(self._left_run_count, count)
+
     def _record_ended_runs(self, count: int) -> None:
-        self.has_ended |= self.run_number is not None and self.run_number < count
+        self.is_end_recorded |= self.run_number is not None and self.run_number < count
 
     def _write_file(self, *, is_abandoned: bool) -> None:
         if self.file and self.run_number is not None:
@@ -61,6 +91,8 @@ class RunTracker:
         has_ended = status.run_number < status.ended_run_count
         if not has_ended:  # A forced recovery may have lost later runs.
             self._first_number = status.run_number
+            if not EPOCH_STATES.isdisjoint(status.group_states.values()):
+                self._left_run_count = 0
         if status.run_number >= self._first_number:
-            self.run_number, self.has_ended = status.run_number, has_ended
+            self.run_number, self.is_end_recorded = status.run_number, has_ended
             self._write_file(is_abandoned=False)

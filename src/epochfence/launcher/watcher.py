@@ -7,11 +7,13 @@ import random
 import time
 from collections.abc import Iterable, Sequence
 from contextlib import closing, suppress
+from pathlib import Path
 
 from epochfence.errors import RefusedError, WrongPortError
 from epochfence.group.dialer import REFUSAL_TIMEOUT_SECONDS
 from epochfence.launcher.locator import ServiceLocator
-from epochfence.launcher.runs import RunTracker
+from epochfence.launcher.runs import RunTracker, count_left_runs
+from epochfence.protocol.member_settings import get_default_directory
 from epochfence.protocol.records import Address, get_lineage_id, parse_address
 from epochfence.protocol.service_messages import FromService, ToService
 from epochfence.protocol.status import GroupState, LauncherStatus, Subscribe, get_refresh_seconds
@@ -24,6 +26,7 @@ logger = logging.getLogger(__name__)
 RETRY_SECONDS = 0.25
 REQUEST_TIMEOUT_SECONDS = 2.0
 WARNING_SECONDS = 10.0
+RECORD_READ_TIMEOUT_SECONDS = 10.0
 
 
 class StatusWatcher:
@@ -58,6 +61,15 @@ class StatusWatcher:
         """Return whether `group` has closed its Replica, or was drained but not by a launcher."""
         is_evicted = self.status is not None and group in self.status.stopping_groups
         return self.get_group_state(group) in ("draining", "finished") and not is_evicted
+
+    async def count_left_runs(self, directory: Path | None, defaults: dict[int, int | None]) -> int:
+        """Call `runs.count_left_runs` for this job. Return 0 if the disk hangs."""
+        if self.status and (job_id := self.status.job_id):
+            root = directory or get_default_directory(self.quorum)
+            read = asyncio.to_thread(count_left_runs, root, get_lineage_id(job_id), defaults)
+            with suppress(TimeoutError):
+                return await asyncio.wait_for(read, RECORD_READ_TIMEOUT_SECONDS)
+        return 0
 
     def is_surplus(self, group: int) -> bool:
         """Return whether `group` is outside the recorded and the requested configuration."""

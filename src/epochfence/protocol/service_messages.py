@@ -51,7 +51,7 @@ class Hello(Message, frozen=True):
     batch_position: BatchPosition | None = None
     """The batches that earlier jobs have consumed. It is read only until step 0 is saved."""
     run_number: int | None = None
-    """Of rank 0: its run, if the service or its launcher has named one."""
+    """The sender's run, if the service or its launcher has named one."""
     left_run_number: int | None = None
     """Of rank 0: that of its ProgressRecord when the Replica was opened."""
     epoch_number: int = 0

@@ -6,7 +6,7 @@ They belong to a run that has ended, or to a group of which one rank was drained
 import math
 from collections.abc import Iterable
 
-from epochfence.protocol.records import CommitRecord
+from epochfence.protocol.records import CommitRecord, EpochRecord
 from epochfence.protocol.service_messages import Hello, LogWarning, Release
 from epochfence.protocol.status import DRAIN_CAUSE
 from epochfence.quorum import recovery
@@ -33,14 +33,20 @@ def _lacks_data(group: Group) -> bool:
     return progress is not None and bool(progress.missing)
 
 
-def _has_missed_final_step(group: Group, parked: ParkedRanks, commit: CommitRecord) -> bool:
+def _has_missed_final_step(
+    group: Group, parked: ParkedRanks, epoch: EpochRecord, commit: CommitRecord
+) -> bool:
     """Return whether the processes wait for exactly the step that a run completed without them."""
-    final_steps = {hello.final_step for hello in parked.get(group.id, {}).values()}
+    hellos = parked.get(group.id, {}).values()
+    final_steps = {hello.final_step for hello in hellos}
+    has_launcher_run = any(hello.run_number == commit.run_number for hello in hellos)
     if is_waiting(group):
         assert group.session.hello is not None
         if group.session.hello.left_run_number == commit.run_number:
             return False
         final_steps.add(_get_final_step(group))
+    elif not has_launcher_run and (group.id in epoch.groups or group.run.has_closed):
+        return False  # Its leader, which stores `left_run_number`, may still be starting.
     return commit.is_final and not commit.is_stopped and final_steps == {commit.value.step}
 
 
@@ -91,7 +97,7 @@ class OrphanDetector:
         if epoch is None or commit is None:
             return
         cause = f"arrived after the job had finished at saved step {commit.value.step}"
-        for group in self._find_late_groups(state, parked, epoch.number, commit):
+        for group in self._find_late_groups(state, parked, epoch, commit):
             if is_waiting(group):
                 group.record_cause(cause)
             release = Release(f"group {group.id} {cause}", commit, get_run_number(group))
@@ -111,7 +117,7 @@ class OrphanDetector:
                 _release_processes(state, group, parked.pop(group_id, ()), release)
 
     def _find_late_groups(
-        self, state: JobState, parked: ParkedRanks, epoch_number: int, commit: CommitRecord
+        self, state: JobState, parked: ParkedRanks, epoch: EpochRecord, commit: CommitRecord
     ) -> list[Group]:
         """Return the groups whose run has ended, and that cannot obtain its last step.
 
@@ -120,7 +126,7 @@ class OrphanDetector:
         waiting = [group for group in state.groups if is_waiting(group) or parked.get(group.id)]
         idle_seconds = state.now - max(self._started_at.values(), default=state.now)
         are_all_late = idle_seconds > RERUN_SECONDS and all(
-            _has_missed_final_step(group, parked, commit) for group in waiting
+            _has_missed_final_step(group, parked, epoch, commit) for group in waiting
         )
 
         def is_late(group: Group) -> bool:
@@ -134,7 +140,7 @@ class OrphanDetector:
                 has_ended = number is not None and number < commit.run_number + commit.is_final
             else:
                 epochs = (hello.epoch_number for hello in parked[group.id].values())
-                has_ended = commit.is_final and all(0 < each <= epoch_number for each in epochs)
+                has_ended = commit.is_final and all(0 < each <= epoch.number for each in epochs)
             return has_ended or are_all_late
 
         return [group for group in waiting if not group.is_member and is_late(group)]

@@ -312,8 +312,10 @@ class MemberClient:
         async def query_service(address: Address) -> None:
             for attempt_count in itertools.count(1):
                 is_leaving = any(type(request) is Leave for request in self._requests)
+                run = read_run(path) if (path := self._settings.run_file_path) else None
                 query = replace(
                     hello,
+                    run_number=run.number if run else None,
                     final_step=self._executor.describe_rank().final_step,
                     is_leaving=is_leaving,
                     requests_relay=time.monotonic() > relay_at,

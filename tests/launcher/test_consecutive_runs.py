@@ -1,0 +1,196 @@
+"""Launchers distinguish consecutive runs, of one program or of consecutive commands."""
+
+import os
+import signal
+import sys
+import time
+from contextlib import closing
+
+import pytest
+from jobs.support import wait_for_result
+from launcher.commands import is_alive
+from launcher.test_job_end import get_saved_step
+from launcher.test_run_end import RUN, create_command, start_machine, wait_for_events
+from member.test_orphans import RERUN_SECONDS, SERVICE_PROGRAM
+
+from epochfence.protocol.records import parse_addresses
+from epochfence.system.run_file import LauncherRun, RunFile
+from epochfence.transport.client import fetch_status
+
+STATUS_DELIVERY_SECONDS = 1.5
+
+
+def remove_flag(workspace, name):
+    (workspace.directory / name).unlink()
+
+
+def wait_for_status(quorum, predicate):
+    """Also give the launchers time to receive that status."""
+    wait_for_result(lambda: predicate(fetch_status(parse_addresses(quorum))), "a matching status")
+    time.sleep(STATUS_DELIVERY_SECONDS)
+
+
+def start_short_timeout_service(workspace, group_count):
+    options = ("--listen=127.0.0.1:0", "--data-dir=service", f"--groups={group_count}")
+    service = workspace.start_program(sys.executable, "-c", SERVICE_PROGRAM, "serve", *options)
+    return service, service.wait_for_address()
+
+
+def test_service_launcher_exits_although_the_next_command_has_started_a_run(workspace):
+    options = ("run", "--groups=2", "--group=0", "--data-dir=data", "--standbys=0")
+    workspace.set_flag("hold-exit-0")
+    first = workspace.start_command(*options, "--listen=127.0.0.1:0", *create_command([50]))
+    quorum = first.wait_for_address()
+    assert start_machine(workspace, quorum, 1, [50]).wait_for_exit() == 0
+    peer = start_machine(workspace, quorum, 1, [60])
+    wait_for_status(quorum, lambda status: status.run_number == 1)
+    remove_flag(workspace, "hold-exit-0")
+    assert first.wait_for_exit() == 0
+    workspace.run_command(*options, f"--listen={quorum}", *create_command([60]))
+    assert peer.wait_for_exit() == 0 and get_saved_step(workspace) == 60
+
+
+def test_next_command_of_another_rank_does_not_interrupt_the_final_save(workspace):
+    def start_launcher(index, final_step):
+        options = ("--group-size=2", "--launcher-count=4", f"--launcher-index={index}")
+        common = (f"--quorum={quorum}", "--data-dir=data", "--standbys=0")
+        return workspace.start_command("run", *common, *options, *create_command([final_step]))
+
+    _, quorum = workspace.start_service(2)
+    workspace.set_flag("hold-rank-0-exit-0")
+    saving, *others = [start_launcher(index, 50) for index in range(4)]
+    assert [launcher.wait_for_exit() for launcher in others] == [0] * 3
+    launchers = [start_launcher(index, 60) for index in range(1, 4)]
+    launchers[0].wait_for_matches("waiting for the group's other launchers")
+    wait_for_status(quorum, lambda status: status.run_number == 1)
+    assert is_alive(saving.get_child_pids()[0])
+    remove_flag(workspace, "hold-rank-0-exit-0")
+    assert saving.wait_for_exit() == 0
+    launchers.append(start_launcher(0, 60))
+    assert [launcher.wait_for_exit() for launcher in launchers] == [0] * 4
+    assert len(workspace.get_events("completed", stages=[[60]])) == 4
+
+
+def test_launcher_ignores_the_end_of_a_run_that_its_group_has_left(workspace):
+    _, quorum = workspace.start_service(2, "--min-replicas=1")
+    workspace.set_flag("hold-step-50-0")
+    workspace.set_flag("hold-open-60-1")
+    saving = start_machine(workspace, quorum, 0, [50])
+    assert start_machine(workspace, quorum, 1, [50]).wait_for_exit() == 0
+    early = start_machine(workspace, quorum, 1, [60])
+    pid = workspace.wait_for_event("started", stages=[[60]]).pid
+    remove_flag(workspace, "hold-step-50-0")
+    assert saving.wait_for_exit() == 0
+    os.kill(pid, signal.SIGKILL)
+    assert early.wait_for_matches("; (not restarting|restarting)") == ["restarting"]
+
+
+@pytest.mark.parametrize("restarts_service", [False, True])
+def test_rank_of_an_extended_job_waits_for_its_slow_leader(workspace, restarts_service):
+    def start_launcher(final_steps):
+        options = (f"--quorum={quorum}", "--group=0", "--group-size=2", "--standbys=0")
+        return workspace.start_command(
+            "run", *options, "--data-dir=data", *create_command(final_steps)
+        )
+
+    service, quorum = start_short_timeout_service(workspace, 1)
+    assert start_launcher([10]).wait_for_exit() == 0
+    if restarts_service:
+        service.process.kill()
+        service.wait_for_exit()
+        _, quorum = start_short_timeout_service(workspace, 1)
+    workspace.set_flag("hold-rank-0-open-0")
+    launcher = start_launcher([10, 20])
+    workspace.wait_for_event("opened", final_steps=[10, 20])
+    time.sleep(2 * RERUN_SECONDS)
+    remove_flag(workspace, "hold-rank-0-open-0")
+    assert launcher.wait_for_exit() == 0 and get_saved_step(workspace) == 20
+
+
+def test_rank_without_a_leader_is_released_if_its_launcher_run_has_ended(workspace):
+    _, quorum = start_short_timeout_service(workspace, 1)
+    options = (f"--quorum={quorum}", "--group=0", "--group-size=2", "--standbys=0")
+    workspace.run_command("run", *options, "--data-dir=data", *create_command([10]))
+    with closing(RunFile()) as run_file:  # As from a launcher with --restart-scope rank.
+        run_file.write_run(LauncherRun(0))
+        settings = {"QUORUM": quorum, "DATA_DIR": "data", "RUN_FILE": run_file.path}
+        settings |= {"GROUP": 0, "RANK": 1, "GROUP_SIZE": 2, "RESTART_COUNT": 0}
+        environment = {f"EPOCHFENCE_{name}": value for name, value in settings.items()}
+        rank = workspace.start_program(*create_command([10])[1:], environment=environment)
+        assert rank.wait_for_exit() == 0
+
+
+def test_crash_between_two_replicas_is_restarted_when_the_next_run_starts(workspace):
+    for group in range(2):
+        workspace.set_flag(f"hold-open-60-{group}")
+    launcher = workspace.start_command("run", "--groups=2", *create_command([50], [60]))
+    wait_for_events(workspace, "closed", 2)
+    os.kill(workspace.wait_for_event("closed", group=0).pid, signal.SIGKILL)
+    launcher.wait_for_matches("not restarting")
+    for group in range(2):
+        remove_flag(workspace, f"hold-open-60-{group}")
+    assert launcher.wait_for_exit() == 0 and get_saved_step(workspace) == 60
+
+
+def test_crash_between_two_replicas_is_reported_if_the_restart_is_too_late(workspace):
+    for group in range(3):
+        workspace.set_flag(f"hold-open-100-{group}")
+    launcher = workspace.start_command(*RUN, *create_command([50], [100]))
+    wait_for_events(workspace, "closed", 3)
+    workspace.set_flag("hold-open-50-0")
+    os.kill(workspace.wait_for_event("closed", group=0).pid, signal.SIGKILL)
+    launcher.wait_for_matches("not restarting")
+    for group in range(3):
+        remove_flag(workspace, f"hold-open-100-{group}")
+    assert launcher.wait_for_exit() == 8 and get_saved_step(workspace) == 100
+
+
+def test_crash_before_the_loop_of_a_second_replica_is_restarted(workspace):
+    workspace.set_flag("hold-loop-60-0")
+    launcher = workspace.start_command("run", *create_command([50], [60]))
+    quorum = launcher.wait_for_address()
+    pid = workspace.wait_for_event("opened", final_steps=[60]).pid
+    wait_for_status(quorum, lambda status: status.group_details[0].state != "finished")
+    os.kill(pid, signal.SIGKILL)
+    remove_flag(workspace, "hold-loop-60-0")
+    assert launcher.wait_for_exit() == 0 and get_saved_step(workspace) == 60
+
+
+def test_exception_directly_after_the_loop_is_reported(workspace):
+    workspace.set_flag("raise-after-loop-0")
+    workspace.set_flag("hold-loop-50-0")
+    launcher = workspace.start_command(*RUN, *create_command([50]))
+    workspace.wait_for_event("opened", group=0)
+    for name in ("hold-open-50-0", "hold-step-50-1", "hold-step-50-2"):
+        workspace.set_flag(name)
+    remove_flag(workspace, "hold-loop-50-0")
+    workspace.wait_for_event("started", restart_count=1)
+    for group in (1, 2):
+        remove_flag(workspace, f"hold-step-50-{group}")
+    assert launcher.wait_for_exit() == 8
+    assert "cannot save the model" in launcher.stderr.splitlines()[-1]
+
+
+@pytest.mark.parametrize("restarts_service", [False, True])
+def test_failure_after_the_close_is_reported_after_the_final_export(workspace, restarts_service):
+    workspace.set_flag("hold-exit-0")
+    launcher = workspace.start_command(*RUN, "--export-dir=exports", *create_command([50]))
+    wait_for_events(workspace, "closed", 3)
+    wait_for_status(launcher.wait_for_address(), lambda status: status.is_finished)
+    if restarts_service:
+        os.kill(launcher.get_child_pids()[0], signal.SIGKILL)
+        launcher.wait_for_matches("listening on", 2)
+    os.kill(workspace.wait_for_event("closed", group=0).pid, signal.SIGKILL)
+    assert launcher.wait_for_exit() == 8
+    assert (workspace.directory / "exports/final-step-50").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="no group is left from which the second Replica can heal")
+def test_group_that_misses_the_second_run_executes_its_code_after_the_loop(workspace):
+    _, quorum = start_short_timeout_service(workspace, 3)
+    workspace.set_flag("hold-open-20-0")
+    late, *others = [start_machine(workspace, quorum, group, [10], [20]) for group in range(3)]
+    assert [launcher.wait_for_exit() for launcher in others] == [0, 0]
+    remove_flag(workspace, "hold-open-20-0")
+    late.wait_for_exit()
+    assert workspace.get_events("evaluated", group=0, final_step=20)
