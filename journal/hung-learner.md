@@ -11,6 +11,9 @@ used only after a bad batch.
 **Fix.** A new process may stay in the program's code, with no progress of its heal, for three progress timeouts or
 ten recorded first computations. Each kill doubles that for its group.
 
+**Regression.** The model tester `progress-check` saw the second kill come after 80 s instead of 180, since the first
+made the batch a suspect. A suspect now shortens only a limit that has not been doubled.
+
 **Cost.** A compilation that takes over 90 s, and ten times longer than any before, is killed and repeated with
 twice the time.
 

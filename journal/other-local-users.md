@@ -13,6 +13,9 @@ asks other users for the credential.
 **Rejected.** `/proc/net/tcp` takes a scan of all sockets per connection. A secret in the home directory cannot
 serve a browser, and differs between containers of one pod.
 
+**Failed attempt.** Root at first trusted any user's service, so that it could operate any job. The model tester
+`progress-check` took the port of root's job while its service was down, and rolled that job back.
+
 **Cost.** One netlink query per side and connection. A local scraper that runs as another user needs a token and the
 credential.
 

@@ -68,8 +68,9 @@ def test_both_ends_identify_the_user_and_a_closed_socket_is_not_roots():
         is_trusted = is_trusted_peer(accepted)
     with client, accepted:
         assert is_trusted and not is_trusted_peer(accepted)
-        with pytest.raises(RefusedError, match="another user"), switch_user(OTHER_USER_ID - 1):
-            check_server_user(client)
+        for user_id in (0, OTHER_USER_ID - 1):
+            with pytest.raises(RefusedError, match="another user"), switch_user(user_id):
+                check_server_user(client)
         client.close()
         with pytest.raises(ConnectionResetError):
             is_trusted_peer(accepted)

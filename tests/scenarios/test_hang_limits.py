@@ -115,3 +115,24 @@ def test_learner_warms_up_only_while_members_have_the_last_steps_layouts(layouts
     job.connect_group(3, replace(EMPTY_REPORT, job_id="job"))
     job.wait_until(lambda: job.get_messages(messages.OpenTransfer))
     assert bool(job.get_messages(messages.OpenTransfer)[0].warmup) == has_warmup
+
+
+def test_awaited_group_may_take_two_of_the_jobs_long_computations():
+    job = recover_job()
+    job.acknowledge_step(compute_seconds=36)
+    list_hung_groups(job, [3], 1)
+    job.run_for(60)
+    assert count_removals(job) == 0
+    job.run_for(15)
+    assert count_removals(job) == 1
+
+
+def test_limit_of_a_killed_first_computation_doubles_although_its_batch_is_a_suspect():
+    job = recover_job(1, 1)
+    job.send_message(0, messages.GradientLayouts((), first_compute_seconds=0.1))
+    assert list_hung_groups(job, [0], 91) == [0]
+    job.heartbeat_fields[0] = {}
+    job.send_message(0, messages.Position(job.commit.value.step, job.commit.value.checksums, True))
+    assert job.wait_for_epoch().schedule.suspects
+    assert list_hung_groups(job, [0], 179) == []
+    assert list_hung_groups(job, [0], 181) == [0]

@@ -13,6 +13,8 @@ from epochfence.quorum.state.group import Role
 LATE_SECONDS = 2.8
 """With the delay of a heartbeat and of the epoch change, the others go on within 3 s."""
 LATE_COMPUTATION_COUNT = 3
+AWAITED_COMPUTATION_COUNT = 2
+"""The others may keep their gradients, and wait through a whole computation of one group."""
 JOB_HANG_SECONDS = 40.0
 JOB_HANG_MARGIN_SECONDS = 10.0
 JOB_HANG_COMPUTATION_COUNT = 10
@@ -96,6 +98,7 @@ def _remove_blocking_groups(state: JobState, members: list[Group], waiting: set[
             continue
         seconds = state.now - group.mark_blocking(state.now)
         timeout = state.settings.progress_timeout * state.suspicion.get_start_factor(group.id)
+        timeout = max(timeout, AWAITED_COMPUTATION_COUNT * slowest_seconds)
         if seconds > timeout:
             _remove_busy_group(state, group, timeout, Role.HUNG)
         elif can_continue and _is_late(state, group, slowest_seconds):
@@ -126,7 +129,9 @@ def _get_start_limit(state: JobState, group: Group, job_hang_limit: float) -> fl
     has_bad_batch = any(batch.fault in ("hung", "exited") for batch in suspects)
     has_bad_batch |= bool(suspicion.list_hung_batches())
     has_bad_batch &= not (group.position or group.heal.transfer)  # No warm-up uses such a batch.
-    return suspicion.get_start_factor(group.id) * max(
+    factor = suspicion.get_start_factor(group.id)
+    has_bad_batch &= factor == 1  # The kill of a slow start makes its batch a suspect too.
+    return factor * max(
         job_hang_limit,
         0.0 if has_bad_batch else FIRST_COMPUTATION_TIMEOUT_COUNT * state.settings.progress_timeout,
         JOB_HANG_COMPUTATION_COUNT * suspicion.first_computation_seconds

@@ -42,6 +42,8 @@ def is_trusted_peer(connection: socket.socket) -> bool:
 
 
 def check_server_user(connection: socket.socket) -> None:
-    """Root may operate any user's job. Raises OSError or RefusedError."""
-    if os.geteuid() != 0 and not is_trusted_peer(connection):
-        raise RefusedError("the remote side belongs to another user, and the job has no token")
+    """Raises OSError or RefusedError."""
+    if not is_trusted_peer(connection):
+        raise RefusedError(
+            "the remote side belongs to another user; without a token, run this as that user"
+        )
