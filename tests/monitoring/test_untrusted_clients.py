@@ -23,6 +23,7 @@ requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="changing the user 
 
 @contextmanager
 def switch_user(user_id=OTHER_USER_ID):
+    "".encode("idna")  # A connection imports this codec, which that user may be unable to read.
     os.seteuid(user_id)
     try:
         yield
