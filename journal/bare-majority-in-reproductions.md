@@ -8,5 +8,7 @@ With the stricter proofs they stall, also without their triggers.
 **Cause.** Both restart only a bare majority of an odd group count, which is no proof if one of its disks may be
 old. They need even group counts to reach their own triggers.
 
+**Check.** The model tester `second-check` ran them with 8 and 4 groups. Both then fail on 0.4.0 and pass now.
+
 **Test.** `tests/launcher/test_run_end.py` and `tests/scenarios/test_runs.py` cover the end of a run, and
 `tests/scenarios/test_required_stalls.py` the stall.
