@@ -20,6 +20,9 @@ The fault now lasts 3 s from the steps after the restart, which is what remained
 **Exports after a rollback.** The retention could drop step 0 before the test rolled back to it. The test now
 retains 64 checkpoints.
 
+**TensorBoard.** The test expected two batches in the first step after a kill, which may adopt an update with three.
+It now checks the next step.
+
 **Signals.** Under `nohup`, the launcher inherited an ignored SIGHUP, which it rightly keeps. The suite now installs
 a handler instead, which is not inherited.
 

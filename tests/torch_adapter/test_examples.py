@@ -78,7 +78,8 @@ def test_tensorboard_has_every_step_although_the_first_group_is_lost(tmp_path):
         cluster.start_all()
         cluster.wait_for_groups(range(3), timeout=120)
         cluster.kill(*cluster.get_members(0))
-        last_step = cluster.wait_for_groups([1, 2]).saved_step
+        # The epoch's first step may adopt an update with the lost group's batch.
+        last_step = cluster.wait_for_groups([1, 2]).saved_step + 1
         cluster.wait_for_step(last_step + 2)
         cluster.terminate(*cluster.get_members(1, 2))
         assert cluster.wait_for_exit(*cluster.get_members(1, 2)) == [0, 0]
