@@ -1,4 +1,4 @@
-"""Known wrong verdicts, on archived histories."""
+"""Verdicts on archived histories whose evidence is ambiguous."""
 
 import tarfile
 from pathlib import Path
@@ -9,6 +9,7 @@ from checker.test_missing_evidence import truncate_killed_group
 from checker.test_progress import STALL_SECONDS, TWO_GROUPS, insert_stall
 from jobs.known_issues import check_promise, mark_known_issue
 
+from epochfence import ConfigurationError
 from epochfence.testing.checker import check_history
 
 
@@ -31,13 +32,31 @@ def history(tmp_path_factory):
     return History(extract_history("0.3.0", tmp_path_factory.mktemp("run")))
 
 
-@mark_known_issue("a crash of the service excuses the transfer, even if its disk survives")
-def test_transfer_without_an_end_fails(history, tmp_path):
+@pytest.mark.parametrize(
+    ("has_log", "protocol", "has_fence", "is_violation"),
+    [
+        (True, 3, False, True),
+        (True, 5, True, True),
+        (False, 3, False, False),
+        (False, 5, False, True),
+        (False, 5, True, False),
+    ],
+)
+def test_transfer_that_is_open_at_a_service_crash_needs_an_end(
+    history, tmp_path, has_log, protocol, has_fence, is_violation
+):
+    crashed, restarted = history.get_events(SERVICE), history.get_events(SERVICE, -1)
+    header, _, term, epoch, *_ = restarted  # This service has started on an empty disk.
+    term, epoch, header["protocol"] = term["body"]["term"], epoch["body"], protocol
     transfer = get_event(history, SERVICE, "log", "TransferRecord", 0)["body"]
-    epoch = get_event(history, SERVICE, "log", "EpochRecord", -1)["body"]["number"]
-    body = transfer | {"transfer_id": "endless", "epoch": epoch}
-    append_event(history.get_events(SERVICE), "log", body)
-    check_promise(check_history(history.write_files(tmp_path)).verdict != "passed")
+    append_event(crashed, "log", transfer | {"transfer_id": "endless", "epoch": epoch["number"]})
+    if has_log:
+        del restarted[3:5], restarted[1]
+    if has_fence:
+        append_event(restarted, "log", {"type": "TransferFence", "term": term})
+    append_event(restarted, "log", epoch | {"number": epoch["number"] + 1, "term": term})
+    violations = check_history(history.write_files(tmp_path)).violations
+    assert ("no record ends transfer endless" in str(violations)) == is_violation
 
 
 @mark_known_issue("without a fault log, a restart counts as a power loss")
@@ -58,12 +77,11 @@ def test_files_that_are_all_truncated_do_not_pass(history, tmp_path):
     check_promise(check_history(history.write_files(tmp_path)).verdict != "passed")
 
 
-@mark_known_issue("all files below the directory are taken for one job")
-def test_two_correct_jobs_in_one_directory_do_not_fail(tmp_path):
+def test_two_jobs_in_one_directory_are_refused(tmp_path):
     for version in ("0.2.0", "0.3.0"):
         assert check_history(extract_history(version, tmp_path)).verdict == "passed"
-    report = check_history(tmp_path)
-    check_promise(report.verdict != "failed", report.violations[:1])
+    with pytest.raises(ConfigurationError, match="check each in its own directory"):
+        check_history(tmp_path)
 
 
 @mark_known_issue("the checker counts running groups, and not what their disks can prove")

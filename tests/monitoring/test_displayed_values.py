@@ -12,10 +12,10 @@ from epochfence.protocol.status import CheckpointStatus
 from epochfence.quorum.incidents.history import RANKED_HOST_COUNT, IncidentHistory
 
 
-def test_host_with_the_most_lost_time_is_listed_without_a_fault():
+def test_host_with_the_most_lost_time_is_listed_despite_the_fewest_faults():
     now = datetime.fromtimestamp(1000, UTC)
     incidents = [Incident("fault", now, index, 0, f"host-{index}", "", 0.1) for index in range(6)]
-    incidents.append(Incident("stall", now, 6, 0, "frozen", "", 600))
+    incidents += [*incidents, Incident("stall", now, 6, 0, "frozen", "", 600)]
     history = IncidentHistory(IncidentEntry(*item) for item in enumerate(incidents))
     hosts = [total.host for total in history.get_summary(1000).hosts]
     assert len(hosts) == RANKED_HOST_COUNT and hosts[-1] == "frozen"

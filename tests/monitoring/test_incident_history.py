@@ -1,11 +1,12 @@
 """The history's bound, its merge and its file."""
 
+import zlib
 from datetime import UTC, datetime
 
 import pytest
 
 from epochfence.errors import StorageError
-from epochfence.protocol.incidents import Incident, IncidentEntry, IncidentTotal
+from epochfence.protocol.incidents import Incident, IncidentEntry, IncidentTotal, TrainingClock
 from epochfence.quorum.incidents import file as incident_file
 from epochfence.quorum.incidents.file import IncidentFile
 from epochfence.quorum.incidents.history import MAX_INCIDENT_COUNT, IncidentHistory
@@ -58,7 +59,15 @@ def test_corrupt_and_incomplete_lines_cost_no_other_record(tmp_path):
 
 def test_later_format_is_refused(tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(incident_file, "FORMAT_VERSION", 2)
+        patch.setattr(incident_file, "FORMAT_VERSION", 3)
         IncidentFile(tmp_path).replace_records([create_entry(0)])
-    with pytest.raises(StorageError, match="has format 2, expected 1"):
+    with pytest.raises(StorageError, match="has format 3, expected 2"):
         IncidentFile(tmp_path).read_records()
+
+
+def test_format_1_is_read_and_then_replaced(tmp_path):
+    lines = [b"1", b'{"type":"TrainingClock","version":[1,7],"training_seconds":3.5}']
+    file = IncidentFile(tmp_path)
+    file.path.write_bytes(b"".join(b"\n%08x %b" % (zlib.crc32(line), line) for line in lines))
+    assert file.read_records() == [TrainingClock((1, 7), 3.5)]
+    assert file.needs_rewrite

@@ -8,7 +8,6 @@ from scenarios.test_known_omissions import get_status, start_scenario
 
 from epochfence import ConfigurationError
 from epochfence.monitoring.access import derive_read_only_credential
-from epochfence.protocol.incidents import GroupRoster
 from epochfence.quorum.effects import IncidentEvent
 from epochfence.quorum.incidents.history import IncidentHistory
 from epochfence.quorum.incidents.refusals import RefusalTable
@@ -45,23 +44,21 @@ class TrackedScenario:
         return self.history.get_summary(1000.0)
 
 
-@mark_known_issue("a job at its minimum removes no silent group")
 def test_freeze_in_a_job_at_its_minimum_is_a_fault_of_its_host():
     scenario = TrackedScenario()
     scenario.observe_script("drain 2\nsave-steps A 0,1", 2)
     scenario.observe_script("pause 1", 8)
     (total,) = scenario.observe_script("resume 1", 3).hosts
     assert total.host == "group-1" and total.seconds_lost > 5
-    check_promise(total.fault_count, total)
+    assert total.fault_count == 1
 
 
-@mark_known_issue("a rollback is charged only its own duration")
 def test_abandoned_steps_lower_the_goodput():
     scenario = TrackedScenario()
     scenario.observe_script("", 20)
     summary = scenario.observe_script("roll-back A 0", 5)
     assert get_status(scenario.runner).parent_job_id
-    check_promise(summary.goodput < 0.5, summary.goodput)
+    assert 0.1 < summary.goodput < 0.3
 
 
 @mark_known_issue("a heartbeat does not name the busy rank")
@@ -73,11 +70,15 @@ def test_hang_is_charged_to_its_rank():
     check_promise(incident.rank == 1, incident)
 
 
-@mark_known_issue("every absent group of an ended run is shown as finished")
 def test_killed_group_is_not_shown_as_finished():
-    status = get_status(start_scenario("final_step=12", "kill 2\nwait A has_run_ended=True"))
-    group = RefusalTable().explain_absence(status.group_details[2], GroupRoster(), True)
-    check_promise(group.state != "finished", group)
+    scenario = TrackedScenario("final_step=200")
+    scenario.observe_script("kill 2", 0.5)
+    scenario.observe_script("wait A has_run_ended=True", 0.5)
+    states = [
+        RefusalTable().explain_absence(group, scenario.history.roster, True).state
+        for group in get_status(scenario.runner).group_details
+    ]
+    assert states == ["finished", "finished", "absent"]
 
 
 @mark_known_issue("only the length is checked")

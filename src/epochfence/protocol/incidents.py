@@ -58,7 +58,7 @@ class IncidentSummary(Record, frozen=True):
     recent: tuple[Incident, ...] = ()
     training_seconds: float = 0.0
     goodput: float | None = None
-    """`training_seconds`, divided by its sum with all lost seconds."""
+    """`training_seconds` without the abandoned steps, divided by the whole time with the losses."""
 
 
 class IncidentEntry(Message, frozen=True):
@@ -86,6 +86,9 @@ class TrainingClock(Message, frozen=True):
     training_seconds: float = 0.0
     mark: StepMark | None = None
     """None between runs."""
+    abandoned_seconds: float = 0.0
+    """The part of `training_seconds` whose steps the forks up to `fork_epoch` have abandoned."""
+    fork_epoch: int = 0
 
     @property
     def order(self) -> tuple[float, Version]:
@@ -99,6 +102,8 @@ class GroupRoster(Message, frozen=True):
     version: Version = (0, 0)
     hosts: dict[int, str] = field(default_factory=dict)
     drained_groups: frozenset[int] = frozenset()
+    unfinished_groups: frozenset[int] = frozenset()
+    """They were absent before the end of the run, and have not returned."""
 
 
 IncidentRecord = IncidentEntry | EvictedTotals | TrainingClock | GroupRoster
@@ -139,7 +144,10 @@ def rank_hosts(incidents: Iterable[Incident]) -> list[HostTotal]:
     totals = []
     for host, own in by_host.items():
         faults = [incident for incident in own if incident.kind == "fault"]
-        if causes := faults or [incident for incident in own if incident.kind == "stall"]:
+        # A job at its minimum stalls for a silent group instead of removing it.
+        fault_steps = {fault.step for fault in faults}
+        stalls = {i.step: i for i in own if i.kind == "stall" and i.step not in fault_steps}
+        if causes := sorted([*faults, *stalls.values()], key=lambda incident: incident.time):
             seconds = round(sum(incident.seconds_lost for incident in own), 3)
-            totals.append(HostTotal(host, len(faults), seconds, causes[-1].time, causes[-1].cause))
+            totals.append(HostTotal(host, len(causes), seconds, causes[-1].time, causes[-1].cause))
     return sorted(totals, key=lambda total: (-total.fault_count, -total.seconds_lost))

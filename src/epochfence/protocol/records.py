@@ -403,7 +403,15 @@ class TermRecord(Message, frozen=True):
     term: Term
 
 
-LogRecord = TermRecord | EpochRecord | ScheduleRevision | CommitRecord | TransferRecord
+class TransferFence(Message, frozen=True):
+    """Aborts the transfers of the terms before `term` that this log lacks, as after a lost disk."""
+
+    term: Term
+
+
+LogRecord = (
+    TermRecord | EpochRecord | ScheduleRevision | CommitRecord | TransferRecord | TransferFence
+)
 
 
 class HardState(Message, frozen=True, tag="MembershipMemory"):

@@ -285,6 +285,7 @@ def _start_epoch(state: JobState, record: EpochRecord) -> None:
     for group in admitted:
         transfers.complete_transfer(state, group)
     transfers.abort_all_transfers(state, f"epoch {record.number} starts: {record.cause}")
+    transfers.abort_unknown_transfers(state)
 
     if state.epoch:
         old_holders = set(state.epoch.holders)

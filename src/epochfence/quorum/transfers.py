@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from epochfence.protocol.records import NO_STEP, Snapshot, TransferRecord
+from epochfence.protocol.records import NO_STEP, Snapshot, TransferFence, TransferRecord
 from epochfence.protocol.schedule import (
     find_batch_position,
     list_quarantined_batches,
@@ -70,6 +70,17 @@ def abort_transfers(state: JobState, groups: Iterable[Group], reason: str) -> No
 
 def abort_all_transfers(state: JobState, reason: str) -> None:
     abort_transfers(state, state.groups, reason)
+
+
+def abort_unknown_transfers(state: JobState) -> None:
+    """Call this before an epoch starts. No service can tell whether its log is complete."""
+    if state.epoch and state.epoch.term == state.term:
+        return
+    state.append_record(TransferFence(state.term))
+    if state.epoch:
+        state.add_notice(
+            f"any remaining transfers from before term {state.term.counter} are aborted"
+        )
 
 
 def end_heal(state: JobState, group: Group, reason: str) -> None:

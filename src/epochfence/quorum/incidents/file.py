@@ -14,7 +14,8 @@ from epochfence.quorum.incidents.history import MAX_INCIDENT_COUNT, IncidentHist
 
 logger = logging.getLogger(__name__)
 FILE_NAME = "incidents.log"
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+"""Format 1 lacks the abandoned steps and the unfinished groups."""
 MAX_LINE_COUNT = MAX_INCIDENT_COUNT + 5000
 _decoder: msgspec.json.Decoder[IncidentRecord | int] = msgspec.json.Decoder(IncidentRecord | int)
 
@@ -55,7 +56,9 @@ class IncidentFile:
         for value in map(_decoder.decode, payloads):
             if not isinstance(value, int):
                 records.append(value)
-            elif value != FORMAT_VERSION:
+            elif value < FORMAT_VERSION:
+                self._line_count = 0  # The next write replaces the file.
+            elif value > FORMAT_VERSION:
                 raise StorageError(f"{self.path} has format {value}, expected {FORMAT_VERSION}")
         return records
 

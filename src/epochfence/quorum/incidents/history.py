@@ -31,7 +31,7 @@ def _get_precedence(incident: Incident) -> tuple[bool, float, bool]:
 
 
 def _select_worst_hosts(incidents: list[Incident]) -> tuple[HostTotal, ...]:
-    """The host with the most lost time is always included, since a stall counts as no fault."""
+    """The host with the most lost time is always included, however few its faults."""
     hosts = rank_hosts(incidents)
     costliest = max(hosts, key=lambda host: host.seconds_lost, default=None)
     if costliest and costliest not in hosts[:RANKED_HOST_COUNT]:
@@ -119,5 +119,6 @@ class IncidentHistory:
             self._summary = (now, summary)
         summary, seconds = self._summary[1], self.clock.training_seconds
         seconds_lost = sum(total.seconds_lost for total in summary.totals.values())
-        goodput = seconds / (seconds + seconds_lost) if seconds else None
+        useful_seconds = seconds - self.clock.abandoned_seconds
+        goodput = useful_seconds / (seconds + seconds_lost) if seconds else None
         return replace(summary, training_seconds=round(seconds, 3), goodput=goodput)

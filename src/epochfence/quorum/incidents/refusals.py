@@ -71,4 +71,5 @@ class RefusalTable:
         is_released = group.state != "silent" and group.detail == DRAIN_CAUSE
         if is_released or group.group in roster.drained_groups:
             return replace(group, state="drained", host=host, detail=DRAIN_CAUSE)
-        return replace(group, state="finished" if has_run_ended else group.state, host=host)
+        has_finished = has_run_ended and group.group not in roster.unfinished_groups
+        return replace(group, state="finished" if has_finished else group.state, host=host)

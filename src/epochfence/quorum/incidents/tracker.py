@@ -61,6 +61,21 @@ def _find_reported_commit(state: JobState) -> tuple[int, float] | None:
     return max(commits, key=lambda commit: (commit[0], -commit[1]), default=None)
 
 
+def _count_abandoned_steps(clock: TrainingClock, state: JobState) -> TrainingClock:
+    fork = state.epoch.job.fork if state.epoch else None
+    if (
+        fork is None
+        or fork.epoch <= clock.fork_epoch
+        or not (clock.mark and clock.mark.step_seconds)
+    ):
+        return clock
+    seconds = (
+        clock.abandoned_seconds + max(0, fork.parent_step - fork.step) * clock.mark.step_seconds
+    )
+    seconds = min(seconds, clock.training_seconds)
+    return replace(clock, abandoned_seconds=seconds, fork_epoch=fork.epoch)
+
+
 def _divide_loss(incidents: list[Incident], seconds: float, ended_at: float) -> list[float]:
     shares = [0.0] * len(incidents)
     leading_count = len(incidents)
@@ -144,16 +159,23 @@ class IncidentTracker:
             return
         self._roster_key, roster = key, self._history.roster
         hosts, drained = dict(roster.hosts), set(roster.drained_groups)
+        unfinished = set(roster.unfinished_groups)
+        is_running = state.is_recovered and not (state.commit and state.commit.is_final)
         for group in state.groups:
+            if group.has_reported or group.departure.has_started or group.run.has_reached_end:
+                unfinished.discard(group.id)
+            elif is_running:
+                unfinished.add(group.id)
             if hello := group.session.hello:
                 hosts[group.id] = hello.address.host
                 if group.removal_cause == DRAIN_CAUSE and group.departure.has_started:
                     drained.add(group.id)
                 else:
                     drained.discard(group.id)
-        if (hosts, frozenset(drained)) != (roster.hosts, roster.drained_groups):
+        current = GroupRoster(roster.version, hosts, frozenset(drained), frozenset(unfinished))
+        if current != roster:
             version = _increment_version(roster.version, state)
-            self._history.store_record(GroupRoster(version, hosts, frozenset(drained)))
+            self._history.store_record(replace(current, version=version))
 
     def _follow_term(self, state: JobState | None) -> None:
         previous, self._state = self._state, state
@@ -224,11 +246,12 @@ class IncidentTracker:
             self._history.store_record(replace(entry, incident=incident))
 
     def _store_clock(self, state: JobState, mark: StepMark | None, seconds: float = 0.0) -> None:
-        clock = self._history.clock
-        if mark != clock.mark or seconds > 0:
+        clock = _count_abandoned_steps(self._history.clock, state)
+        total_seconds = clock.training_seconds + max(0.0, seconds)
+        clock = replace(clock, training_seconds=total_seconds, mark=mark)
+        if clock != self._history.clock:
             version = _increment_version(clock.version, state)
-            total_seconds = clock.training_seconds + max(0.0, seconds)
-            self._history.store_record(TrainingClock(version, total_seconds, mark))
+            self._history.store_record(replace(clock, version=version))
         self._stored_clock = self._history.clock
 
     def _advance_mark(self, state: JobState, before: float = float("inf")) -> None:

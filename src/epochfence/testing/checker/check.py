@@ -15,7 +15,7 @@ from epochfence.testing.checker.disturbances import check_removals, check_unreco
 from epochfence.testing.checker.durability import check_checkpoints, check_retentions
 from epochfence.testing.checker.epochs import check_epochs
 from epochfence.testing.checker.evidence import Evidence
-from epochfence.testing.checker.files import find_history_files
+from epochfence.testing.checker.files import CHAOS_FILE_NAME, find_history_files
 from epochfence.testing.checker.operations import Branch, check_operations, list_branches
 from epochfence.testing.checker.progress import check_progress
 from epochfence.testing.checker.reading import read_evidence
@@ -37,7 +37,7 @@ def check_history(directory: str | Path, *, max_process_count: int = 1) -> Check
     """Check the history of a job whose processes have stopped.
 
     With `max_process_count` above 1, `multiprocessing` imports the main module in its workers.
-    Raises ConfigurationError if the history is unreadable or has no process file.
+    Raises ConfigurationError if the history is unreadable, or has no process file or several jobs.
     """
     directory = Path(directory)
     files = find_history_files(directory)
@@ -51,6 +51,13 @@ def check_history(directory: str | Path, *, max_process_count: int = 1) -> Check
             raise ConfigurationError(
                 f"history {directory} has no member files; members write them to "
                 "EPOCHFENCE_HISTORY_DIR"
+            )
+        # Each test cluster has one fault log, and must never start a second job.
+        fault_log_count = sum(file.path.name == CHAOS_FILE_NAME for file in files)
+        if len(evidence.saving_job_ids) > 1 and fault_log_count != 1:
+            raise ConfigurationError(
+                f"history {directory} has steps of the jobs {sorted(evidence.saving_job_ids)}; "
+                "check each in its own directory. If you ran one job, it restarted from step 0"
             )
         return _check_evidence(evidence, directory, pool)
 

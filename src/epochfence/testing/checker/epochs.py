@@ -5,9 +5,9 @@ from collections import Counter, defaultdict
 from itertools import pairwise
 
 from epochfence.testing.checker.completeness import is_loss_explained
-from epochfence.testing.checker.evidence import Evidence
+from epochfence.testing.checker.evidence import Epoch, Evidence
 from epochfence.testing.checker.faults import SERVICE
-from epochfence.testing.checker.messages import Exit, Value
+from epochfence.testing.checker.messages import TRANSFER_FENCE_PROTOCOL, Exit, Value
 
 
 def check_epochs(evidence: Evidence) -> None:
@@ -45,6 +45,20 @@ def _check_incarnations(evidence: Evidence) -> None:
                 evidence.add_violation("P3", text)
 
 
+def _is_ended_by_crashes(evidence: Evidence, transfer_id: str, epoch: Epoch) -> bool:
+    """Return whether no process or log that names the transfer is left, and a fence aborts it."""
+    files, services = evidence.transfer_files[transfer_id], evidence.services
+    if any(file.ended_at >= epoch.time for file in files):
+        return False
+    starters = [service for service in services if service.service_id == epoch.term[1]]
+    writers = [service for service in services if service.file in files]
+    if any(starter.has_log_of(writer) for starter in starters for writer in writers):
+        return False
+    return epoch.term in evidence.transfer_fence_terms or all(
+        starter.file.protocol < TRANSFER_FENCE_PROTOCOL for starter in starters
+    )
+
+
 def _check_transfer_ends(evidence: Evidence) -> None:
     """A transfer that a later epoch follows has an end record, in the file of any service."""
     numbers, next_epochs = sorted(evidence.epochs), dict(evidence.admitted_transfers)
@@ -60,8 +74,7 @@ def _check_transfer_ends(evidence: Evidence) -> None:
     for transfer_id, number in next_epochs.items():
         if (epoch := evidence.epochs.get(number)) is None:
             continue
-        # If its service and its learner both died, no process is left that can know of it.
-        if all(file.ended_at < epoch.time for file in evidence.transfer_files[transfer_id]):
+        if _is_ended_by_crashes(evidence, transfer_id, epoch):
             evidence.counts["transfers_ended_by_crashes"] += 1
             continue
         writers = [service for service in evidence.services if service.service_id == epoch.term[1]]

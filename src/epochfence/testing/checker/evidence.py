@@ -139,6 +139,19 @@ class Service:
     term: Term = ()
     epoch: int = 0
     saved_step: int = -1
+    first_term: Term = ()
+    first_epoch: float = math.inf
+    first_step: float = math.inf
+    """With `first_epoch`, the lowest that it logged. It logs none that its log had at its start."""
+
+    def has_log_of(self, other: "Service") -> bool:
+        """Return whether this process started with the complete log of `other`."""
+        return (
+            bool(other.term and self.first_term)
+            and self.first_term[0] == other.term[0] + 1
+            and 0 < other.epoch < self.first_epoch
+            and other.saved_step < self.first_step
+        )
 
 
 class Evidence:
@@ -160,6 +173,8 @@ class Evidence:
         self.hosts: set[str] = set()
         self.ended_at = 0.0
         # Steps.
+        self.saving_job_ids: set[str] = set()
+        """The jobs for which a service logged a step after step 0."""
         self.final_steps: set[int] = set()
         self.compute_seconds: dict[int, float] = {}
         """The shortest computation of each step."""
@@ -210,6 +225,7 @@ class Evidence:
         """The services and leaders that knew of each transfer."""
         self.transfer_terms: dict[str, tuple[int, ...]] = {}
         """The oldest term that logged each transfer."""
+        self.transfer_fence_terms: set[Term] = set()
         self.faulted_epochs: set[int] = set()
         """Epochs in which a member reported a non-finite gradient or a failed disk."""
         self.recovered_epochs: set[int] = set()

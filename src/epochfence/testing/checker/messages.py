@@ -102,6 +102,10 @@ class ScheduleRevision(Record, frozen=True):
     schedule: Schedule
 
 
+class TransferFence(Record, frozen=True):
+    term: Term
+
+
 class TransferRecord(Record, frozen=True):
     transfer_id: str
     epoch: int
@@ -378,9 +382,11 @@ NETWORK_FAULTS = frozenset(
 LIGHTWEIGHT_LAYOUT = "lightweight"
 VERIFYING_PROTOCOL = 3
 """From this protocol version on, every gradient needs a StateVerified."""
+TRANSFER_FENCE_PROTOCOL = 5
+"""From this protocol version on, a TransferFence precedes the first epoch of each term."""
 
 _TAGGED_TYPES: dict[str, tuple[type[Record], ...]] = {
-    "log": (TermRecord, CommitRecord, EpochRecord, ScheduleRevision, TransferRecord),
+    "log": (TermRecord, CommitRecord, EpochRecord, ScheduleRevision, TransferRecord, TransferFence),
     "sent": (Hello, Report, Acknowledge, ReduceFailed, GradientRejected),
     "received": (Directive, Exclude, Retain, Propose, Drain, Resize, RollBackJob),
     "command": (

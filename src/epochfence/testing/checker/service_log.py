@@ -12,6 +12,7 @@ class ServiceReader:
         self._name = service.file.name
         self._fork: messages.Fork | None = None
         self._open_transfers: set[str] = set()
+        self._job_id = ""
 
     def read_event(self, event: Event, record: object) -> None:
         match record:
@@ -20,6 +21,9 @@ class ServiceReader:
                     text = f"{self._name} logged term {term} after term {self._service.term}"
                     self._evidence.add_violation("P3", text)
                 self._service.term = term
+                self._service.first_term = self._service.first_term or term
+            case messages.TransferFence(term=term):
+                self._evidence.transfer_fence_terms.add(term)
             case messages.EpochRecord():
                 self._read_epoch(record, event.time)
             case messages.ScheduleRevision():
@@ -47,6 +51,8 @@ class ServiceReader:
             evidence.add_violation("P4", text)
         self._open_transfers.clear()
         self._service.epoch = number
+        self._service.first_epoch = min(self._service.first_epoch, number)
+        self._job_id = record.job.job_id
         if record.job.fork != self._fork:
             self._fork, self._service.saved_step = record.job.fork, record.schedule.first_step - 1
         evidence.add_epoch(record, time)
@@ -61,6 +67,9 @@ class ServiceReader:
         if commit.epoch < self._service.epoch:
             evidence.late_commits.add(commit)
         self._service.saved_step = step
+        self._service.first_step = min(self._service.first_step, step)
+        if self._job_id and step > 0:
+            evidence.saving_job_ids.add(self._job_id)
         evidence.commit_logs[commit].append((self._service.term, time))
         key = (commit.epoch, step)
         evidence.log_times[key] = min(time, evidence.log_times.get(key, time))
