@@ -387,6 +387,13 @@ class ScenarioRunner:
                 self._held_messages.pop(endpoint, None)
                 endpoint.reset()
 
+    def _run_expire_links(self, group):
+        """Reset the connections inside `group`, whose leader's wait for its ranks then expires."""
+        self._run_disconnect(group, group)
+        leader = self.job.members[int(group)][0].leader
+        for rank, endpoint in list(leader._ranks.items()):
+            leader._remove_rank(rank, endpoint)
+
     # Time and assertions.
 
     def _run_abandon_history(self):

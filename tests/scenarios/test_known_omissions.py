@@ -38,7 +38,7 @@ def get_status(runner):
     return runner.job.services[0].machine.get_status()
 
 
-@parametrize_trigger("fault", "", "disconnect 2 2", "a new link repeats no lost command")
+@pytest.mark.parametrize("fault", ["", "disconnect 2 2", "expire-links 2"])
 def test_ranks_get_the_same_steps_after_a_lost_command(received_steps, fault):
     script = f"hold 2 2 Compute\nwait-held 2\n{fault}\nrelease 2\nsleep 5\nsave-steps A 0,1,2"
     runner = start_scenario("group_size=2", script)
@@ -47,7 +47,6 @@ def test_ranks_get_the_same_steps_after_a_lost_command(received_steps, fault):
     check_promise(leader_steps == follower_steps, (leader_steps, follower_steps))
 
 
-@mark_known_issue("a leader takes a closed link for the exit of that rank")
 def test_reset_connection_between_ranks_removes_no_group():
     status = get_status(start_scenario("group_size=2", "disconnect 2 2\nsleep 5"))
     check_promise(status.counters["removals"] == 0, status.recent_epochs)

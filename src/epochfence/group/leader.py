@@ -16,6 +16,7 @@ from epochfence.group.context import (
     SendToRanks,
 )
 from epochfence.group.dialer import Dialer, RefusalPolicy, sleep_with_jitter
+from epochfence.group.links import RECONNECT_TIMEOUT_SECONDS
 from epochfence.group.machine import GroupMachine
 from epochfence.group.session import LeaderIdentity
 from epochfence.monitoring.history import HistoryWriter
@@ -38,7 +39,7 @@ from epochfence.protocol.service_messages import (
     Vote,
 )
 from epochfence.system.run_file import read_run
-from epochfence.transport.connection import Connection
+from epochfence.transport.connection import Connection, is_process_dead
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.packing import unpack_proposal
 from epochfence.transport.sockets import EXTENDED_USER_TIMEOUT_MS, extend_user_timeout
@@ -83,6 +84,7 @@ class Leader:
         self._addresses_changed = asyncio.Event()
         self._was_responsive = False
         self._ranks: dict[int, Connection[RankReply]] = {}
+        self._reconnect_waits: set[asyncio.Task[None]] = set()
         self._is_executing = self._is_closed = False
         self._reconnect_at = 0.0
         self._run_file_path = settings.run_file_path
@@ -102,6 +104,8 @@ class Leader:
             session.close()
         for connection in list(self._ranks.values()):
             connection.close()
+        for task in self._reconnect_waits:
+            task.cancel()
 
     def release_from_run(self, run_number: int, reason: str) -> None:
         """Release the ranks if they belong to run `run_number`, which has ended."""
@@ -166,35 +170,47 @@ class Leader:
     # The ranks.
 
     async def attach_rank(self, client: socket.socket) -> None:
-        rank: int | None = None
+        join: Join | None = None
 
         def handle_message(message: RankReply) -> None:
-            nonlocal rank
+            nonlocal join
             if isinstance(message, KeepAlive):
                 self.handle_reply(message.rank, message)
             elif isinstance(message, ProcessExited):
                 self._close_exited_rank(message)
                 connection.close()
             elif isinstance(message, Join) and self._admit_rank(message, connection):
-                rank = message.rank
+                join = message
                 connection.frame_timeout = EXTENDED_USER_TIMEOUT_MS / 1000
-                connection.on_message = partial(self.handle_reply, rank)
+                connection.on_message = partial(self.handle_reply, join.rank)
             else:
                 connection.close()
 
         def handle_close() -> None:
-            if rank is not None and self._ranks.get(rank) is connection:
-                del self._ranks[rank]
-                self._machine.handle_rank_lost(rank, "its connection closed", time.monotonic())
-                self._execute_effects()
+            if join and self._ranks.get(join.rank) is connection and not self._is_closed:
+                task = asyncio.create_task(self._wait_for_reconnection(join, connection))
+                self._reconnect_waits.add(task)
+                task.add_done_callback(self._reconnect_waits.discard)
 
         connection: Connection[RankReply] = Connection(RankReply, handle_message, handle_close)
         await connection.attach_client(extend_user_timeout(client))
 
+    async def _wait_for_reconnection(self, join: Join, closed: Connection[RankReply]) -> None:
+        deadline = time.monotonic() + RECONNECT_TIMEOUT_SECONDS
+        if not await is_process_dead(join.address):
+            await asyncio.sleep(max(0.0, deadline - time.monotonic()))
+        if self._ranks.get(join.rank) is closed:
+            self._remove_rank(join.rank)
+
+    def _remove_rank(self, rank: int) -> None:
+        self._ranks.pop(rank).close()
+        self._machine.handle_rank_lost(rank, "its connection closed", time.monotonic())
+        self._execute_effects()
+
     def _close_exited_rank(self, exited: ProcessExited) -> None:
         identities = {(join.rank, join.process_id) for join in self._machine.ranks.get_joins()}
         if (exited.rank, exited.process_id) in identities and exited.rank in self._ranks:
-            self._ranks[exited.rank].close()
+            self._remove_rank(exited.rank)
 
     def _admit_rank(self, join: Join, connection: Connection[RankReply]) -> bool:
         if refusal := self._machine.handle_join(join, time.monotonic()):

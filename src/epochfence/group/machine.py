@@ -14,10 +14,12 @@ from epochfence.group.context import (
     Gather,
     GroupContext,
     GroupEffect,
+    SendToRanks,
     SendToService,
 )
 from epochfence.group.heal import HealDriver
 from epochfence.group.inputs import GroupInputs
+from epochfence.group.links import RankLink
 from epochfence.group.ranks import RankTable
 from epochfence.group.session import LeaderIdentity, ServiceSession
 from epochfence.group.steps import StepDriver
@@ -60,6 +62,9 @@ class GroupMachine:
             identity.group, identity.group_size, membership, progress, identity.process_id >> 1
         )
         self.ranks = RankTable(identity.group, identity.group_size)
+        self._address = identity.address
+        self._links: dict[int, RankLink] = {}
+        """Of the ranks above 0, lost ones included."""
         self._inputs = GroupInputs(self.context)
         self.role: StepDriver | HealDriver | None = None
         self.is_released = False
@@ -78,6 +83,10 @@ class GroupMachine:
 
     def take_effects(self) -> list[GroupEffect]:
         effects, self.context.effects = self.context.effects, []
+        for effect in effects:
+            if type(effect) is SendToRanks:
+                for link in filter(None, map(self._links.get, effect.ranks)):
+                    link.record_command(effect.command)
         return effects
 
     def _set_time(self, now: float) -> None:
@@ -110,7 +119,23 @@ class GroupMachine:
         self._set_time(now)
         if refusal := self.ranks.check_join(join, self.service.get_job_id(), now):
             return refusal
-        self.handle_rank_lost(join.rank, "was restarted", now)
+        link, cause = self._links.get(join.rank), "was restarted"
+        if link and not link.is_continued_by(join, self._address):
+            link = None
+        if link.is_outdated(join.link) if link else join.link.is_direct:
+            return Refusal(f"the connection of rank {join.rank} is outdated", is_retryable=True)
+        if link:
+            # A lost rank gets them too, since its program must see the steps of its siblings.
+            missed = link.take_missed_commands(join.link)
+            self.context.effects[:0] = [SendToRanks((join.rank,), command) for command in missed]
+            if join.rank in self.context.joined_ranks and link.resume_replies(join.link):
+                self.ranks.record_message(join.rank, join, now)
+                self._ping = (-math.inf, None)  # The next Ping ends the rank's stall.
+                return None
+            cause = "its replies were lost with its connection"
+        self.handle_rank_lost(join.rank, cause, now)
+        if join.rank:
+            self._links[join.rank] = RankLink(join)
         self.ranks.add_rank(join, now)
         self.context.knows_saved_step |= join.description.knows_saved_step
         self._inputs.record_declaration(join.rank, join.declaration)
@@ -324,6 +349,8 @@ class GroupMachine:
 
     def handle_rank_message(self, rank: int, reply: ranks.RankReply, now: float) -> None:
         self._set_time(now)
+        if (link := self._links.get(rank)) and not link.accept_reply(reply):
+            return
         context, role = self.context, self.role
         self.ranks.record_message(rank, reply, now)
         # These are nearly all replies, and only the last rank's can advance the step.

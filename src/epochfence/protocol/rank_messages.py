@@ -204,6 +204,19 @@ class RankDescription(Record, frozen=True):
     knows_saved_step: bool = False
 
 
+class LinkPosition(Record, frozen=True):
+    """The counted messages of a rank's process, on all of its connections."""
+
+    command_count: int = 0
+    command_source: Address | None = None
+    """The leader that sent the last one."""
+    reply_count: int = 0
+    resent_reply_count: int = 0
+    """This many of the last replies follow the Join."""
+    is_direct: bool = False
+    """The rank has not asked the service, so only its previous leader may accept it."""
+
+
 class Join(Message, frozen=True):
     group: int
     rank: int
@@ -212,6 +225,7 @@ class Join(Message, frozen=True):
     address: Address
     description: RankDescription
     declaration: Declaration = Declaration()
+    link: LinkPosition = LinkPosition()
 
 
 class RankHeartbeat(Message, frozen=True):
@@ -223,6 +237,7 @@ class RankHeartbeat(Message, frozen=True):
     is_receiving: bool | None = None
     """None while no all-reduce runs."""
     warning: str = ""
+    command_count: int = 0
 
 
 class SetFinalStep(Message, frozen=True):

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from epochfence.errors import RefusedError
 from epochfence.group.dialer import Dialer, LocalHostFinder, RefusalPolicy, sleep_with_jitter
 from epochfence.group.leader import Leader, RecordStore
+from epochfence.group.links import RECONNECT_TIMEOUT_SECONDS, LeaderLink
 from epochfence.group.machine import HEARTBEAT_SECONDS
 from epochfence.group.session import ImplicitData, LeaderIdentity
 from epochfence.monitoring.history import HistoryWriter
@@ -112,6 +113,8 @@ class MemberClient:
         self._run_check_at = 0.0
         # Of a rank above 0.
         self._link: Connection[ranks.RankCommand] | None = None
+        self._leader_link = LeaderLink()
+        self._is_link_accepted = False
         self._services = ServiceAddresses(settings.quorum)
         self._redirect: Redirect | None = None
         self._leader_heard_at = 0.0
@@ -177,7 +180,9 @@ class MemberClient:
             self._declaration = reply
         if self._leader:
             self._leader.handle_reply(0, reply)
-        elif self._link:
+            return
+        reply = self._leader_link.record_reply(reply)
+        if self._link:
             self._link.send_message(reply)
         else:
             self._release_if_leaving()
@@ -285,6 +290,12 @@ class MemberClient:
                     continue
             if self._link:
                 self._report_stall(f"rank 0 of group {self._settings.group} is silent")
+            elif self._redirect and self._is_link_accepted and not self._is_released:
+                self._is_link_accepted = False
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(RECONNECT_TIMEOUT_SECONDS):
+                        await self._connect_leader(self._redirect, is_direct=True)
+                continue
             await sleep_with_jitter(attempt_count)
             attempt_count += 1
             redirect = await self._find_leader(dialer)
@@ -351,7 +362,7 @@ class MemberClient:
                 task.cancel()
         return None
 
-    async def _connect_leader(self, redirect: Redirect) -> None:
+    async def _connect_leader(self, redirect: Redirect, *, is_direct: bool = False) -> None:
         try:
             connected = await connect_async(
                 redirect.leader, Channel.GROUP, self._executor.credentials
@@ -363,15 +374,21 @@ class MemberClient:
             old_link.close()
             self._handle_link_closed(old_link)
 
+        def receive_command(command: ranks.RankCommand) -> None:
+            self._is_link_accepted = type(command) is not Refusal
+            self._leader_link.record_command(command, redirect.leader)
+            self._handle_command(command)
+
         link: Connection[ranks.RankCommand] = Connection(
-            ranks.RankCommand, self._handle_command, lambda: self._handle_link_closed(link)
+            ranks.RankCommand, receive_command, lambda: self._handle_link_closed(link)
         )
         await link.attach_socket(extend_user_timeout(connected))
         if link.is_open:
             self._link, self._redirect, self._leader_heard_at = link, redirect, time.monotonic()
-            link.send_message(self._create_join())
-            for request in self._requests:
-                link.send_message(request)
+            first = self._leader_link.create_first_messages(
+                self._create_join(), is_direct=is_direct
+            )
+            Connection.broadcast_messages([link], [*first, *self._requests])
 
     def _handle_link_closed(self, link: Connection[ranks.RankCommand]) -> None:
         if link is not self._link:
@@ -379,7 +396,6 @@ class MemberClient:
         self._link = None
         self._link_lost.set()
         if not self._is_released:
-            self._executor.execute_command(ranks.CancelReduce())
             lost = f"lost the connection to rank 0 of group {self._settings.group}"
             self._report_stall(self._link_failure or lost)
             self._link_failure = None

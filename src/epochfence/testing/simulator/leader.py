@@ -2,9 +2,11 @@
 
 import itertools
 from collections import deque
+from functools import partial
 from typing import TYPE_CHECKING
 
 from epochfence.group.context import CloseSession, Persist, SendToRanks, SendToService
+from epochfence.group.links import RECONNECT_TIMEOUT_SECONDS
 from epochfence.group.machine import GroupMachine
 from epochfence.group.session import LeaderIdentity
 from epochfence.protocol.rank_messages import Join, RankReply
@@ -101,6 +103,13 @@ class LeaderShell:
         endpoint.on_message = handle_join
 
     def _handle_rank_closed(self, rank: int, endpoint: Endpoint) -> None:
+        if endpoint.peer.process.is_alive:
+            remove_rank = partial(self._remove_rank, rank, endpoint)
+            self._member.schedule_action(RECONNECT_TIMEOUT_SECONDS, remove_rank)
+        else:
+            self._remove_rank(rank, endpoint)
+
+    def _remove_rank(self, rank: int, endpoint: Endpoint) -> None:
         if self._ranks.get(rank) is endpoint:
             del self._ranks[rank]
             self.machine.handle_rank_lost(rank, "its connection closed", self._world.now)

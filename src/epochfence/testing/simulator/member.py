@@ -5,6 +5,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import TYPE_CHECKING
 
+from epochfence.group.links import LeaderLink
 from epochfence.group.machine import HEARTBEAT_SECONDS
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol import service_messages as messages
@@ -69,6 +70,7 @@ class MemberProcess(Process):
         self._leave: messages.Leave | None = None
         self._reducer, self._healer = ReduceModel(self), HealModel(self)
         self._link: Endpoint | None = None
+        self._leader_link = LeaderLink()
         self.leader = LeaderShell(self) if rank == 0 else None
         if self.leader:
             self.leader.machine.handle_join(self._create_join(), self.world.now)
@@ -97,7 +99,9 @@ class MemberProcess(Process):
             self._leave = reply
         if self.leader:
             self.schedule_action(0.0, partial(self.leader.handle_reply, 0, reply))
-        elif self._link:
+            return
+        reply = self._leader_link.record_reply(reply)
+        if self._link:
             self._link.send_message(reply)
 
     def _send_heartbeat(self) -> None:
@@ -124,13 +128,18 @@ class MemberProcess(Process):
         leader = self.job.members[self.group][0]
         if leader and leader.leader and (endpoints := connect_processes(self, leader)):
             self._link = endpoints[0]
-            self._link.on_message, self._link.on_close = self.execute_command, self._lose_leader
+            self._link.on_message = partial(self._receive_command, leader.address)
+            self._link.on_close = self._lose_leader
             leader.leader.accept_rank(endpoints[1])
-            self._link.send_message(self._create_join())
+            for message in self._leader_link.create_first_messages(self._create_join()):
+                self._link.send_message(message)
+
+    def _receive_command(self, leader: Address, command: ranks.RankCommand) -> None:
+        self._leader_link.record_command(command, leader)
+        self.execute_command(command)
 
     def _lose_leader(self) -> None:
         self._link = None
-        self._reducer.cancel()
 
     def _exit_cleanly(self) -> None:
         self.has_exited_cleanly = True

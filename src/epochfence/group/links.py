@@ -1,0 +1,112 @@
+"""Delivers each message between a leader and a rank once, across connections. No I/O.
+
+Both sides count the messages of a rank's process, whose Join states its counts.
+"""
+
+from collections import deque
+
+from msgspec.structs import replace
+
+from epochfence.protocol.rank_messages import (
+    Join,
+    LinkPosition,
+    RankCommand,
+    RankHeartbeat,
+    RankReply,
+)
+from epochfence.protocol.records import Address
+from epochfence.protocol.service_messages import KeepAlive, Leave, Ping, Refusal, Stop
+
+RECONNECT_TIMEOUT_SECONDS = 1.0
+"""A live rank without a connection is lost after this time."""
+MAX_RESENT_REPLY_COUNT = 64
+_UNCOUNTED_COMMANDS = frozenset((Ping, Refusal))
+_UNCOUNTED_REPLIES = frozenset((RankHeartbeat, KeepAlive, Leave, Stop))
+"""They are periodic, or every new connection repeats them."""
+
+
+class LeaderLink:
+    """A rank's side. Call it for every message, also while there is no connection."""
+
+    def __init__(self) -> None:
+        self._command_count = self._reply_count = 0
+        self._command_source: Address | None = None
+        self._recent_replies: deque[RankReply] = deque(maxlen=MAX_RESENT_REPLY_COUNT)
+
+    def record_command(self, command: RankCommand, leader: Address) -> None:
+        if type(command) not in _UNCOUNTED_COMMANDS:
+            self._command_count += 1
+            self._command_source = leader
+
+    def record_reply(self, reply: RankReply) -> RankReply:
+        """Return the message to send for `reply`."""
+        if type(reply) is RankHeartbeat:
+            return replace(reply, command_count=self._command_count)
+        if type(reply) not in _UNCOUNTED_REPLIES:
+            self._reply_count += 1
+            self._recent_replies.append(reply)
+        return reply
+
+    def create_first_messages(self, join: Join, *, is_direct: bool = False) -> list[RankReply]:
+        replies = self._recent_replies
+        position = LinkPosition(
+            self._command_count, self._command_source, self._reply_count, len(replies), is_direct
+        )
+        return [replace(join, link=position), *replies]
+
+
+class RankLink:
+    """A leader's side. It lasts until another process joins as that rank."""
+
+    def __init__(self, join: Join) -> None:
+        self._process_id = join.process_id
+        self._first_count = self._confirmed_count = join.link.command_count
+        self._unconfirmed: deque[RankCommand] = deque()
+        self._reply_count = join.link.reply_count
+        self._duplicate_count = join.link.resent_reply_count
+
+    def record_command(self, command: RankCommand) -> None:
+        if type(command) not in _UNCOUNTED_COMMANDS:
+            self._unconfirmed.append(command)
+
+    def _confirm_commands(self, command_count: int) -> None:
+        while self._unconfirmed and self._confirmed_count < command_count:
+            self._unconfirmed.popleft()
+            self._confirmed_count += 1
+
+    def accept_reply(self, reply: RankReply) -> bool:
+        """Return False for a resent reply that must be dropped."""
+        if type(reply) is RankHeartbeat:
+            self._confirm_commands(reply.command_count)
+        if type(reply) in _UNCOUNTED_REPLIES:
+            return True
+        if self._duplicate_count:
+            self._duplicate_count -= 1
+            return False
+        self._reply_count += 1
+        return True
+
+    def is_continued_by(self, join: Join, leader: Address) -> bool:
+        """Return whether `join` is of the same process, which has followed no other leader."""
+        link = join.link
+        is_same_sequence = link.command_source == leader or link.command_count == self._first_count
+        return join.process_id == self._process_id and is_same_sequence
+
+    def is_outdated(self, position: LinkPosition) -> bool:
+        """Return whether a later connection has overtaken the one that states `position`."""
+        return (
+            position.command_count < self._confirmed_count
+            or position.reply_count < self._reply_count
+        )
+
+    def take_missed_commands(self, position: LinkPosition) -> deque[RankCommand]:
+        """The caller sends and records them again."""
+        self._confirm_commands(position.command_count)
+        missed, self._unconfirmed = self._unconfirmed, deque()
+        return missed
+
+    def resume_replies(self, position: LinkPosition) -> bool:
+        """Return False if the resent replies leave a gap, which ends this link."""
+        missed_count = position.reply_count - self._reply_count
+        self._duplicate_count = position.resent_reply_count - missed_count
+        return self._duplicate_count >= 0
