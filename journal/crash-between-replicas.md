@@ -6,10 +6,8 @@
 
 **Cause.** It took the end of the first run for the end of the program.
 
-**Fix.** It restarts the group when a later run starts, or at once if the program had opened another Replica. A
+**Fix.** It restarts the group when a program of its run opens another Replica. A
 restart that does not heal gives exit code 8.
-
-**Cost.** It cannot tell a second Replica from the other machines' next command; see the README's known issues.
 
 **Test.** `test_crash_between_two_replicas_is_restarted_when_the_next_run_starts` in
 `tests/launcher/test_consecutive_runs.py`.

@@ -6,9 +6,7 @@
 
 **Cause.** The launcher reported a failure only while the service listed the group as `finished`.
 
-**Fix.** It remembers that state, and the saved step at which a program raised. An exception at the final step gives
-8, unless a restart has healed.
-
-**Cost.** An exception within one status interval before the final step counts too.
+**Fix.** It remembers that state, and the program records the end of its loop. A failure after either gives 8, unless
+a restart has healed.
 
 **Test.** `test_exception_directly_after_the_loop_is_reported` in `tests/launcher/test_consecutive_runs.py`.

@@ -8,12 +8,9 @@ restarted, and resizes were dropped.
 **Cause.** The status, the operations and three kinds of release compared the current call's target
 with the saved step.
 
-**Fix.** Only closed Replicas or a stop mark the commit record, and all of these read that mark. One
-inference remains: members that know no run exit after 20 s if their target is exactly the step that
-a run completed without them. Otherwise each replacement that starts after the end would wait
-forever.
+**Fix.** Only closed Replicas or a stop mark the commit record, and all of these read that mark.
 
-**Cost.** Late members of other programs wait unless a launcher names their run.
+**Cost.** Late members wait unless a launcher names their run.
 
 **Test.** `staggered-restart-of-a-staged-program` and `resize-waits-between-iterations` in
 `tests/scenarios/test_runs.py`, and the two crash tests in `tests/launcher/test_run_end.py`.

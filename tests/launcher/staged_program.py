@@ -37,11 +37,15 @@ def train_stages(stages):
                     replica.submit_gradients({"weights": np.ones(16, np.float32)})
                 if has_flag("raise-after-loop"):
                     raise OSError("cannot save the model")
+                if has_flag("exit-after-loop"):
+                    sys.exit("cannot save the model")
                 with replica.use_saved_state() as index:
                     record_event("loop_ended", final_step=final_step, index=index)
                     wait_for_flag_removal(f"hold-step-{final_step}")
                     record_event("evaluated", final_step=final_step)
         record_event("closed")
+    if has_flag("exit-after-close"):
+        sys.exit("cannot save the model")
     wait_for_flag_removal("hold-exit")
     wait_for_flag_removal(f"hold-rank-{os.environ['EPOCHFENCE_RANK']}-exit")
     record_event("completed", stages=stages)

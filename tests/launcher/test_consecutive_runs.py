@@ -8,11 +8,12 @@ from contextlib import closing
 
 import pytest
 from jobs.support import wait_for_result
-from launcher.commands import is_alive
+from launcher.commands import is_alive, wait_for_steps
 from launcher.test_job_end import get_saved_step
-from launcher.test_run_end import RUN, create_command, start_machine, wait_for_events
+from launcher.test_run_end import ENDLESS, RUN, create_command, start_machine, wait_for_events
 from member.test_orphans import RERUN_SECONDS, SERVICE_PROGRAM
 
+from epochfence.launcher.job import LATE_GROUP_SECONDS
 from epochfence.protocol.records import parse_addresses
 from epochfence.system.run_file import LauncherRun, RunFile
 from epochfence.transport.client import fetch_status
@@ -117,7 +118,7 @@ def test_rank_without_a_leader_is_released_if_its_launcher_run_has_ended(workspa
         settings |= {"GROUP": 0, "RANK": 1, "GROUP_SIZE": 2, "RESTART_COUNT": 0}
         environment = {f"EPOCHFENCE_{name}": value for name, value in settings.items()}
         rank = workspace.start_program(*create_command([10])[1:], environment=environment)
-        assert rank.wait_for_exit() == 0
+        assert rank.wait_for_exit() == 9
 
 
 def test_crash_between_two_replicas_is_restarted_when_the_next_run_starts(workspace):
@@ -185,12 +186,128 @@ def test_failure_after_the_close_is_reported_after_the_final_export(workspace, r
     assert (workspace.directory / "exports/final-step-50").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="no group is left from which the second Replica can heal")
+def wait_for_closing_groups(quorum, count):
+    def has_count(status):
+        return sum(group.state == "finished" for group in status.group_details) >= count
+
+    wait_for_status(quorum, lambda status: status.is_finished and has_count(status))
+
+
 def test_group_that_misses_the_second_run_executes_its_code_after_the_loop(workspace):
     _, quorum = start_short_timeout_service(workspace, 3)
     workspace.set_flag("hold-open-20-0")
-    late, *others = [start_machine(workspace, quorum, group, [10], [20]) for group in range(3)]
-    assert [launcher.wait_for_exit() for launcher in others] == [0, 0]
+    launchers = [start_machine(workspace, quorum, group, [10], [20]) for group in range(3)]
+    wait_for_events(workspace, "evaluated", 2, final_step=20)
+    wait_for_closing_groups(quorum, 3)
     remove_flag(workspace, "hold-open-20-0")
-    late.wait_for_exit()
+    assert [launcher.wait_for_exit() for launcher in launchers] == [0, 0, 0]
     assert workspace.get_events("evaluated", group=0, final_step=20)
+
+
+@pytest.mark.parametrize("is_killed_after_end", [False, True])
+def test_closing_groups_wait_for_a_restart(workspace, is_killed_after_end):
+    launcher = workspace.start_command(*RUN, *create_command(ENDLESS))
+    wait_for_steps(quorum := launcher.wait_for_address(), 0, 1, 2)
+    workspace.set_flag(hold := f"hold-open-{ENDLESS[0]}-0")
+    pid = workspace.wait_for_event("opened", group=0).pid
+    os.kill(pid, signal.SIGSTOP if is_killed_after_end else signal.SIGKILL)
+    wait_for_steps(quorum, 1, 2)
+    workspace.set_flag("stop-1")
+    wait_for_closing_groups(quorum, 2)
+    if is_killed_after_end:
+        os.kill(pid, signal.SIGKILL)
+    remove_flag(workspace, hold)
+    assert launcher.wait_for_exit() == 0
+    ends = workspace.get_events("loop_ended")
+    assert [event.index for event in ends] == [get_saved_step(workspace)] * 3
+
+
+def test_exit_with_a_message_directly_after_the_loop_is_reported(workspace):
+    for name in ("exit-after-loop-0", "hold-step-10-1", "hold-step-10-2"):
+        workspace.set_flag(name)
+    launcher = workspace.start_command(*RUN, "--max-restarts=0", *create_command([10]))
+    launcher.wait_for_matches("--max-restarts=0 is reached")
+    for group in (1, 2):
+        remove_flag(workspace, f"hold-step-10-{group}")
+    assert launcher.wait_for_exit() == 8
+
+
+def test_failure_after_a_run_is_not_restarted_into_the_next_command(workspace):
+    _, quorum = workspace.start_service(4)
+    workspace.set_flag("hold-exit-0")
+    saving, *others = [start_machine(workspace, quorum, group, [10]) for group in range(4)]
+    assert [launcher.wait_for_exit() for launcher in others] == [0, 0, 0]
+    for group in (1, 2, 3):
+        start_machine(workspace, quorum, group, ENDLESS)
+    wait_for_status(quorum, lambda status: status.saved_step > 10)
+    os.kill(workspace.wait_for_event("closed", group=0).pid, signal.SIGKILL)
+    assert saving.wait_for_matches("; (not restarting|restarting)") == ["not restarting"]
+    assert saving.wait_for_exit() == 8 and not workspace.get_events("started", restart_count=1)
+
+
+def test_launcher_of_the_service_waits_for_the_next_replica_of_its_peer(workspace):
+    for group in range(2):
+        workspace.set_flag(f"hold-open-20-{group}")
+    options = ("--groups=2", "--group=0", "--data-dir=data", "--listen=127.0.0.1:0")
+    first = workspace.start_command("run", *options, *create_command([10], [20]))
+    peer = start_machine(workspace, first.wait_for_address(), 1, [10], [20])
+    wait_for_events(workspace, "closed", 2)
+    os.kill(workspace.wait_for_event("closed", group=0).pid, signal.SIGKILL)
+    time.sleep(3 * LATE_GROUP_SECONDS)
+    for group in range(2):
+        remove_flag(workspace, f"hold-open-20-{group}")
+    assert first.wait_for_exit() == 0 and peer.wait_for_exit() == 0
+    assert len(workspace.get_events("completed")) == 2 and get_saved_step(workspace) == 20
+
+
+@pytest.mark.parametrize(("group_size", "rank"), [(1, 0), (2, 0), (2, 1)])
+def test_only_group_is_restarted_between_two_replicas(workspace, group_size, rank):
+    workspace.set_flag("hold-open-20-0")
+    command = create_command([10], [20])
+    launcher = workspace.start_command("run", f"--group-size={group_size}", *command)
+    wait_for_events(workspace, "closed", group_size)
+    os.kill(workspace.wait_for_event("closed", rank=rank).pid, signal.SIGKILL)
+    remove_flag(workspace, "hold-open-20-0")
+    assert launcher.wait_for_exit() == 0 and get_saved_step(workspace) == 20
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_only_group_that_fails_after_its_close_trains_no_further(workspace, is_stopped):
+    for name in ("exit-after-close-0", *["stop-0"] * is_stopped):
+        workspace.set_flag(name)
+    workspace.run_command("run", *create_command(ENDLESS if is_stopped else [10]), exit_code=8)
+    assert len(workspace.get_events("started")) == (1 if is_stopped else 2)
+
+
+def test_standby_takes_over_between_two_replicas(workspace):
+    service, quorum = workspace.start_service(3)
+    options = ("--standby", f"--quorum={quorum}", "--listen=127.0.0.1:0", "--data-dir=standby")
+    workspace.start_command("serve", *options)
+    for group in range(3):
+        workspace.set_flag(f"hold-step-10-{group}")
+        workspace.set_flag(f"hold-open-20-{group}")
+    variables = {"QUORUM": quorum, "DATA_DIR": "data", "RANK": 0, "RESTART_COUNT": 0}
+    members = [
+        workspace.start_program(
+            *create_command([10], [20])[1:],
+            environment={f"EPOCHFENCE_{k}": v for k, v in {**variables, "GROUP": group}.items()},
+        )
+        for group in range(3)
+    ]
+    wait_for_status(quorum, lambda status: status.standbys and status.saved_step == 10)
+    for group in range(3):
+        remove_flag(workspace, f"hold-step-10-{group}")
+    wait_for_events(workspace, "closed", 3)
+    service.process.kill()
+    for group in range(3):
+        remove_flag(workspace, f"hold-open-20-{group}")
+    assert [member.wait_for_exit() for member in members] == [0, 0, 0]
+    assert get_saved_step(workspace) == 20
+
+
+def test_connect_timeout_bounds_the_wait_for_a_next_run(workspace):
+    _, quorum = workspace.start_service(2)
+    launchers = [start_machine(workspace, quorum, group, [5]) for group in range(2)]
+    assert [launcher.wait_for_exit() for launcher in launchers] == [0, 0]
+    options = (f"--quorum={quorum}", "--group=0", "--data-dir=empty", "--connect-timeout=1")
+    workspace.run_command("run", *options, *create_command([5]), exit_code=7)

@@ -95,10 +95,7 @@ def test_service_of_another_job_at_the_first_address_is_skipped(workspace):
     assert "rejected the token" in refused.stderr
 
 
-@pytest.mark.parametrize(
-    "directory",
-    ["data", pytest.param("own", marks=pytest.mark.xfail(strict=True, reason="lock not found"))],
-)
+@pytest.mark.parametrize("directory", ["data", "own"])
 def test_group_that_froze_during_a_service_restart_is_restarted(workspace, directory):
     options = ("--groups=3", "--silence-timeout=3", "--data-dir=data")
     program = ("--", "env", f"EPOCHFENCE_DATA_DIR={directory}", *create_program_command()[1:])

@@ -26,6 +26,12 @@ def restart_with_short_timeouts(job):
     job.restart(service)
 
 
+def wait_for_late_exit(job, *nodes):
+    for node in nodes:
+        node.is_exit_expected = True
+    assert set(job.wait_for_exit(*nodes)) == {9}
+
+
 def stop_without_group_2(job):
     job.remove_group(2)
     job.set_flag("request_stop", job.get_members(0)[0])
@@ -54,7 +60,7 @@ def test_late_member_of_a_stopped_job_exits_and_a_new_run_continues(
         run_file.write_run(LauncherRun(0))
         nodes[0].environment["EPOCHFENCE_RUN_FILE"] = str(run_file.path)
         job.start(nodes[0])
-        job.wait_for_success(nodes)
+        wait_for_late_exit(job, *nodes)
     text = f"arrived after the job had finished at saved step {saved_step}"
     assert all(text in node.read_log() for node in nodes)
     job.services[0].command = default_command
@@ -92,7 +98,7 @@ def test_groups_of_a_new_run_wait_for_the_others(start_job):
 
 
 @pytest.mark.parametrize("rank", [0, 1])
-def test_incomplete_group_of_a_job_at_its_final_step_exits(create_job, rank):
+def test_incomplete_group_at_its_final_step_exits_if_it_knows_its_run(create_job, rank):
     job = create_job(HangingTrainer, group_size=2, final_step=55)
     job.set_flag("step-5", *job.get_all_members())
     job.start_all()
@@ -101,8 +107,12 @@ def test_incomplete_group_of_a_job_at_its_final_step_exits(create_job, rank):
     job.clear_flag("step-5", *job.get_all_members())
     job.wait_for_success(job.get_members(0, 1))
     restart_with_short_timeouts(job)
-    job.start(node := job.get_members(2)[rank])
-    job.wait_for_success([node])
+    node = job.get_members(2)[rank]
+    with closing(RunFile()) as run_file:
+        run_file.write_run(LauncherRun(0))
+        node.environment["EPOCHFENCE_RUN_FILE"] = str(run_file.path)
+        job.start(node)
+        wait_for_late_exit(job, node)
 
 
 @pytest.mark.parametrize("restarts_leader", [False, True])

@@ -9,13 +9,14 @@ from collections.abc import Mapping
 from contextlib import AsyncExitStack, closing, suppress
 from enum import Enum, auto
 
-from epochfence.errors import ConfigurationError, RefusedError
+from epochfence.errors import MISSED_RUN_END_EXIT_CODE, ConfigurationError, RefusedError
 from epochfence.group.dialer import LocalHostFinder
 from epochfence.launcher.environment import LOOPBACK_HOST, create_rank_environment, reserve_port
 from epochfence.launcher.output import STDERR, STDOUT, ExceptionRecorder, create_line_writer
 from epochfence.launcher.placement import Assignment
 from epochfence.launcher.policy import (
     CONNECTED_STATES,
+    EPOCH_STATES,
     FailureHistory,
     HealthMonitor,
     ReplicaMonitor,
@@ -34,6 +35,7 @@ from epochfence.system.memory_file import (
     create_memory_file,
     get_descriptor_path,
 )
+from epochfence.system.program_file import ProgramFile, ProgramState
 
 logger = logging.getLogger(__name__)
 CHECK_SECONDS = 0.05
@@ -77,8 +79,6 @@ class GroupSupervisor:
         self.failures = FailureHistory()
         self.health = HealthMonitor(settings.silence_timeout)
         self.replicas = ReplicaMonitor()
-        self.exception_step: int | None = None
-        """The saved step at which the program raised, unless a restart has healed since."""
         self.has_failed_after_run = False
         """It failed after the last step of its run, and no restart has healed since."""
         self.rendezvous: RendezvousClient | None = None
@@ -92,7 +92,54 @@ class GroupSupervisor:
         self._saved_copies: dict[int, SavedCopyFile] = {}
         self._record_digests_path = ""
         self._raising_rank: int | None = None
-        self._is_stopping = False
+        self._is_stopping = self._has_missed_end = False
+        self._program_files = {rank: ProgramFile() for rank in ranks}
+        self._has_successful_rank = False
+        self.has_raised = False
+        """The last failure was an exception."""
+
+    def close(self) -> None:
+        for file in self._program_files.values():
+            file.close()
+
+    def _read_programs(self) -> list[ProgramState]:
+        return [file.read_state() for file in self._program_files.values()]
+
+    @property
+    def is_in_loop(self) -> bool:
+        return any(each.is_open and each.finished_step is None for each in self._read_programs())
+
+    def count_left_runs(self) -> int:
+        """Return the number of runs whose last step the current processes no longer need."""
+        programs = self._read_programs()
+        numbers = [each.left_run_number for each in programs if each.has_left]
+        if all(each == ProgramState() for each in programs):  # A wrapper may hide the files.
+            numbers = [self.replicas.left_run_number]
+        return max((number + 1 for number in numbers if number is not None), default=0)
+
+    def find_program_run(self) -> int:
+        """Return the last run that the program has left, trains in, or has opened a Replica for."""
+        status = self._watcher.status
+        numbers = [max(p.left_run_number or 0, p.awaited_run_number) for p in self._read_programs()]
+        if status and self.is_running and self._watcher.get_group_state(self.group) in EPOCH_STATES:
+            numbers.append(status.run_number)
+        return max(numbers, default=0)
+
+    def count_retryable_ranks(self) -> int:
+        """Return the rank count if the last failure may have been between two Replicas.
+
+        A second failure at one step is final, and a stopped program would train beyond its stop.
+        """
+        is_retryable = (
+            self.is_restartable
+            and not self._has_successful_rank
+            and self.failures.count_at_saved_step == 1
+            and all(
+                each.finished_step is not None and not each.is_stopped
+                for each in self._read_programs()
+            )
+        )
+        return len(self._assignment.ranks) if is_retryable else 0
 
     @property
     def is_running(self) -> bool:
@@ -102,7 +149,11 @@ class GroupSupervisor:
     def has_opened_replica(self) -> bool:
         state = self._watcher.get_group_state(self.group)
         is_previous_state = state == "finished" and self.has_failed_after_run
-        return self.health.has_connected or not (state == "absent" or is_previous_state)
+        return (
+            self.health.has_connected
+            or any(each.finished_step is not None for each in self._read_programs())
+            or not (state == "absent" or is_previous_state)
+        )
 
     @property
     def is_restartable(self) -> bool:
@@ -113,13 +164,34 @@ class GroupSupervisor:
     def _is_finished(self) -> bool:
         return self._watcher.is_job_finished or not self.is_restartable
 
+    @property
+    def is_failure_final(self) -> bool:
+        """Whether the last failure calls for no restart, unless the programs have another run."""
+        watcher = self._watcher
+        is_repeated = self.failures.count_at_saved_step > 1
+        if not self._is_finished:
+            is_last_step = self.failures.saved_step == watcher.saved_step
+            return (
+                is_repeated and is_last_step and self.count_left_runs() > watcher.run.needed_number
+            )
+        # The closing groups wait for one restart. After a close, it would start another run.
+        return (
+            is_repeated or self._has_missed_end or self._has_left_run or self.has_failed_after_run
+        )
+
+    @property
+    def _has_left_run(self) -> bool:
+        is_listed = self._watcher.get_group_state(self.group) == "finished"
+        has_closed = is_listed or self.replicas.has_finished or self.count_left_runs() > 0
+        return (has_closed or not self.is_restartable) and not self._has_missed_end
+
     def _record_replica_state(self) -> None:
         watcher = self._watcher
         if self.health.has_connected:
             state = watcher.get_group_state(self.group)
             self.replicas.record_state(state, watcher.saved_step, watcher.run.run_number)
             if self.replicas.reached_step is not None:
-                self.exception_step, self.has_failed_after_run = None, False
+                self.has_failed_after_run = False
 
     def _log_event(self, level: int, text: str) -> None:
         logger.log(level, "group %d: %s", self.group, text, extra={"group": self.group})
@@ -174,14 +246,17 @@ class GroupSupervisor:
             self.rendezvous.announce_finish()
 
     async def _record_failure_position(self) -> None:
+        self._watcher.run.skip_runs(self.find_program_run())
         await self._watcher.refresh_status()
         self._record_replica_state()
         replicas = self.replicas
-        if self._describe_exception() and replicas.reached_step is not None:
-            self.exception_step = replicas.reached_step
-        if replicas.has_finished:
-            self.has_failed_after_run = True
-        elif self.health.has_connected and self._watcher.is_job_finished:
+        self.has_raised = bool(self._describe_exception())
+        programs = self._read_programs()
+        has_closed = replicas.has_finished or any(each.has_left for each in programs)
+        is_after_loop = any(each.finished_step == self._watcher.saved_step for each in programs)
+        self.has_failed_after_run |= (has_closed or is_after_loop) and not self._has_missed_end
+        is_open = self.health.has_connected and not (has_closed or self._has_missed_end)
+        if is_open and self._watcher.is_job_finished:
             # A group that has left the run and is not `finished` has opened another Replica.
             defaults: dict[int, int | None] = {self.group: replicas.left_run_number}
             count = await self._watcher.count_left_runs(self._settings.data_directory, defaults)
@@ -207,11 +282,9 @@ class GroupSupervisor:
 
     def _find_final_outcome(self, cause: str) -> Outcome | None:
         watcher, max_restarts = self._watcher, self._settings.max_restarts
-        if self._is_finished:
+        if self.is_failure_final:
             self._log_event(logging.WARNING, f"{cause}; not restarting, since the job has finished")
-            state = watcher.get_group_state(self.group)
-            has_left = state == "finished" or self.replicas.has_finished or not self.is_restartable
-            return Outcome.FAILED_AFTER_LEAVING if has_left else Outcome.MISSED_RUN_END
+            return Outcome.FAILED_AFTER_LEAVING if self._has_left_run else Outcome.MISSED_RUN_END
         is_drained = watcher.status is not None and self.group in watcher.status.drained_groups
         if is_drained and self.health.has_connected:
             self._log_event(logging.WARNING, f"{cause}; not restarting, since it was drained")
@@ -233,7 +306,9 @@ class GroupSupervisor:
         """Run the ranks once. Return the cause of the failure, or None."""
         self.health = HealthMonitor(self._settings.silence_timeout)
         self.replicas = ReplicaMonitor()
-        self._raising_rank, self._has_left = None, False
+        self._raising_rank, self._has_left, self._has_missed_end = None, False, False
+        for file in self._program_files.values():
+            file.reset_state()
         async with AsyncExitStack() as stack:
             try:
                 master = await self._agree_on_master(stack)
@@ -247,6 +322,11 @@ class GroupSupervisor:
                     raise
                 cause = str(error)  # The command and --port-range were valid at the first start.
             finally:
+                codes = {p.exited.result() for p in self._processes.values() if p.exited.done()}
+                self._has_successful_rank = 0 in codes
+                self._has_missed_end = MISSED_RUN_END_EXIT_CODE in codes and not any(
+                    each.has_left for each in self._read_programs()
+                )
                 self._signal_ranks(signal.SIGKILL)
                 self._processes.clear()
             if cause and self.rendezvous:
@@ -286,6 +366,7 @@ class GroupSupervisor:
             variables["EPOCHFENCE_QUORUM"] if is_whole_job else ""
         )
         variables["EPOCHFENCE_RECORD_DIGESTS"] = self._record_digests_path
+        variables["EPOCHFENCE_PROGRAM_FILE"] = str(self._program_files[rank].path)
         await self._saved_copies[rank].fence_previous_process()
         variables["EPOCHFENCE_SAVED_COPY"] = str(self._saved_copies[rank].path)
         self._recorders[rank] = ExceptionRecorder(
@@ -339,7 +420,9 @@ class GroupSupervisor:
             await asyncio.wait(running, timeout=CHECK_SECONDS, return_when=asyncio.FIRST_COMPLETED)
 
     async def _has_open_replica(self) -> bool:
-        """An open Replica holds the lock on its rank's data directory."""
+        """If a wrapper hides the program file, the lock on the data directory shows it."""
+        if any(each.is_open for each in self._read_programs()):
+            return True
         root = self._settings.data_directory or get_default_directory(self._watcher.quorum)
         paths = [get_rank_directory(root, self.group, rank) for rank in self._assignment.ranks]
         return await asyncio.to_thread(any, map(is_directory_locked, paths))

@@ -7,7 +7,7 @@ import secrets
 import signal
 import time
 from collections.abc import Callable, Coroutine, Iterable
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from typing import Any
 
@@ -38,7 +38,7 @@ from epochfence.launcher.shutdown import wait_for_drains
 from epochfence.launcher.standby import StandbySupervisor
 from epochfence.launcher.watcher import StatusWatcher
 from epochfence.protocol.records import Address
-from epochfence.protocol.status import LauncherStatus
+from epochfence.protocol.status import LauncherStatus, ProgramReport
 from epochfence.system.run_file import RunFile
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.sockets import is_loopback_alias, raise_file_limit
@@ -88,7 +88,9 @@ class Launcher:
         self._departure_times: dict[int, float] = {}
         self._busy_at = time.monotonic()
         """The last check at which a group could still take part in a run."""
-        self._run_file = self._watcher.run.file = RunFile()
+        self._peers_running_at = self._not_waiting_at = time.monotonic()
+        self._files = ExitStack()
+        self._run_file = self._watcher.run.file = self._files.enter_context(closing(RunFile()))
 
     async def run_job(self) -> int:
         """Return the exit code. Raises CommandError and the errors of `epochfence.errors`."""
@@ -105,7 +107,7 @@ class Launcher:
             await self._end_signalled_run()
             return 128 + self._signals[0]
         finally:
-            with closing(self._run_file):
+            with self._files:
                 await self._stop_groups()
                 await _cancel_tasks(self._background)
         return ExitCode.SUCCESS
@@ -328,6 +330,7 @@ class Launcher:
                 has_leader=assignment.group in led_groups,
                 has_remote_ranks=assignment.group in split_groups,
             )
+            self._files.callback(group.close)
             self._groups[group] = asyncio.create_task(group.supervise_ranks())
             if group.rendezvous:
                 self._start_task(
@@ -341,28 +344,68 @@ class Launcher:
             if task.done() and not task.cancelled() and task.result() is outcome
         ]
 
+    def _find_resumable_groups(self) -> list[GroupSupervisor]:
+        """Return the groups that failed at the end of a run, which may not be their last."""
+        succeeded = {group.group for group in self._find_groups(Outcome.SUCCEEDED)}
+        return [
+            group
+            for outcome in (Outcome.FAILED_AFTER_LEAVING, Outcome.MISSED_RUN_END)
+            for group in self._find_groups(outcome)
+            if group.is_restartable and group.group not in succeeded
+        ]
+
+    def _find_active_groups(self) -> list[GroupSupervisor]:
+        return [group for group, task in self._groups.items() if not task.done()]
+
+    def _count_retryable_ranks(self) -> int:
+        return sum(group.count_retryable_ranks() for group in self._find_resumable_groups())
+
     def _resume_groups(self) -> None:
         """Restart the groups that failed between two runs."""
-        succeeded = {group.group for group in self._find_groups(Outcome.SUCCEEDED)}
-        for outcome in (Outcome.FAILED_AFTER_LEAVING, Outcome.MISSED_RUN_END):
-            for group in self._find_groups(outcome):
-                if group.is_restartable and group.group not in succeeded:
-                    self._groups[group] = asyncio.create_task(group.resume_supervision())
+        watcher, run = self._watcher, self._watcher.run
+        run.program_run_number = max((g.find_program_run() for g in self._groups), default=0)
+        rank_count = self._get_status().group_count * self._settings.group_size
+        if (count := self._count_retryable_ranks()) and watcher.is_job_finished:
+            # If all have failed, only a restart can show whether the program has another Replica.
+            have_all_failed = max(count, watcher.peers.failed_rank_count) >= rank_count
+            run.skip_runs(run.needed_number + have_all_failed)
+        for group in self._find_resumable_groups():
+            if not (watcher.is_job_finished or group.is_failure_final):
+                self._groups[group] = asyncio.create_task(group.resume_supervision())
+
+    def _report_programs(self, active: list[GroupSupervisor]) -> None:
+        runs = self._watcher.run.update_run_range()
+        first_run = runs[0] if runs else 0
+        expected = tuple((each.group, max(first_run, each.count_left_runs())) for each in active)
+        report = ProgramReport(runs, bool(active), self._count_retryable_ranks(), expected)
+        self._watcher.report_programs(report)
+
+    def _may_peers_continue(self) -> bool:
+        """Return whether a program of another launcher may still open its next Replica."""
+        watcher = self._watcher
+        if watcher.peers.is_running:
+            return time.monotonic() - watcher.requested_at < IDLE_SERVICE_SECONDS
+        # The launchers reconnect to a restarted service within this time.
+        timeout = LATE_GROUP_SECONDS + watcher.refresh_seconds
+        is_recent = time.monotonic() - self._peers_running_at < timeout
+        return is_recent and not self._selection.is_whole_job
 
     def _check_groups(self) -> bool:
         """Return whether all groups have ended. Raises CommandError if the job cannot go on."""
         watcher, status = self._watcher, self._get_status()
-        if not watcher.is_job_finished:
-            self._resume_groups()
-        active = [group for group, task in self._groups.items() if not task.done()]
+        self._resume_groups()
+        self._report_programs(active := self._find_active_groups())
+        if active or watcher.peers.is_running:
+            self._peers_running_at = time.monotonic()
         if not active:
-            return True
+            return not (self._find_resumable_groups() and self._may_peers_continue())
         spare_count = status.group_count - status.min_replicas
         self._cancel_incomplete_groups(active)
         if watcher.is_job_finished:
             self._cancel_late_groups(active)
             return False
         self._check_rendezvous(active)
+        self._check_run_start(active)
         if reason := find_crash_loop([group.failures for group in active], watcher.saved_step):
             raise CommandError(f"giving up: {reason}", ExitCode.MEMBERS_FAILED)
         abandoned = self._find_groups(Outcome.ABANDONED)
@@ -424,6 +467,20 @@ class Launcher:
                 ExitCode.MEMBERS_FAILED,
             )
 
+    def _check_run_start(self, active: list[GroupSupervisor]) -> None:
+        """Raise CommandError if the groups, started after a run, wait alone for the next one."""
+        status, timeout, now = self._get_status(), self._settings.connect_timeout, time.monotonic()
+        is_after_end = status.run_number < status.ended_run_count
+        is_waiting = is_after_end and self._watcher.run.run_number is None and status.stall_kind
+        if not (is_waiting and all(group.is_in_loop for group in active)):
+            self._not_waiting_at = now
+        elif timeout and now - self._not_waiting_at > timeout:
+            raise CommandError(
+                "the job's last run has ended, and the other groups did not start a new one "
+                f"within --connect-timeout={timeout:g} s",
+                ExitCode.TIMEOUT,
+            )
+
     def _create_abandonment_error(self, group: GroupSupervisor) -> CommandError:
         return CommandError(
             f"giving up: --max-restarts={self._settings.max_restarts} is reached; "
@@ -432,13 +489,25 @@ class Launcher:
         )
 
     def _check_final_failures(self) -> None:
+        """Raise CommandError unless every group has completed, or was drained or removed."""
         watcher, failed = self._watcher, self._find_groups(Outcome.FAILED_AFTER_LEAVING)
-        if watcher.run.is_end_recorded:  # A program may raise before it is listed as finished.
-            failed += [g for g in self._groups if g.exception_step == watcher.saved_step]
-            failed += [g for g in self._groups if g.has_failed_after_run]
-        if failed:
+        succeeded, incomplete = self._find_groups(Outcome.SUCCEEDED), []
+        if watcher.run.is_end_recorded:
+            incomplete = [group for group in self._groups if group not in succeeded]
+        if failed := failed or [group for group in incomplete if group.has_failed_after_run]:
             message = f"the job finished, but {failed[0].failures.last_cause}"
             raise CommandError(message, ExitCode.MEMBERS_FAILED)
+        stopped = self._find_groups(Outcome.STOPPED)
+        left = {g.group for g in (*stopped, *succeeded) if not g.count_left_runs()}
+        left.update(self._get_status().drained_groups)
+        for group in incomplete:
+            if group.group not in left and not watcher.is_surplus(group.group):
+                cause = group.failures.last_cause or "it started too late"
+                raise CommandError(
+                    f"the job finished without group {group.group}, whose code after the loop did "
+                    f"not complete; to run it, repeat the command on all machines; {cause}",
+                    ExitCode.MEMBERS_FAILED if group.has_raised else ExitCode.MISSED_RUN_END,
+                )
 
     async def _hand_over_or_serve(
         self, service_task: asyncio.Task[None], run_service: Callable[[], Coroutine[Any, Any, None]]
@@ -483,15 +552,22 @@ class Launcher:
                     self._settings.data_directory, defaults
                 )
                 completed_step = watcher.saved_step
-            is_later_run = 0 < (left_run_count or 0) <= self._get_status().run_number
+            status = self._get_status()
+            is_later_run = 0 < (left_run_count or 0) <= status.run_number or bool(
+                self._find_resumable_groups() and status.run_number > watcher.run.needed_number
+            )
             if left_run_count and not is_later_run and watcher.saved_step > completed_step:
                 left_run_count = 0  # They left early, so the other programs may have more stages.
             if not all(task.done() for task in self._groups.values()):
                 active_at = time.monotonic()
-            elif not is_later_run and watcher.get_all_states() - {"absent", "silent", "finished"}:
+            elif not is_later_run and (
+                watcher.get_all_states() - {"absent", "silent", "finished"}
+                or (watcher.peers.is_running and not left_run_count)
+            ):
                 active_at = max(active_at, watcher.requested_at)
             timeout = IDLE_SERVICE_SECONDS
-            if watcher.is_job_finished or is_later_run:
+            has_ended = watcher.is_job_finished and status.run_number < status.ended_run_count
+            if has_ended or is_later_run:
                 timeout = LATE_GROUP_SECONDS + watcher.refresh_seconds
             if time.monotonic() - active_at > timeout:
                 return

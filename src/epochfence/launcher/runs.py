@@ -49,19 +49,44 @@ def count_left_runs(data_directory: Path, job_id: str, defaults: Mapping[int, in
 
 
 class RunTracker:
-    """A launcher takes part in every run that had not ended at its start, unless it has left it."""
+    """A launcher's first run is the one that had not ended at its start, unless it has left it.
+
+    It follows into a later run only if a program of its run, on any machine, has opened another
+    Replica. Otherwise that run belongs to the job's next command.
+    """
 
     def __init__(self) -> None:
         self.run_number: int | None = None
         self.is_end_recorded = False
-        self._left_run_count = 0
+        self.program_run_number = 0
+        """The last run that one of this launcher's programs has left or waits for."""
+        self._left_run_count = self._peer_run_number = 0
         self.file: RunFile | None = None
         self._first_number: int | None = None
+        self._joined_number: int | None = None
         self._has_seen_recovery = False
 
     @property
+    def _own_number(self) -> int:
+        number = self._first_number if self.run_number is None else self.run_number
+        return max(number or 0, self._left_run_count, self.program_run_number)
+
+    @property
+    def needed_number(self) -> int:
+        """The last run that the programs of this launcher and of its peers are known to have."""
+        return max(self._own_number, self._peer_run_number)
+
+    @property
     def has_ended(self) -> bool:
-        return self.is_end_recorded and (self.run_number or 0) >= self._left_run_count
+        return self.is_end_recorded and (self.run_number or 0) >= self.needed_number
+
+    def update_run_range(self) -> tuple[int, int] | None:
+        """Return ProgramReport.runs. The first call must follow the initial `skip_runs`."""
+        if self._first_number is None:
+            return None
+        if self._joined_number is None or self._own_number < self._joined_number:
+            self._joined_number = self._own_number
+        return self._joined_number, self._own_number
 
     def skip_runs(self, count: int) -> None:
         """Ignore the end of the first `count` runs, unless a group enters an epoch again."""
@@ -71,13 +96,20 @@ class RunTracker:
         self.is_end_recorded |= self.run_number is not None and self.run_number < count
 
     def _write_file(self, *, is_abandoned: bool) -> None:
-        if self.file and self.run_number is not None:
+        if self.file is None or self.run_number is None:
+            return
+        if self.is_end_recorded and not self.has_ended:
+            self.file.clear_run()
+        else:
             self.file.write_run(LauncherRun(self.run_number, is_abandoned))
 
     def record_outage(self, stored_end_count: int) -> None:
         """Without a service, the members of a run that has ended release themselves."""
         self._record_ended_runs(stored_end_count)
         self._write_file(is_abandoned=self.has_ended)
+
+    def record_peer_run(self, number: int) -> None:
+        self._peer_run_number = number
 
     def record_status(self, status: LauncherStatus) -> None:
         if status.first_run_number is None:  # The service's log may lack runs.
@@ -93,6 +125,8 @@ class RunTracker:
             self._first_number = status.run_number
             if not EPOCH_STATES.isdisjoint(status.group_states.values()):
                 self._left_run_count = 0
-        if status.run_number >= self._first_number:
+        self._record_ended_runs(status.ended_run_count)
+        is_foreign = self.has_ended and status.run_number > (self.run_number or 0)
+        if status.run_number >= self._first_number and not is_foreign:
             self.run_number, self.is_end_recorded = status.run_number, has_ended
-            self._write_file(is_abandoned=False)
+        self._write_file(is_abandoned=False)

@@ -16,7 +16,14 @@ from epochfence.launcher.runs import RunTracker, count_left_runs
 from epochfence.protocol.member_settings import get_default_directory
 from epochfence.protocol.records import Address, get_lineage_id, parse_address
 from epochfence.protocol.service_messages import FromService, ToService
-from epochfence.protocol.status import GroupState, LauncherStatus, Subscribe, get_refresh_seconds
+from epochfence.protocol.status import (
+    GroupState,
+    LauncherStatus,
+    PeerPrograms,
+    ProgramReport,
+    Subscribe,
+    get_refresh_seconds,
+)
 from epochfence.transport.connection import Connection, request_answer
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import Channel
@@ -42,6 +49,8 @@ class StatusWatcher:
         self._refusal, self._refusal_deadline = "", math.inf
         self._standby_status: LauncherStatus | None = None
         self.run = RunTracker()
+        self._programs = ProgramReport()
+        self.peers = PeerPrograms()
 
     @property
     def quorum(self) -> tuple[Address, ...]:
@@ -85,8 +94,16 @@ class StatusWatcher:
 
     def watch_groups(self, groups: Iterable[int]) -> None:
         self._groups = tuple(sorted(set(groups)))
+        self._send_subscription()
+
+    def report_programs(self, programs: ProgramReport) -> None:
+        if programs != self._programs:
+            self._programs = programs
+            self._send_subscription()
+
+    def _send_subscription(self) -> None:
         if self._connection is not None:
-            self._connection.send_message(Subscribe(self._groups))
+            self._connection.send_message(Subscribe(self._groups, self._programs))
 
     async def send_command(self, command: ToService, timeout: float) -> FromService | None:
         """Return the answer of the service that was last located. Raises RefusedError."""
@@ -168,12 +185,14 @@ class StatusWatcher:
         )
         self._connection, locate_at = connection, time.monotonic() + self.refresh_seconds
         with closing(connection):
-            connection.send_message(Subscribe(self._groups))
+            self._send_subscription()
             while self.locator.address == address:
                 async with asyncio.timeout(self.refresh_seconds + REQUEST_TIMEOUT_SECONDS):
                     status = await messages.get()
                 if not isinstance(status, LauncherStatus):
                     return
+                self.peers = status.peers  # Only a subscription with a ProgramReport has them.
+                self.run.record_peer_run(status.peers.run_number)
                 self._record_status(status, now := time.monotonic())
                 if status.stall_kind and now >= locate_at:
                     locate_at = now + self.refresh_seconds

@@ -15,12 +15,13 @@ from typing import Any, Self, SupportsFloat, Unpack
 from epochfence.errors import ConfigurationError, MemberReleased, StepRefusedError
 from epochfence.healing import describe_environment
 from epochfence.member.inputs import InputValue, MemberInputs
+from epochfence.member.program import ProgramRecorder
 from epochfence.member.runtime import MemberRuntime
 from epochfence.member.settings import SettingKeywords, load_settings
 from epochfence.member.signals import handle_sigterm
 from epochfence.monitoring.logs import configure_member_logging
 from epochfence.protocol.rank_messages import Compute, Finish, SetFinalStep
-from epochfence.protocol.records import LAST_CHECKPOINT_TIMEOUT_SECONDS, NO_STEP
+from epochfence.protocol.records import LAST_CHECKPOINT_TIMEOUT_SECONDS, NO_STEP, parse_address
 from epochfence.protocol.schedule import get_batch_index
 from epochfence.protocol.service_messages import COMPRESSION_KEY, Leave, Stop
 from epochfence.protocol.steps import JobRollback, SavedStep, Step
@@ -107,6 +108,7 @@ class Replica:
         if unknown := sorted(map(repr, update_only - state.keys())):
             raise ConfigurationError(f"update_only names {unknown[0]}, which is not a key of state")
         self.settings = load_settings(**settings)
+        self._program = ProgramRecorder(self.settings)
         compression = self.settings.gradient_compression
         self._state, self._on_saved = state, on_saved
         self._inputs = MemberInputs(self.settings, state.values())
@@ -151,8 +153,17 @@ class Replica:
         self._has_joined, self._opening_pid = False, os.getpid()
         with ExitStack() as resources:
             resources.callback(configure_member_logging(self._get_log_fields))
-            runtime = MemberRuntime(self.settings, self._state, self._callbacks, self._environment)
+            previous = self._program.read_state()
+            standbys = map(parse_address, previous.standbys)
+            quorum = tuple(dict.fromkeys((*self.settings.quorum, *standbys)))
+            settings = replace(self.settings, quorum=quorum)
+            runtime = MemberRuntime(settings, self._state, self._callbacks, self._environment)
             resources.callback(runtime.close)
+            number = 0 if previous.left_run_number is None else previous.left_run_number + 1
+            self._program.update_state(
+                is_open=True, finished_step=None, has_left=False, awaited_run_number=number
+            )
+            resources.callback(self._record_close, runtime)
             self._runtime, self._identity = runtime, runtime.executor.identity
             runtime.send_reply(self._inputs.create_declaration())
             resources.callback(setattr, self, "_runtime", None)
@@ -173,6 +184,14 @@ class Replica:
             is_clean = error is None or (isinstance(error, SystemExit) and not error.code)
             if is_clean and not runtime.executor.trainer.has_failed:
                 self._leave_job(runtime)
+
+    def _record_close(self, runtime: MemberRuntime) -> None:
+        release, standbys = runtime.executor.release, runtime.executor.standbys
+        changes: dict[str, object] = {"is_open": False, "standbys": tuple(map(str, standbys))}
+        if release and release.left_run_number is not None:
+            changes["left_run_number"] = changes["awaited_run_number"] = release.left_run_number
+            changes["has_left"] = not release.has_missed_run_end
+        self._program.update_state(**changes)
 
     def open(self) -> Self:
         """Begin a `with` block that `close` ends."""
@@ -281,6 +300,7 @@ class Replica:
             raise ConfigurationError(f"final_step={final_step} is outside 0..{MAX_STEP}")
         runtime = self._get_runtime()
         runtime.executor.final_step = final_step
+        self._program.update_state(finished_step=None)
         runtime.send_reply(SetFinalStep(final_step))
         # A step that an abandoned iterator yielded is yielded once more.
         self._is_iterator_new = True
@@ -301,6 +321,10 @@ class Replica:
         while self._unsubmitted is None:
             if self._finished_step >= final_step:
                 executor.threads.wait_for_readers()
+                step = executor.shard.position[0]
+                self._program.update_state(
+                    finished_step=step, is_stopped=step < final_step, awaited_run_number=0
+                )
                 return None
             command = executor.trainer.run_until_step(remove=True)
             self._has_joined = True

@@ -134,5 +134,6 @@ def load_settings(**keywords: Unpack[SettingKeywords]) -> MemberSettings:
         record_digests_path=read_setting("record_digests", Path),
         has_exclusive_service=read_setting("exclusive_quorum", parse_addresses) == quorum,
         run_file_path=read_setting("run_file", Path),
+        program_file_path=read_setting("program_file", Path),
         gradient_compression=read_setting("gradient_compression", _parse_compression),
     )

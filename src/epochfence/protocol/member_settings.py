@@ -52,6 +52,8 @@ class MemberSettings:
     """`quorum` is the service of a launcher that runs the whole job."""
     run_file_path: Path | None = None
     """The launcher's memory file, which has the number of its run."""
+    program_file_path: Path | None = None
+    """The launcher's memory file, in which this program records its Replicas."""
     gradient_compression: str | None = None
     """Off, since it changes the arithmetic. Set it if the all-reduce outlasts the backward pass:
     "int4" sends 27% of the bytes of bfloat16. See journal/gradient-compression.md."""

@@ -499,6 +499,8 @@ class Release(Message, frozen=True):
     """The last commit, which may name a newer checkpoint than when it was announced."""
     left_run_number: int | None = None
     """The run that the group's program has ended. Its next Replica belongs to a later one."""
+    has_missed_run_end: bool = False
+    """The group cannot obtain the last step, so its code after the loop does not run."""
 
 
 # Operator commands. Each is the first message of its connection.

@@ -1,6 +1,6 @@
 """The job's status, as `epochfence status --json` and the dashboard show it."""
 
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec import field
 
@@ -143,10 +143,32 @@ class Status(Message, frozen=True, omit_defaults=False):
     incidents: IncidentSummary = field(default_factory=IncidentSummary)
 
 
+class ProgramReport(Message, frozen=True):
+    """What a launcher knows of its programs, including those that have no open Replica."""
+
+    runs: tuple[int, int] | None = None
+    """The launcher's first run, and the run that its programs are in or wait for."""
+    is_running: bool = False
+    failed_rank_count: int = 0
+    """The ranks that failed after the end of a run, and that may be restarted together."""
+    expected_groups: tuple[tuple[int, int], ...] = ()
+    """Each running group, with the first run whose last step it still needs."""
+
+
+class PeerPrograms(NamedTuple):
+    """The sum of the ProgramReports of all launchers that share a run with the receiver."""
+
+    run_number: int = 0
+    is_running: bool = False
+    """Whether another launcher than the receiver has a running program."""
+    failed_rank_count: int = 0
+
+
 class Subscribe(Message, frozen=True):
     """Requests a LauncherStatus at once, and further ones until the connection closes."""
 
     groups: tuple[int, ...]
+    programs: ProgramReport | None = None
 
 
 class LauncherStatus(Message, frozen=True, rename={
@@ -154,7 +176,7 @@ class LauncherStatus(Message, frozen=True, rename={
     "group_count": "n", "group_size": "z", "min_replicas": "m", "all_states": "a",
     "group_states": "g", "standbys": "b", "stopping_groups": "d",
     "has_run_ended": "o", "run_number": "r", "first_run_number": "i", "drained_groups": "c",
-    "exporting_group": "x", "group_limit": "l", "waiting_group_limit": "w",
+    "exporting_group": "x", "group_limit": "l", "waiting_group_limit": "w", "peers": "p",
 }):  # fmt: skip
     """The part of a Status that concerns one launcher. Thousands get it, so its keys are short."""
 
@@ -179,6 +201,7 @@ class LauncherStatus(Message, frozen=True, rename={
     exporting_group: int | None = None
     group_limit: int = 0
     waiting_group_limit: int = 0
+    peers: PeerPrograms = PeerPrograms()
 
 
 def get_refresh_seconds(group_count: int) -> float:

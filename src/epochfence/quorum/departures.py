@@ -1,5 +1,7 @@
 """Planned leaves: drains, and groups that have finished."""
 
+import math
+
 from msgspec.structs import replace
 
 from epochfence.protocol.records import LAST_CHECKPOINT_TIMEOUT_SECONDS, STRIPE_COPY_COUNT
@@ -17,7 +19,8 @@ from epochfence.quorum.removal import remove_member
 from epochfence.quorum.state import Group, JobState
 
 LINGER_SECONDS = 60.0
-"""How long a leaving group serves learners and exports."""
+"""How long a leaving group serves learners and exports, and waits for restarting groups."""
+LATE_CAUSE = "arrived after the job had finished"
 DRAIN_SILENCE_SECONDS = 5.0
 
 
@@ -108,6 +111,12 @@ def answer_drains(state: JobState, group: Group, result: CommandResult) -> None:
         state.send_reply(connection, result)
 
 
+def needs_last_step(state: JobState, group: Group) -> bool:
+    """A drained or removed group is not meant to run its code after the loop."""
+    is_drained = group.departure.is_drain or group.run.is_drain_confirmed
+    return group.id < state.group_limit and not is_drained
+
+
 def release_group(state: JobState, group: Group) -> None:
     group.release_processes()
     commit = state.history.logged_commit
@@ -115,7 +124,8 @@ def release_group(state: JobState, group: Group) -> None:
     text = f"group {group.id} {group.removal_cause} {position}"
     has_left_run = group.run.has_closed or state.run_end.has_run_ended(group.run.number)
     number = min(group.run.number or 0, state.run_end.number) if has_left_run else None
-    state.send_message([group], Release(text, commit, number))
+    is_late = group.removal_cause == LATE_CAUSE and needs_last_step(state, group)
+    state.send_message([group], Release(text, commit, number, has_missed_run_end=is_late))
     if group.departure.drain_connections:
         group.run.confirm_drain()
     answer_drains(state, group, CommandResult(True, text))
@@ -173,6 +183,24 @@ def has_readers(state: JobState) -> bool:
     )
 
 
+def _find_first_expected_run(state: JobState) -> float:
+    """Return the first run whose last step a launcher's running program has yet to obtain."""
+    return min(
+        (
+            state.readers.expected_groups.get(group.id, math.inf)
+            for group in state.configured_groups
+            if needs_last_step(state, group)
+            and not (group.has_reported and _has_last_step(state, group))
+        ),
+        default=math.inf,
+    )
+
+
+def _has_last_step(state: JobState, group: Group) -> bool:
+    has_ended = group.departure.has_started or group.run.has_reached_end
+    return has_ended or group.is_member or state.is_at_head(group)
+
+
 def advance_departures(state: JobState) -> None:
     is_stalled = is_boundary_unreachable(state)
     draining = [group for group in state.groups if group.departure.is_drain]
@@ -190,10 +218,12 @@ def advance_departures(state: JobState) -> None:
         return  # The next epoch is about to start.
     is_stored = can_continue or not any(map(state.is_at_head, leaving)) or store_head(state)
     is_serving = not can_continue and has_readers(state)
+    expected_run = math.inf if can_continue else _find_first_expected_run(state)
     for group in leaving:
+        is_source = is_serving or (group.run.number or 0) >= expected_run
         timeout = LINGER_SECONDS if is_stored else LAST_CHECKPOINT_TIMEOUT_SECONDS
         is_needed = state.is_at_head(group) and (
-            not is_stored or (is_serving and not group.departure.is_drain)
+            not is_stored or (is_source and not group.departure.is_drain)
         )
         if not is_needed or state.has_reached(group.departure.leaving_since + timeout):
             release_group(state, group)

@@ -402,7 +402,7 @@ class QuorumMachine:
         elif state.run_end.has_run_ended(group.run.number) and not checkpoints.get_head_holders(
             state
         ):
-            departures.start_leaving(state, group, "arrived after the job had finished")
+            departures.start_leaving(state, group, departures.LATE_CAUSE)
 
     @staticmethod
     def _report_fenced(state: JobState, term: Term) -> None:

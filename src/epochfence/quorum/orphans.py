@@ -9,7 +9,8 @@ from collections.abc import Iterable
 from epochfence.protocol.records import CommitRecord, EpochRecord
 from epochfence.protocol.service_messages import Hello, LogWarning, Release
 from epochfence.protocol.status import DRAIN_CAUSE
-from epochfence.quorum import recovery
+from epochfence.quorum import departures, recovery
+from epochfence.quorum.checkpoints import get_head_holders
 from epochfence.quorum.runs import get_run_number, is_waiting
 from epochfence.quorum.state import Group, JobState
 
@@ -23,31 +24,16 @@ ParkedRanks = dict[int, dict[int, Hello]]
 """Ranks that wait for their leader, by group and connection."""
 
 
-def _get_final_step(group: Group) -> int:
-    session = group.session
-    return session.final_step if group.has_reported else session.heartbeat.final_step
-
-
 def _lacks_data(group: Group) -> bool:
     progress = group.session.heartbeat.heal_progress
     return progress is not None and bool(progress.missing)
 
 
-def _has_missed_final_step(
-    group: Group, parked: ParkedRanks, epoch: EpochRecord, commit: CommitRecord
-) -> bool:
-    """Return whether the processes wait for exactly the step that a run completed without them."""
-    hellos = parked.get(group.id, {}).values()
-    final_steps = {hello.final_step for hello in hellos}
-    has_launcher_run = any(hello.run_number == commit.run_number for hello in hellos)
-    if is_waiting(group):
-        assert group.session.hello is not None
-        if group.session.hello.left_run_number == commit.run_number:
-            return False
-        final_steps.add(_get_final_step(group))
-    elif not has_launcher_run and (group.id in epoch.groups or group.run.has_closed):
-        return False  # Its leader, which stores `left_run_number`, may still be starting.
-    return commit.is_final and not commit.is_stopped and final_steps == {commit.value.step}
+def _has_rank_missed_end(hello: Hello, epoch: EpochRecord, commit: CommitRecord) -> bool:
+    """Return whether a rank without a leader belongs to the run that `commit` has ended."""
+    is_launcher_run = (hello.run_number, hello.final_step) == (commit.run_number, commit.value.step)
+    was_member = 0 < hello.epoch_number <= epoch.number
+    return commit.is_final and (was_member or (is_launcher_run and not commit.is_stopped))
 
 
 def _release_processes(
@@ -96,11 +82,12 @@ class OrphanDetector:
             commit = recovery.find_newest_commit(state, epoch)
         if epoch is None or commit is None:
             return
-        cause = f"arrived after the job had finished at saved step {commit.value.step}"
+        cause = f"{departures.LATE_CAUSE} at saved step {commit.value.step}"
         for group in self._find_late_groups(state, parked, epoch, commit):
             if is_waiting(group):
                 group.record_cause(cause)
-            release = Release(f"group {group.id} {cause}", commit, get_run_number(group))
+            is_late = departures.needs_last_step(state, group)
+            release = Release(f"group {group.id} {cause}", commit, get_run_number(group), is_late)
             _release_processes(state, group, parked.pop(group.id, ()), release)
 
     def _release_drained_groups(self, state: JobState, parked: ParkedRanks) -> None:
@@ -124,10 +111,7 @@ class OrphanDetector:
         A saved step needs no proof, and the groups that could give one have exited.
         """
         waiting = [group for group in state.groups if is_waiting(group) or parked.get(group.id)]
-        idle_seconds = state.now - max(self._started_at.values(), default=state.now)
-        are_all_late = idle_seconds > RERUN_SECONDS and all(
-            _has_missed_final_step(group, parked, epoch, commit) for group in waiting
-        )
+        has_source = state.is_recovered and bool(get_head_holders(state))
 
         def is_late(group: Group) -> bool:
             if state.is_recovered and group.is_learner and not _lacks_data(group):
@@ -137,10 +121,8 @@ class OrphanDetector:
                 return False
             if is_waiting(group):
                 number = get_run_number(group)
-                has_ended = number is not None and number < commit.run_number + commit.is_final
-            else:
-                epochs = (hello.epoch_number for hello in parked[group.id].values())
-                has_ended = commit.is_final and all(0 < each <= epoch.number for each in epochs)
-            return has_ended or are_all_late
+                return number is not None and number < commit.run_number + commit.is_final
+            hellos = parked[group.id].values()
+            return not has_source and all(_has_rank_missed_end(h, epoch, commit) for h in hellos)
 
         return [group for group in waiting if not group.is_member and is_late(group)]

@@ -117,6 +117,7 @@ class QuorumServer:
             return self._incidents.list_changes(query)
         status, now = self._machine.get_status(), time.monotonic()
         if isinstance(query, Subscribe):
+            self._subscriptions.record_report(connection_id, query.programs)
             return self._subscriptions.renew_subscription(connection_id, query.groups, status, now)
         if query == GetStatus(is_watching=True) and not status.is_finished:
             self._watched_at = now
@@ -223,6 +224,8 @@ class QuorumServer:
         if self._failure.done():
             return
         self._loop.call_later(CHECK_SECONDS, self._notify_launchers)
+        if state := self._machine.state:
+            state.readers.expect_groups(self._subscriptions.get_expected_groups())
         if subscriptions := self._subscriptions:
             for receiver, status in subscriptions.iter_due_messages(
                 self._machine.get_status(), time.monotonic()

@@ -1,9 +1,16 @@
 """Decides when each launcher gets the part of the status that concerns it. No I/O."""
 
+from collections import Counter
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from epochfence.protocol.status import LauncherStatus, Status, get_refresh_seconds
+from epochfence.protocol.status import (
+    LauncherStatus,
+    PeerPrograms,
+    ProgramReport,
+    Status,
+    get_refresh_seconds,
+)
 
 CHECK_SECONDS = 0.25
 MAX_UNSETTLED_REFRESH_SECONDS = 2.0
@@ -21,6 +28,34 @@ class Subscriptions:
     def __init__(self) -> None:
         self._subscriptions: dict[int, _Subscription] = {}
         self._status: Status | None = None
+        self._reports: dict[int, ProgramReport] = {}
+        self._running_counts = Counter[tuple[int, int]]()
+        self._failed_counts = Counter[tuple[int, int]]()
+        """Both sum the reports by their `runs`."""
+
+    def record_report(self, connection: int, report: ProgramReport | None) -> None:
+        for each, sign in ((self._reports.pop(connection, None), -1), (report, 1)):
+            if each and each.runs:
+                self._running_counts += {each.runs: sign * each.is_running}
+                self._failed_counts += {each.runs: sign * each.failed_rank_count}
+        if report:
+            self._reports[connection] = report
+
+    def get_expected_groups(self) -> dict[int, int]:
+        return dict(pair for report in self._reports.values() for pair in report.expected_groups)
+
+    def _summarize_peers(self, connection: int) -> PeerPrograms:
+        """The launchers of the job's next command share no run with this one."""
+        if (own := self._reports.get(connection)) is None or own.runs is None:
+            return PeerPrograms()
+        first, last = own.runs
+        running, failed = self._running_counts, self._failed_counts
+        shared = [runs for runs in running | failed if runs[0] <= last and first <= runs[1]]
+        return PeerPrograms(
+            max((runs[1] for runs in shared), default=last),
+            sum(running[runs] for runs in shared) > own.is_running,
+            sum(failed[runs] for runs in shared),
+        )
 
     def __bool__(self) -> bool:
         return bool(self._subscriptions)
@@ -44,9 +79,13 @@ class Subscriptions:
             ),
         )
 
-    def _get_key(self, groups: tuple[int, ...]) -> object:
+    def _get_key(self, connection: int, groups: tuple[int, ...]) -> object:
         """Return the values whose change is sent at once."""
-        return self._job_key, tuple(map(self._states.get, groups))
+        return (
+            self._job_key,
+            tuple(map(self._states.get, groups)),
+            self._summarize_peers(connection),
+        )
 
     def renew_subscription(
         self, connection: int, groups: tuple[int, ...], status: Status, now: float
@@ -58,7 +97,8 @@ class Subscriptions:
         if not SETTLED_STATES.issuperset(states.values()):
             interval = min(interval, MAX_UNSETTLED_REFRESH_SECONDS)
         refresh_at = now + interval - CHECK_SECONDS / 2
-        self._subscriptions[connection] = _Subscription(groups, self._get_key(groups), refresh_at)
+        key = self._get_key(connection, groups)
+        self._subscriptions[connection] = _Subscription(groups, key, refresh_at)
         return LauncherStatus(
             status.job_id,
             status.epoch > 0,
@@ -79,13 +119,15 @@ class Subscriptions:
             group_limit=status.group_limit,
             waiting_group_limit=status.waiting_group_limit,
             exporting_group=status.exporting_group,
+            peers=self._summarize_peers(connection),
         )
 
     def remove_subscription(self, connection: int) -> None:
         self._subscriptions.pop(connection, None)
+        self.record_report(connection, None)
 
     def iter_due_messages(self, status: Status, now: float) -> Iterator[tuple[int, LauncherStatus]]:
         self._load_status(status)
         for connection, (groups, key, refresh_at) in list(self._subscriptions.items()):
-            if now >= refresh_at or key != self._get_key(groups):
+            if now >= refresh_at or key != self._get_key(connection, groups):
                 yield connection, self.renew_subscription(connection, groups, status, now)

@@ -20,7 +20,7 @@ from epochfence.healing import ChunkServer, Healer
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol import service_messages as messages
 from epochfence.protocol.member_settings import MemberSettings
-from epochfence.protocol.records import NO_STEP
+from epochfence.protocol.records import NO_STEP, Address
 from epochfence.rank import effects as work
 from epochfence.rank.job_identity import JobIdentity
 from epochfence.rank.machine import RankMachine
@@ -67,6 +67,8 @@ class RankExecutor:
         self._running_summands: set[int] = set()
         """The request ids for which a worker is in the program's `compute_summand`."""
         self.status_warning = ""
+        self.standbys: tuple[Address, ...] = ()
+        self.release: messages.Release | None = None
         self.released = threading.Event()
 
         with ExitStack() as resources:
@@ -198,6 +200,7 @@ class RankExecutor:
                 self.trainer.put_item(effect)
             case messages.Ping():
                 self.trainer.stall_reason = effect.stall_reason
+                self.standbys = effect.standbys or self.standbys
             case ranks.EnterEpoch():
                 self._enter_epoch(effect)
             case work.FetchLayout():
@@ -242,7 +245,8 @@ class RankExecutor:
             case ranks.Finish():
                 self.trainer.put_item(effect)
             case messages.Release():
-                self.trainer.put_item(partial(self._raise_released, effect.reason))
+                self.trainer.put_item(partial(self._raise_released, effect))
+                self.release = effect
                 self.released.set()
 
     def start_early_verification(self, command: ranks.Compute) -> EarlyVerification | None:
@@ -342,9 +346,13 @@ class RankExecutor:
         self._healer.start_heal(command)
 
     @staticmethod
-    def _raise_released(reason: str) -> None:
-        logger.info("released: %s", reason, extra={"cause": reason})
-        raise MemberReleased(reason)
+    def _raise_released(release: messages.Release) -> None:
+        reason, is_late = release.reason, release.has_missed_run_end
+        text = "%s; its code after the loop does not run" if is_late else "released: %s"
+        logger.log(
+            logging.ERROR if is_late else logging.INFO, text, reason, extra={"cause": reason}
+        )
+        raise MemberReleased(reason, has_missed_run_end=is_late)
 
 
 def _log_stacks(reason: str) -> None:

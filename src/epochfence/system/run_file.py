@@ -29,6 +29,9 @@ class RunFile:
     def write_run(self, run: LauncherRun) -> None:
         os.pwrite(self._descriptor, _CONTENT.pack(*run), 0)
 
+    def clear_run(self) -> None:
+        os.ftruncate(self._descriptor, 0)
+
     def close(self) -> None:
         os.close(self._descriptor)
 

@@ -159,9 +159,14 @@ class Readers:
         """The first grant to each export connection."""
         self.scheduled_leases: dict[int, int] = {}
         """The step interval of each export connection that waits for a multiple of it."""
+        self.expected_groups: dict[int, int] = {}
+        """The `expected_groups` of all launchers' ProgramReports."""
         self.directory_version = 0
         self._export_group, self._export_expires_at = 0, -math.inf
         self._transfer_count = 0
+
+    def expect_groups(self, first_runs: dict[int, int]) -> None:
+        self.expected_groups = first_runs
 
     def claim_exports(self, claim: ClaimExports, now: float) -> int:
         """Return the group whose launcher exports: the lowest with an unexpired claim."""

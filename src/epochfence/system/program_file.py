@@ -1,0 +1,71 @@
+"""The memory file in which a rank's program records its Replicas.
+
+Its launcher and its next Replica read it. The service's status would not do, since a program can
+finish a loop and fail between two statuses.
+"""
+
+import os
+import zlib
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from epochfence.system.memory_file import create_memory_file, get_descriptor_path, open_memory_file
+
+_FILE_NAME = "epochfence-program"
+
+
+class ProgramState(msgspec.Struct, frozen=True):
+    is_open: bool = False
+    finished_step: int | None = None
+    """The saved step on which the last `iter_steps` call ended. None while that call runs."""
+    is_stopped: bool = False
+    """That call ended below its `final_step`."""
+    has_left: bool = False
+    """The last Replica was closed, and thereby left run `left_run_number`."""
+    left_run_number: int | None = None
+    """The last run that any Replica has left, even before a restart."""
+    awaited_run_number: int = 0
+    """The first run to which the last Replica can belong, until its loop ends or it leaves."""
+    standbys: tuple[str, ...] = ()
+
+
+class ProgramFile:
+    def __init__(self) -> None:
+        self._descriptor = create_memory_file(_FILE_NAME)
+        self.path = get_descriptor_path(self._descriptor)
+        self._state = ProgramState()
+
+    def read_state(self) -> ProgramState:
+        data = os.pread(self._descriptor, os.fstat(self._descriptor).st_size, 0)
+        self._state = _decode_state(data) or self._state
+        return self._state
+
+    def reset_state(self) -> None:
+        """Prepare a restart of the program."""
+        state = ProgramState(left_run_number=self.read_state().left_run_number)
+        write_program_state(self.path, state)
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+
+def _decode_state(data: bytes) -> ProgramState | None:
+    """The checksum detects a concurrent write. A paused member would never release a lock."""
+    checksum, _, content = data.partition(b"\n")[0].partition(b" ")
+    is_valid = checksum == b"%d" % zlib.crc32(content)
+    return msgspec.json.decode(content, type=ProgramState) if is_valid else None
+
+
+def read_program_state(path: Path) -> ProgramState | None:
+    """Return None if `path` is not a ProgramFile."""
+    with suppress(OSError), open_memory_file(path, _FILE_NAME) as file:
+        return _decode_state(file.read())
+    return None
+
+
+def write_program_state(path: Path, state: ProgramState) -> None:
+    content = msgspec.json.encode(state)
+    with suppress(OSError), open_memory_file(path, _FILE_NAME) as file:
+        file.write(b"%d %b\n" % (zlib.crc32(content), content))
