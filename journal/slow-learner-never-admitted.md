@@ -5,5 +5,9 @@ The documents listed this as a limit, and the model tester `known` reproduced it
 
 If the lag of a replaying learner has not fallen for 10 s, each boundary is now held for 3 s plus two of its updates, until
 it is admitted or stops replaying. The cost is that the job saves only one step per hold meanwhile, and then runs at that
-group's rate. A hold must be shorter than `--progress-timeout`, so a learner whose update takes about half of that is
-still not waited for. Test: `tests/scenarios/test_slow_admission.py`.
+group's rate.
+
+A model tester found two remaining cases. The hold covered the replay of an update but not its fetch, and a hold above
+`--progress-timeout` was omitted. The service now measures the intervals between the learner's advances, and shortens a
+longer hold to that timeout. A learner that needs the whole timeout per update is not waited for, since it would be hung
+as a member. Tests: `tests/scenarios/test_slow_admission.py`.

@@ -11,6 +11,7 @@ from epochfence.protocol.schedule import (
     get_batch_index,
     list_quarantined_batches,
     parse_batch_position,
+    select_warmup_batch,
 )
 
 
@@ -47,3 +48,12 @@ def test_chain_of_jobs_issues_no_skipped_batch():
 def test_invalid_skipped_range_is_refused(text):
     with pytest.raises(ValueError, match=r"expected|FIRST-LAST"):
         parse_batch_position(text)
+
+
+@pytest.mark.parametrize("first_index", [3, 0])
+@pytest.mark.parametrize("step", [1, 10])
+def test_continuing_job_does_not_warm_up_on_a_skipped_batch(first_index, step):
+    previous = plan_schedule(Schedule(skipped=((first_index, 6),)), 1, [0], lookahead=2)
+    initial = create_initial_schedule(find_batch_position(previous, 10))
+    batch_index = select_warmup_batch(plan_schedule(initial, 1, [0], lookahead=2), step)
+    assert batch_index not in range(first_index, 6)

@@ -12,7 +12,6 @@ from scenarios.scripted_job import (
     create_value,
 )
 from scenarios.test_known_omissions import get_status, start_scenario
-from scenarios.test_slow_admission import LEARNER, HealingJob
 
 from epochfence.protocol import service_messages as messages
 from epochfence.testing.simulator.data_model import count_copies
@@ -26,15 +25,6 @@ def test_range_of_bad_batches_is_quarantined(batch_count):
     runner.run_script(f"sleep {batch_count}")
     status = get_status(runner)
     check_promise(len(status.quarantined_batches) == batch_count, status.stall_reason)
-
-
-@parametrize_trigger("replay_seconds", 0.7, 16, "two such updates exceed progress_timeout")
-def test_learner_with_very_slow_updates_is_waited_for(replay_seconds):
-    cluster = HealingJob(replay_seconds)
-    while cluster.job.now < 120 and LEARNER not in cluster.job.epoch.groups:
-        cluster.advance_groups()
-        cluster.job.run_tick()
-    check_promise(cluster.count_holds(), cluster.job.next_step)
 
 
 @parametrize_trigger("delay_seconds", 10, 100, "the service forgets a rank's drain after 90 s")

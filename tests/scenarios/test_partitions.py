@@ -159,3 +159,12 @@ def test_majority_of_a_star_continues_if_only_the_all_reduce_is_partitioned():
     cluster.passes_probes = True
     cluster.cut_links(range(7), range(7, 15))
     assert cluster.save_step() == tuple(range(7, 15))
+
+
+@pytest.mark.parametrize("failed_link_count", [6, 2])
+def test_majority_continues_beside_a_partly_connected_group(failed_link_count):
+    cluster, majority = PartitionedJob(11, "direct"), range(5, 11)
+    cluster.cut_links(range(1, 5), majority)
+    cluster.cut_links([0], majority[:failed_link_count])
+    step = cluster.job.next_step
+    cluster.job.wait_until(lambda: cluster.job.next_step > step, cluster.advance_groups)

@@ -1,6 +1,7 @@
 """Admissions of a learner that is slower than the job, and by a service with a slow disk."""
 
 import pytest
+from msgspec.structs import replace
 from scenarios.scripted_job import create_value, recover_job
 from scenarios.test_service_messages import start_learner
 
@@ -83,3 +84,22 @@ def test_learner_that_stops_replaying_gets_no_further_holds():
     deadline = job.now + 25
     job.wait_until(lambda: job.now > deadline, cluster.advance_members)
     assert cluster.count_holds() <= 2
+
+
+class SlowLinkJob(HealingJob):
+    """The learner spends its time per update in the fetch, which `replay_seconds` excludes."""
+
+    def _create_position(self):
+        return replace(super()._create_position(), replay_seconds=0.01)
+
+
+@pytest.mark.parametrize(("job_type", "update_seconds"), [(SlowLinkJob, 4), (HealingJob, 16)])
+def test_learner_with_a_very_slow_link_or_update_gains_on_the_job(job_type, update_seconds):
+    cluster = job_type(update_seconds)
+    job, lags = cluster.job, []
+    for deadline in (60, 180):
+        while job.now < deadline:
+            cluster.advance_groups()
+            job.run_tick()
+        lags.append(job.next_step - job.heartbeat_fields[LEARNER]["heal_progress"].step)
+    assert lags[1] < lags[0]

@@ -149,8 +149,9 @@ class RankTable:
             entry.gradient_layout, entry.idle_at = message.gradient_layout, now
         elif type(message) is Reduced or type(message) is RankPosition:
             entry.idle_at = now
-        elif type(message) is SetFinalStep:
-            entry.final_step = message.final_step
+        elif type(message) is SetFinalStep and message.final_step != entry.final_step:
+            # The work before or between `iter_steps` calls is no part of the next step.
+            entry.final_step, entry.idle_at = message.final_step, now
 
     def summarize_heartbeats(self, now: float, silence_seconds: float) -> HeartbeatSummary:
         entries = self._ranks.values()

@@ -238,8 +238,18 @@ def create_fork_schedule(truncated: Schedule, parent: Schedule, ranges: BatchRan
 
 
 def select_warmup_batch(schedule: Schedule, step: int) -> int:
-    """Return a batch that a step before `step` has consumed, or else one that has not failed."""
+    """Return a batch that has not failed, preferably the highest one consumed before `step`.
+
+    A lower one may only count as consumed, because a rollback of an earlier job has skipped it.
+    """
+    position = find_batch_position(schedule, step)
     failed = (batch.batch_index for batch in (*schedule.suspects, *schedule.quarantined))
-    excluded = {*find_pending_batches(schedule, step), *failed}
+    excluded = {*position.pending_batch_indexes, *failed}
+    skipped_starts = {stop: start for start, stop in schedule.skipped}
+    end_index = position.batch_count + len(position.pending_batch_indexes)
+    while end_index in skipped_starts or end_index - 1 in excluded:
+        end_index = skipped_starts.get(end_index, end_index - 1)
+    if end_index:
+        return end_index - 1
     indexes = (advance_index(schedule, 0, offset) for offset in count())
     return next(index for index in indexes if index not in excluded)

@@ -107,21 +107,25 @@ def _plan_learner_hold(state: JobState, group: Group, members: list[Group]) -> f
         heal.reset_lag_samples()
         return None
     lag, replay_seconds = _get_lag_steps(state, group), group.position.replay_seconds
+    interval_seconds = max(replay_seconds, heal.get_longest_replay_interval())
     # This covers two updates, so the learner gains at least one step at each boundary.
-    throttle_seconds = THROTTLE_HOLD_SECONDS + 2 * replay_seconds
+    throttle_seconds = THROTTLE_HOLD_SECONDS + 2 * interval_seconds
     is_replaying = state.now - heal.marker_changed_at < throttle_seconds
-    if is_replaying and throttle_seconds < state.settings.progress_timeout:
+    # As a member, a group with a longer update would be removed as hung.
+    if is_replaying and heal.get_mean_update_seconds() < state.settings.progress_timeout:
         heal.sample_lag(lag, state.now)
     else:
         heal.reset_lag_samples()
     if state.now < heal.reserve_at and not heal.is_throttling:
         return None
     heal.record_lag(lag, state.now)
+    min_seconds = min(throttle_seconds, state.settings.progress_timeout) * heal.is_throttling
     if (seconds := _estimate_catch_up(state, group)) is None:
-        return throttle_seconds if heal.is_throttling else None
+        return min_seconds or None
     if _is_next_boundary_cheaper(state, group, members):
         return None
-    return (MIN_HOLD_SECONDS + 2 * seconds) * 2.0 ** min(heal.missed_hold_count, MAX_HOLD_DOUBLINGS)
+    factor = 2.0 ** min(heal.missed_hold_count, MAX_HOLD_DOUBLINGS)
+    return max(min_seconds, factor * (MIN_HOLD_SECONDS + 2 * seconds))
 
 
 def _needs_other_holders(state: JobState, members: list[Group]) -> bool:

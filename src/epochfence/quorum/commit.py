@@ -114,7 +114,8 @@ def _commit_step(state: JobState, value: StepValue) -> None:
 
     members = state.get_members()
     steady = (g.steps.compute_seconds for g in members if not g.steps.is_first_computation)
-    state.suspicion.record_saved_step(max(steady, default=0.0))
+    busy = (group.session.acknowledged_busy_seconds for group in members)
+    state.suspicion.record_saved_step(max([0.0, *steady, *busy]))
     if members and value.step > 0:
         state.declarations.record_gradient_layouts(members[0].session.gradient_layouts)
     _suspend_slow_disks(state, members)

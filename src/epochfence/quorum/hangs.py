@@ -31,9 +31,16 @@ def _get_busy_seconds(state: JobState, group: Group) -> float:
     return session.heartbeat.busy_seconds + extra_seconds
 
 
+def _get_finished_seconds(group: Group) -> float:
+    """Return the longest recent time in the program's code that has ended, as in an update."""
+    session, heartbeat = group.session, group.session.heartbeat
+    ended_seconds = session.longest_busy_seconds - heartbeat.busy_seconds
+    return max(heartbeat.last_compute_seconds, session.acknowledged_busy_seconds, ended_seconds)
+
+
 def _get_slowest_computation(state: JobState) -> float:
     """The groups' last computations count too, since this term may not have saved them."""
-    reported = (group.session.heartbeat.last_compute_seconds for group in state.get_members())
+    reported = map(_get_finished_seconds, state.get_members())
     return max([state.suspicion.get_slowest_computation(), *reported])
 
 
@@ -99,9 +106,9 @@ def _remove_blocking_groups(state: JobState, members: list[Group], waiting: set[
         seconds = state.now - group.mark_blocking(state.now)
         timeout = state.settings.progress_timeout * state.suspicion.get_start_factor(group.id)
         timeout = max(timeout, AWAITED_COMPUTATION_COUNT * slowest_seconds)
-        if seconds > timeout:
-            _remove_busy_group(state, group, timeout, Role.HUNG)
-        elif can_continue and _is_late(state, group, slowest_seconds):
+        if seconds > timeout and not _is_within_start_limit(state, group):
+            _remove_busy_group(state, group, seconds, Role.HUNG)
+        elif can_continue and (seconds > timeout or _is_late(state, group, slowest_seconds)):
             _remove_busy_group(state, group, _get_busy_seconds(state, group), Role.LATE)
 
 
@@ -122,6 +129,15 @@ def _extend_start_limit(state: JobState, group: Group) -> None:
         state.suspicion.record_start_hang(group.id, hello.process_id)
 
 
+def _is_resuming_after_stop(state: JobState) -> bool:
+    """Return whether no process has computed since a planned stop, which checkpoints its step."""
+    commit = state.commit
+    if commit is None or any(group.session.gradient_layouts for group in state.groups):
+        return False
+    has_checkpoint = commit.has_head_checkpoint or commit.checkpoint == commit.value.snapshot
+    return commit.is_final or (has_checkpoint and commit.value.step > 0)
+
+
 def _get_start_limit(state: JobState, group: Group, job_hang_limit: float) -> float:
     """Return the limit of a new process's replays and first computation, which may compile."""
     suspicion, suspects = state.suspicion, state.schedule.suspects if state.epoch else ()
@@ -131,12 +147,22 @@ def _get_start_limit(state: JobState, group: Group, job_hang_limit: float) -> fl
     has_bad_batch &= not (group.position or group.heal.transfer)  # No warm-up uses such a batch.
     factor = suspicion.get_start_factor(group.id)
     has_bad_batch &= factor == 1  # The kill of a slow start makes its batch a suspect too.
+    # The next program may be another one, such as a compiled version.
+    is_unknown = not has_bad_batch and _is_resuming_after_stop(state)
+    first_seconds = 0.0 if is_unknown else suspicion.first_computation_seconds
     return factor * max(
         job_hang_limit,
         0.0 if has_bad_batch else FIRST_COMPUTATION_TIMEOUT_COUNT * state.settings.progress_timeout,
-        JOB_HANG_COMPUTATION_COUNT * suspicion.first_computation_seconds
-        or FIRST_COMPUTATION_SECONDS,
+        JOB_HANG_COMPUTATION_COUNT * first_seconds or FIRST_COMPUTATION_SECONDS,
     )
+
+
+def _is_within_start_limit(state: JobState, group: Group) -> bool:
+    """Return whether a first computation, not a disk, delays `group`, and may still finish."""
+    seconds = _get_busy_seconds(state, group)
+    if group.session.gradient_layouts or seconds < state.settings.progress_timeout / 2:
+        return False
+    return seconds <= _get_start_limit(state, group, _get_job_hang_limit(state))
 
 
 def _get_job_hang_limit(state: JobState) -> float:
@@ -200,14 +226,19 @@ def _mark_hung_learner(state: JobState, group: Group) -> None:
         state.change.record_hang(group.id)
 
 
+def _is_late_group_hung(state: JobState, group: Group, hung_batches: set[int]) -> bool:
+    if state.suspicion.get_late_batch(group.id) in hung_batches:
+        return True
+    is_overdue = _get_busy_seconds(state, group) > state.settings.progress_timeout
+    return is_overdue and not _is_within_start_limit(state, group)
+
+
 def remove_hung_groups(state: JobState, members: list[Group], waiting: set[int]) -> None:
     hung_batches = _find_hung_batches(state)
     for group in state.groups:
-        if group.role is Role.LATE and (
-            _get_busy_seconds(state, group) > state.settings.progress_timeout
-            or state.suspicion.get_late_batch(group.id) in hung_batches
-        ):
+        if group.role is Role.LATE and _is_late_group_hung(state, group, hung_batches):
             group.mark_hung()
+            _extend_start_limit(state, group)
             state.suspicion.confirm_hang(group.id)
         elif group.role is Role.OUTSIDE and _is_hung_outside_epoch(state, group):
             _mark_hung_learner(state, group)

@@ -17,6 +17,7 @@ LINK_RETRY_SECONDS = 5.0
 LINK_PROBE_SECONDS = 2.0
 FIRST_PROBE_DELAY_SECONDS = 1.0
 MAX_PROBED_PEERS = 64
+MAX_SELECTION_RETRIES = 8
 HEAL_TIMEOUT_SECONDS = 10.0
 """The wait for a heal that does not advance, or that is needed only if a passing probe is wrong."""
 
@@ -32,8 +33,8 @@ def _create_graph(groups: Iterable[int], links: Iterable[Link]) -> Graph:
     return graph
 
 
-def _find_independent_set(state: JobState, graph: Graph) -> set[int]:
-    """Greedily select the most groups that have no link of `graph` between them."""
+def _extend_independent_set(state: JobState, graph: Graph, initial: set[int]) -> set[int]:
+    """Greedily add the most groups to `initial` that have no link of `graph` between them."""
 
     def get_cost(group_id: int) -> tuple[float, ...]:
         group = state.groups[group_id]
@@ -45,14 +46,35 @@ def _find_independent_set(state: JobState, graph: Graph) -> set[int]:
             group_id,
         )
 
-    selected: set[int] = set()
+    selected = set(initial)
     remaining = {group for group, peers in graph.items() if group not in peers}
+    remaining.difference_update(initial, *(graph[group] for group in initial))
     while remaining:
         unaffected = {group for group in remaining if graph[group].isdisjoint(remaining)}
         chosen = unaffected or {min(remaining, key=get_cost)}
         selected |= chosen
         remaining.difference_update(chosen, *(graph[group] for group in chosen))
     return selected
+
+
+def _find_independent_set(state: JobState, graph: Graph) -> set[int]:
+    """If a greedy selection lacks `min_replicas` groups, repeat it from groups that it omits.
+
+    Its first choice may be a group of the minority that still reaches most of the majority.
+    """
+    best, min_replicas = _extend_independent_set(state, graph, set()), state.settings.min_replicas
+    omitted = {
+        group
+        for group, peers in graph.items()
+        if group not in best and group not in peers and len(graph) - len(peers) >= min_replicas
+    }
+    for _ in range(MAX_SELECTION_RETRIES):
+        if len(best) >= min_replicas or not omitted:
+            break
+        first = min(omitted, key=lambda group: (len(graph[group]), group))
+        selected = _extend_independent_set(state, graph, {first})
+        best, omitted = max(best, selected, key=len), omitted - selected
+    return best
 
 
 def _iter_failed_links(state: JobState, since: float) -> Iterator[Link]:

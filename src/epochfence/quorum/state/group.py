@@ -35,6 +35,8 @@ class Session:
         self.heartbeat_at = self.heard_at = self.reported_at = -math.inf
         self.longest_busy_seconds = 0.0
         """In the heartbeats since the last acknowledgement."""
+        self.acknowledged_busy_seconds = 0.0
+        """`longest_busy_seconds` at the last acknowledgement. It includes the update."""
         self.final_step = NO_STEP
         self.gradient_layouts: tuple[str, ...] = ()
 
@@ -57,7 +59,8 @@ class Session:
     def record_heartbeat(self, heartbeat: Heartbeat, now: float, timeout: float) -> bool:
         """Return whether the heartbeat comes from a group that has reported and hears us."""
         self.heartbeat, self.heartbeat_at = heartbeat, now
-        self.longest_busy_seconds = max(self.longest_busy_seconds, heartbeat.busy_seconds)
+        if not heartbeat.has_finished_iteration:
+            self.longest_busy_seconds = max(self.longest_busy_seconds, heartbeat.busy_seconds)
         if self.report is None or heartbeat.is_service_silent:
             return False
         if heartbeat.silent_rank is None:
@@ -69,7 +72,7 @@ class Session:
 
     def record_acknowledgement(self, now: float) -> None:
         self.record_liveness(now)
-        self.longest_busy_seconds = 0.0
+        self.acknowledged_busy_seconds, self.longest_busy_seconds = self.longest_busy_seconds, 0.0
         if self.heartbeat.busy_seconds > 1:  # Heartbeats are sparse while steps are saved.
             self.heartbeat = replace(self.heartbeat, busy_seconds=0.0)
 
@@ -79,6 +82,10 @@ class Session:
     def record_gradient_layouts(self, layouts: tuple[str, ...]) -> None:
         self.gradient_layouts = layouts
         # The first computation has ended, so the last heartbeat is no evidence of a late one.
+        self.reset_busy_times()
+
+    def reset_busy_times(self) -> None:
+        self.acknowledged_busy_seconds = self.longest_busy_seconds = 0.0
         self.heartbeat = replace(self.heartbeat, busy_seconds=0.0)
 
 
@@ -221,6 +228,7 @@ class Group:
     def enter_epoch(self, now: float) -> None:
         self.role, self.position, self.heal = Role.MEMBER, None, HealState()
         self.failures.record_admission(now)
+        self.session.reset_busy_times()
 
     def leave_epoch(self, cause: str, commit: CommitRecord | None, role: Role) -> None:
         self.role = role

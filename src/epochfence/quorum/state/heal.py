@@ -8,6 +8,8 @@ from epochfence.protocol.records import HealProgress, Snapshot, TransferRecord
 STEADY_LAG_STEPS = 2
 LAG_SAMPLE_SECONDS = 10.0
 RATE_SAMPLE_COUNT = 32
+REPLAY_INTERVAL_COUNT = 16
+"""More than the updates that a learner fetches at once, which may all arrive together."""
 MISSING_REPORT_SECONDS = 5.0
 """A new transfer needs some time to find that the same data is still missing."""
 
@@ -23,6 +25,9 @@ class HealState:
         self.progress_marker: tuple[int, ...] = ()
         self.marker_changed_at = -math.inf
         self.rate_samples: deque[tuple[float, int]] = deque(maxlen=RATE_SAMPLE_COUNT)
+        self._replay_intervals: deque[tuple[float, int]] = deque(maxlen=REPLAY_INTERVAL_COUNT)
+        """The seconds, including the fetch, and the steps of each recent advance of the replay."""
+        self._behind_since: float | None = None
         self.steady_since = 0.0
         """Since when the lag has stayed within STEADY_LAG_STEPS."""
         self.missed_hold_count = 0
@@ -68,14 +73,25 @@ class HealState:
         marker = (int(is_copied), progress.step, progress.verified_bytes)
         if marker != self.progress_marker:
             self.marker_changed_at = now
+            if self._behind_since is not None and marker[:2] > self.progress_marker[:2]:
+                step_count = progress.step - self.progress_marker[1]
+                self._replay_intervals.append((now - self._behind_since, step_count))
         if marker != self.progress_marker or is_at_head:
             self.progress_marker, self.progressed_at = marker, now
+            self._behind_since = now if is_copied and progress.step >= 0 else None
         self.rate_samples.append((now, progress.verified_bytes))
         if progress.missing:
             self._missing, self._missing_until = progress.missing, now + MISSING_REPORT_SECONDS
             self._missing_marker = marker
         elif progress.total_bytes and marker > self._missing_marker:
             self._missing = ""
+
+    def get_longest_replay_interval(self) -> float:
+        return max((seconds for seconds, _ in self._replay_intervals), default=0.0)
+
+    def get_mean_update_seconds(self) -> float:
+        step_count = sum(count for _, count in self._replay_intervals)
+        return sum(seconds for seconds, _ in self._replay_intervals) / max(1, step_count)
 
     def get_missing_data(self, now: float) -> str:
         """Describe what the learner recently found on no source, unless it has advanced since."""

@@ -1,28 +1,25 @@
-"""Known issues in the detection of hangs, the selection of groups and the admission of learners."""
+"""Slow updates and first computations are no hangs. GIL holds and drains hide no hang."""
 
+import pytest
 from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
 from msgspec.structs import replace
 from scenarios.scripted_job import (
     ADDRESS,
+    COMMIT,
     LAYOUTS,
     OTHER_CONNECTION,
+    ScriptedJob,
+    create_epoch,
     create_report,
     create_value,
     recover_job,
 )
-from scenarios.test_partitions import PartitionedJob
-from scenarios.test_slow_admission import LEARNER, HealingJob
 
 from epochfence.group.ranks import RankTable
 from epochfence.protocol import service_messages as messages
-from epochfence.protocol.planning import plan_schedule
-from epochfence.protocol.rank_messages import Join, RankDescription, RankHeartbeat
-from epochfence.protocol.records import Schedule
+from epochfence.protocol.rank_messages import Join, RankDescription, RankHeartbeat, SetFinalStep
 from epochfence.protocol.schedule import (
-    create_initial_schedule,
-    find_batch_position,
     get_batch_index,
-    select_warmup_batch,
 )
 from epochfence.quorum.hangs import JOB_HANG_SECONDS
 
@@ -66,7 +63,7 @@ def count_removals(job):
     return job.get_status().counters["removals"]
 
 
-@parametrize_trigger("update_seconds", 1.5, 3.5, "the usual computation time excludes the update")
+@pytest.mark.parametrize("update_seconds", [1.5, 3.5])
 def test_retry_of_a_hung_batch_may_take_the_usual_update_time(update_seconds):
     job = start_training_job(2, 2)
     hung_batch = get_batch_index(job.epoch.schedule, job.next_step, 1)
@@ -85,16 +82,7 @@ def test_retry_of_a_hung_batch_may_take_the_usual_update_time(update_seconds):
     job.wait_until(is_retry_next, run_step)
     assert count_removals(job) == 1
     run_step()
-    check_promise(count_removals(job) == 1, job.get_status().group_details)
-
-
-@parametrize_trigger("first_seconds", 20, 40, "without a warm-up, the limit is progress_timeout")
-def test_restarted_group_at_the_minimum_finishes_its_first_computation(first_seconds):
-    job = start_training_job(2, 2)
-    restart_group(job, 1)
     assert count_removals(job) == 1
-    report_busy_groups(job, [1], first_seconds)
-    check_promise(count_removals(job) == 1, job.get_status().group_details)
 
 
 @parametrize_trigger("is_gil_held", False, True, "each GIL hold is subtracted from busy_seconds")
@@ -109,39 +97,7 @@ def test_loop_of_calls_reaches_the_limit_of_a_job_wide_hang(is_gil_held):
     check_promise(busy_seconds > JOB_HANG_SECONDS, busy_seconds)
 
 
-@parametrize_trigger("failed_link_count", 6, 2, "the greedy selection starts with group 0")
-def test_majority_continues_beside_a_partly_connected_group(failed_link_count):
-    cluster, majority = PartitionedJob(11, "direct"), range(5, 11)
-    cluster.cut_links(range(1, 5), majority)
-    cluster.cut_links([0], majority[:failed_link_count])
-    job = cluster.job
-    step, deadline = job.next_step, job.now + 60
-    while job.next_step == step and job.now < deadline:
-        cluster.advance_groups()
-        job.run_tick()
-    check_promise(job.next_step > step, job.get_status().stall_reason)
-
-
-class SlowLinkJob(HealingJob):
-    """The learner spends its time per update in the fetch, which `replay_seconds` excludes."""
-
-    def _create_position(self):
-        return replace(super()._create_position(), replay_seconds=0.01)
-
-
-@parametrize_trigger("fetch_seconds", 0.5, 4, "throttle_seconds excludes the fetch of an update")
-def test_job_is_slowed_for_a_learner_behind_a_slow_link(fetch_seconds):
-    cluster = SlowLinkJob(fetch_seconds)
-    job, lags = cluster.job, []
-    for deadline in (60, 120):
-        while job.now < deadline and LEARNER not in job.epoch.groups:
-            cluster.advance_groups()
-            job.run_tick()
-        lags.append(job.next_step - job.heartbeat_fields[LEARNER]["heal_progress"].step)
-    check_promise(LEARNER in job.epoch.groups or lags[1] < lags[0], lags)
-
-
-@parametrize_trigger("update_seconds", 1.5, 3.5, "the usual computation time excludes the update")
+@pytest.mark.parametrize("update_seconds", [1.5, 3.5])
 def test_group_that_ends_a_usual_update_last_is_not_removed(update_seconds):
     job = start_training_job(5, 3)
     for _ in range(5):
@@ -151,15 +107,7 @@ def test_group_that_ends_a_usual_update_last_is_not_removed(update_seconds):
     for group in range(4):
         job.heartbeat_fields.pop(group)
     job.run_for(0.3)
-    check_promise(count_removals(job) == 0, job.get_status().group_details)
-
-
-@parametrize_trigger("first_index", 3, 0, "a batch position counts earlier skips as consumed")
-def test_continuing_job_does_not_warm_up_on_a_skipped_batch(first_index):
-    previous = plan_schedule(Schedule(skipped=((first_index, 6),)), 1, [0], lookahead=2)
-    initial = create_initial_schedule(find_batch_position(previous, 10))
-    batch_index = select_warmup_batch(plan_schedule(initial, 1, [0], lookahead=2), 10)
-    check_promise(batch_index not in range(first_index, 6), batch_index)
+    assert count_removals(job) == 0
 
 
 @mark_known_issue("the state `draining` hides `hung`, on which a launcher kills its group")
@@ -173,3 +121,91 @@ def test_drained_late_group_is_hung_after_the_progress_timeout():
     detail = job.get_status().group_details[3]
     assert detail.is_drain_confirmed
     check_promise(detail.state == "hung", detail.state)
+
+
+def get_group_state(job, group):
+    return job.get_status().group_details[group].state
+
+
+def test_first_slow_update_is_measured_by_the_groups_that_have_ended_it():
+    job = start_training_job(3, 2)
+    report_busy_groups(job, range(3), 5)
+    for group in range(2):
+        job.heartbeat_fields.pop(group)
+    job.run_for(0.5)
+    assert count_removals(job) == 0
+    job.heartbeat_fields[2]["busy_seconds"] = 16
+    job.run_for(0.5)
+    assert count_removals(job) > 0
+
+
+def test_usual_update_extends_the_limit_of_a_job_wide_hang():
+    job = start_training_job(2, 2)
+    report_busy_groups(job, range(2), 6)
+    for _ in range(2):
+        save_step(job)
+        report_busy_groups(job, range(2), 0.2)
+    report_busy_groups(job, range(2), 55)
+    assert count_removals(job) == 0
+    report_busy_groups(job, range(2), 62)
+    assert count_removals(job) > 0
+
+
+@pytest.mark.parametrize(("known_seconds", "limit"), [(COMPUTE_SECONDS, 40), (8, 80)])
+def test_restarted_group_at_the_minimum_gets_ten_first_computations(known_seconds, limit):
+    job = start_training_job(2, 2)
+    job.heartbeat_fields[0]["last_compute_seconds"] = COMPUTE_SECONDS
+    job.send_message(0, messages.GradientLayouts(LAYOUTS, known_seconds))
+    restart_group(job, 1)
+    job.positions[1] = None
+    report_busy_groups(job, [1], limit)
+    assert count_removals(job) == 1
+    job.heartbeat_fields[1]["busy_seconds"] = limit + 1
+    job.run_tick()
+    assert get_group_state(job, 1) == "hung"
+
+
+def test_job_above_the_minimum_excludes_a_slow_first_computation_without_a_restart():
+    job = recover_job(3, 2)
+    for group in range(2):
+        job.send_message(group, messages.GradientLayouts(LAYOUTS, COMPUTE_SECONDS))
+    job.positions[2] = None
+    report_busy_groups(job, [2], 85)
+    assert (job.epoch.groups, get_group_state(job, 2)) == ((0, 1), "late")
+    job.heartbeat_fields[2]["busy_seconds"] = 91
+    job.run_tick()
+    assert get_group_state(job, 2) == "hung"
+
+
+@pytest.mark.parametrize("was_stopped", [True, False])
+def test_earlier_first_computations_bound_a_resume_only_after_a_crash(was_stopped):
+    epoch = create_epoch(1, 1)
+    commit = replace(COMMIT, checkpoint=COMMIT.value.snapshot) if was_stopped else COMMIT
+    job, report = ScriptedJob(1, 1, [epoch, commit]), create_report(epoch, commit)
+    progress = replace(report.progress, first_compute_seconds=COMPUTE_SECONDS)
+    job.connect_group(0, replace(report, progress=progress))
+    job.wait_for_epoch()
+    job.heartbeat_fields[0] = {"waiting_step": None, "busy_seconds": 600}
+    job.run_for(3)
+    assert (count_removals(job) == 0) == was_stopped
+
+
+def create_rank_table():
+    table = RankTable(0, 1)
+    table.add_rank(Join(0, 0, 1, 7, ADDRESS, RankDescription(None, "layout", 1, 10, True)), 0.0)
+    return table
+
+
+def test_work_between_two_iterations_is_no_busy_time_of_the_next_step():
+    table = create_rank_table()
+    table.record_message(0, RankHeartbeat(), 50.0)
+    table.record_message(0, SetFinalStep(20), 50.0)
+    assert table.summarize_heartbeats(50.25, 0.5).busy_seconds == 0.25
+
+
+@parametrize_trigger("first_seconds", 35, 45, "it cannot be told from a hang")
+def test_first_computation_may_be_far_slower_than_all_earlier_ones(first_seconds):
+    job = start_training_job(2, 2)
+    restart_group(job, 1)
+    report_busy_groups(job, [1], first_seconds)
+    check_promise(count_removals(job) == 1, job.get_status().group_details)
