@@ -1,4 +1,4 @@
-"""Known issues of launchers that resume a stored job."""
+"""Launchers that resume a stored job."""
 
 from itertools import islice
 
@@ -7,7 +7,6 @@ from jobs.support import iter_free_ports, wait_for_result
 from launcher.commands import create_program_command, is_alive, wait_for_steps
 
 
-@mark_known_issue("the other launchers use the default directory of the service's address")
 def test_printed_data_directory_has_the_groups_of_all_launchers(workspace):
     quorum = f"127.0.0.1:{next(iter_free_ports())}"
     options = ("--groups=2", f"--quorum={quorum}", f"--listen={quorum}", *create_program_command())
@@ -32,7 +31,6 @@ def test_empty_launcher_of_a_grown_job_waits_for_the_recovery(workspace):
     check_promise(launcher.process.poll() is None, launcher.stderr)
 
 
-@mark_known_issue("a launcher without --groups takes the group count from a service that knows it")
 def test_launcher_starts_its_group_after_a_power_loss_without_the_service(workspace):
     addresses = [f"127.0.0.1:{port}" for port in islice(iter_free_ports(), 2)]
     service, _ = workspace.start_service(3, f"--listen={addresses[0]}")

@@ -3,9 +3,12 @@
 import shutil
 import signal
 import sys
+import time
 
 from jobs.support import iter_free_ports
 from launcher.commands import create_program_command, wait_for_steps
+
+from epochfence.group.dialer import REFUSAL_TIMEOUT_SECONDS
 
 PROGRAM = """
 import sys, numpy as np
@@ -80,3 +83,14 @@ def test_new_service_and_new_weights_do_not_revive_the_job_in_the_default_direct
     refused = run_job(100)
     assert refused.stdout == "" and ".epochfence/127.0.0.1-" in refused.stderr
     assert run_job(0).stdout == "3.0\n"  # The service has merely lost its disk.
+
+
+def test_launcher_waits_for_its_service_while_another_job_has_a_listed_address(workspace):
+    _, foreign = workspace.start_service(1, "--run-id=other")
+    own = f"127.0.0.1:{next(iter_free_ports())}"
+    options = (f"--quorum={foreign},{own}", "--run-id=own", "--data-dir=data")
+    launcher = workspace.start_command("run", *options, *create_program_command(steps=3))
+    launcher.wait_for_matches("waiting for the job's quorum service")
+    time.sleep(REFUSAL_TIMEOUT_SECONDS + 1)
+    workspace.start_service(1, f"--listen={own}", "--run-id=own", "--data-dir=own-service")
+    assert launcher.wait_for_exit() == 0

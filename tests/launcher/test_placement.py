@@ -1,7 +1,9 @@
+from contextlib import ExitStack
+
 import pytest
 
 from epochfence.errors import ConfigurationError
-from epochfence.launcher.environment import reserve_port
+from epochfence.launcher.environment import find_stored_group_count, reserve_port
 from epochfence.launcher.placement import LauncherPosition, assign_members, detect_position
 from epochfence.launcher.policy import FailureHistory, HealthMonitor, find_crash_loop
 
@@ -59,3 +61,17 @@ def test_only_failures_without_progress_are_a_crash_loop():
     assert find_crash_loop([history, FailureHistory()], 19) is None
     assert find_crash_loop([history], 20) is None
     assert history.record_failure("killed", 3600.0, 20) == backoffs[0]
+
+
+def test_reserved_port_is_not_reserved_twice():
+    with reserve_port(None) as first, ExitStack() as stack:
+        port = first.getsockname()[1]
+        with pytest.raises(ConfigurationError, match="MASTER_PORT"):
+            stack.enter_context(reserve_port(range(port, port + 1)))
+
+
+def test_group_count_of_a_disk_without_rank_0_follows_from_the_placement(tmp_path):
+    for rank in (2, 3):
+        (directory := tmp_path / f"group-0/rank-{rank}").mkdir(parents=True)
+        (directory / "job").touch()
+    assert find_stored_group_count(tmp_path, launcher_count=6, group_size=4) == 3

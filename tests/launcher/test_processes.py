@@ -2,6 +2,7 @@
 
 import signal
 import sys
+import time
 
 import pytest
 from jobs.support import wait_for_result
@@ -67,3 +68,20 @@ def test_command_that_the_kernel_cannot_execute(workspace):
     launcher = workspace.run_command("run", "--", script, exit_code=2)
     assert "cannot start" in launcher.stderr.splitlines()[-1]
     assert not any(map(is_alive, launcher.get_child_pids()))
+
+
+def test_slow_reader_gets_every_line(workspace):
+    launcher = (
+        "import runpy; from epochfence.launcher import process; "
+        "process.CLEANUP_TIMEOUT_SECONDS = 0.5; runpy.run_module('epochfence', run_name='__main__')"
+    )
+    # The output exceeds one pipe, but not two.
+    script = '"$0" -c "$1" run -- seq 20000 | (until [ -e read ]; do sleep 0.1; done; wc -l)'
+    pipeline = workspace.start_program("sh", "-c", script, sys.executable, launcher)
+    try:
+        pipeline.wait_for_matches("started rank 0")
+        wait_for_result(lambda: not any(map(is_alive, pipeline.get_child_pids())), "their exits")
+        time.sleep(2)
+    finally:
+        workspace.set_flag("read")
+    assert pipeline.wait_for_exit() == 0 and int(pipeline.stdout) == 20000

@@ -147,6 +147,8 @@ def test_job_goes_on_without_a_standby_that_cannot_start(workspace, addresses):
     launchers = [start_machine(workspace, index, addresses[:1]) for index in range(3)]
     launchers[1].wait_for_matches("continuing without a standby")
     wait_for_steps(addresses[0], 0, 1, 2)
+    (workspace.directory / "machine-1" / "standby-1").unlink()
+    launchers[1].wait_for_matches("standby: listening on")
 
 
 @pytest.mark.parametrize(

@@ -19,10 +19,10 @@ runpy.run_module("epochfence", run_name="__main__")
 """
 
 
-def restart_with_short_timeouts(job):
+def restart_with_short_timeouts(job, program=SERVICE_PROGRAM):
     (service,) = job.services
     arguments = service.command[service.command.index("serve") :]
-    service.command = [sys.executable, "-c", SERVICE_PROGRAM, *arguments]
+    service.command = [sys.executable, "-c", program, *arguments]
     job.restart(service)
 
 
@@ -132,3 +132,21 @@ def test_group_follows_a_rank_that_left_without_its_leader(start_job, restarts_l
     assert "since its rank 1 has left" in leader.read_log() + other.read_log()
     job.start(signalled, other, leader)
     job.wait_for_groups(job.all_groups)
+
+
+def test_paused_rank_follows_a_sibling_that_left_long_before(start_job):
+    job = start_job(group_count=2, min_replicas=1, group_size=3)
+    override = "from epochfence.quorum import orphans; orphans.DRAIN_LIFETIME_SECONDS = 1"
+    restart_with_short_timeouts(job, override + SERVICE_PROGRAM)
+    job.wait_for_groups(job.all_groups)
+    leader, signalled, paused = job.get_members(1)
+    job.restart(leader, signalled, paused)  # The new service gets their Hello messages.
+    job.wait_for_groups(job.all_groups)
+    job.pause(paused)
+    job.kill(leader)
+    job.wait_for_groups([0])
+    job.terminate(signalled)
+    job.wait_for_success([signalled])
+    time.sleep(2)
+    job.resume(paused)
+    job.wait_for_success([paused])

@@ -70,6 +70,19 @@ def test_refusal_at_one_address_is_fatal_only_without_a_service(monkeypatch, clo
     assert bool(errors) != has_service
 
 
+@pytest.mark.parametrize(
+    ("error_type", "has_job"), [(RefusedError, True), (ForeignJobError, False)]
+)
+def test_another_job_at_one_address_does_not_end_the_wait(monkeypatch, clock, error_type, has_job):
+    errors = []
+    policy = dialer.RefusalPolicy(errors.append, quorum=QUORUM, has_stored_job=has_job)
+    for address in (QUORUM[0], *QUORUM):
+        assert not errors
+        clock.sleep(60)
+        refuse_handshakes(monkeypatch, policy, address, error_type("refused"))
+    assert errors
+
+
 @pytest.mark.parametrize("error_type", [RefusedError, ForeignJobError])
 def test_only_an_authenticated_refusal_ends_a_restarted_member(monkeypatch, error_type):
     errors = []

@@ -1,6 +1,6 @@
 """Known issues in which a job, a process or a command makes no progress."""
 
-from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
+from jobs.known_issues import check_promise, parametrize_trigger
 from scenarios.runner import ScenarioRunner
 from scenarios.scripted_job import (
     ADDRESS,
@@ -27,7 +27,7 @@ def test_range_of_bad_batches_is_quarantined(batch_count):
     check_promise(len(status.quarantined_batches) == batch_count, status.stall_reason)
 
 
-@parametrize_trigger("delay_seconds", 10, 100, "the service forgets a rank's drain after 90 s")
+@parametrize_trigger("delay_seconds", 10, 100, "a process this late looks like a restart")
 def test_sibling_of_a_rank_that_left_alone_is_released(delay_seconds):
     job = ScriptedJob(3, 2)
     job.send_message(1, messages.Hello(0, 1, 3, 1, ADDRESS, is_leaving=True))
@@ -57,7 +57,6 @@ def test_job_that_was_forced_to_resume_on_fewer_groups_shrinks(remaining_count):
     assert job.get_status().group_count == remaining_count
 
 
-@mark_known_issue("the head is granted before a group holds it, and gets no checkpoint")
 def test_export_during_a_resume_is_granted_a_step_that_has_a_checkpoint():
     epoch = create_epoch(3, 2)
     job = ScriptedJob(3, 2, [epoch, COMMIT])
@@ -77,7 +76,6 @@ def test_export_during_a_resume_is_granted_a_step_that_has_a_checkpoint():
     check_promise(granted in written, (granted, written))
 
 
-@mark_known_issue("a lease does not keep a removed group")
 def test_shrink_keeps_the_holders_of_a_running_export():
     runner = ScenarioRunner(seed=0)
     runner.run_script("""

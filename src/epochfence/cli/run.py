@@ -54,7 +54,7 @@ def _validate_program(program: str) -> None:
 
 
 def _create_run_directory(parent: Path) -> Path:
-    parent.mkdir(exist_ok=True)
+    parent.mkdir(parents=True, exist_ok=True)
     return Path(tempfile.mkdtemp(prefix=time.strftime("run-%Y%m%d-%H%M%S-"), dir=parent))
 
 
@@ -174,6 +174,7 @@ def run_members(
     import asyncio
     import logging
 
+    from epochfence.launcher.environment import find_stored_group_count
     from epochfence.launcher.job import Launcher
     from epochfence.member.settings import MAX_GROUP_SIZE, parse_port_range
     from epochfence.monitoring.access import load_tls_context
@@ -234,20 +235,30 @@ def run_members(
         service_options += [f"--http-cert={certificate_file}"] if certificate_file else []
         service_options += [f"--http-key={key_file}"] if key_file else []
         http_address = None if http is None else parse_address(http)
-        if data_directory is None:
-            data_directory = _create_run_directory(DEFAULT_DATA_DIRECTORY)
+        service_root = data_directory
+        if service_root is None:
+            if addresses and position.count != 1:  # The other launchers know only this name.
+                root = get_default_directory(addresses)
+                service_root = _create_run_directory(root)
+            else:
+                root = service_root = data_directory = _create_run_directory(DEFAULT_DATA_DIRECTORY)
             message = "to resume this job, repeat the command with --data-dir %s"
-            logging.getLogger(__name__).info(message, data_directory)
+            logging.getLogger(__name__).info(message, root)
         service_options += [f"--groups={group_count}"]
-        service_options += [f"--data-dir={data_directory / 'service'}"]
+        service_options += [f"--data-dir={service_root / 'service'}"]
         service = ServiceSettings(listen_address, http_address, tuple(service_options))
 
     standby = None
     index = find_standby_index(position, selected_groups or (), standbys)
     if index and not service:
-        directory = (data_directory or get_default_directory(addresses)) / f"standby-{index}"
+        root = data_directory or get_default_directory(addresses)
+        directory = root / f"standby-{index}"
         service_options += ["--standby", f"--quorum={quorum}", f"--data-dir={directory}"]
-        service_options += [f"--groups={groups}"] if groups else []
+        # Without an active service, launchers take the group count from a standby.
+        count = groups or find_stored_group_count(
+            root, None if selected_groups else position.count, group_size
+        )
+        service_options += [f"--groups={count}"] if count else []
         host = parse_address(listen).host if listen else ""
         port = addresses[index].port if index < len(addresses) else 0
         listen_address = Address(host if host in ("0.0.0.0", "::") else "", port)

@@ -137,6 +137,15 @@ def create_wrong_port_error(failure: str) -> ConfigurationError:
     return ConfigurationError(f"--quorum or EPOCHFENCE_QUORUM names {failure}")
 
 
+def get_refusal_timeout(error: RefusedError, *, has_stored_job: bool) -> float:
+    """Return how long to wait for the other listed addresses. It is finite for a doubtful token."""
+    return (
+        math.inf
+        if has_stored_job or isinstance(error, ForeignJobError)
+        else REFUSAL_TIMEOUT_SECONDS
+    )
+
+
 class RefusalPolicy:
     """Decides which refusals end the process.
 
@@ -151,11 +160,12 @@ class RefusalPolicy:
         quorum: Sequence[Address] = (),
         *,
         has_verified_settings: bool = False,
+        has_stored_job: bool = False,
     ) -> None:
         """`has_verified_settings`: a launcher has reached the job with this token and `quorum`."""
         self._fail, self._connect_timeout = fail, connect_timeout
         self._connect_deadline = time.monotonic() + connect_timeout
-        self._was_accepted = False
+        self._was_accepted, self._has_stored_job = False, has_stored_job
         self._has_verified_settings, self._has_connected = has_verified_settings, False
         self._quorum, self._wrong_addresses = set(quorum), set[Address]()
         self._refusing_addresses: set[Address] = set()
@@ -186,7 +196,8 @@ class RefusalPolicy:
             return
         now = time.monotonic()
         self._refusing_addresses.add(address)
-        self._handshake_deadline = min(self._handshake_deadline, now + REFUSAL_TIMEOUT_SECONDS)
+        timeout = get_refusal_timeout(error, has_stored_job=self._has_stored_job)
+        self._handshake_deadline = min(self._handshake_deadline, now + timeout)
         if self._refusing_addresses >= self._quorum or now > self._handshake_deadline:
             self._fail(RefusedError(f"{address}: {error}"))
 

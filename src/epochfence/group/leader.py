@@ -9,6 +9,8 @@ from functools import partial
 from operator import attrgetter
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from epochfence.group.context import (
     CloseSession,
     GroupEffect,
@@ -107,10 +109,12 @@ class Leader:
         for task in self._reconnect_waits:
             task.cancel()
 
-    def release_from_run(self, run_number: int, reason: str) -> None:
+    def release_from_run(self, run_number: int, release: Release) -> None:
         """Release the ranks if they belong to run `run_number`, which has ended."""
+        if self._context.stop.run_number is None:
+            self._machine.service.adopt_launcher_run(run_number)
         if self._context.stop.run_number == run_number:
-            self._machine.release_group(Release(reason, left_run_number=run_number))
+            self._machine.release_group(replace(release, left_run_number=run_number))
             self._execute_effects()
 
     def advance(self) -> None:

@@ -2,13 +2,16 @@
 
 import os
 import socket
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from itertools import islice
 from pathlib import Path
 
 from epochfence.errors import ConfigurationError, StorageError
 from epochfence.launcher.placement import Assignment
+from epochfence.launcher.runs import MAX_READ_RECORDS
 from epochfence.launcher.settings import LauncherSettings
-from epochfence.protocol.records import Address
+from epochfence.protocol.records import Address, HardState
 
 LOOPBACK_HOST = "127.0.0.1"
 _OUTER_RENDEZVOUS_PREFIXES = (
@@ -17,23 +20,28 @@ _OUTER_RENDEZVOUS_PREFIXES = (
 )  # fmt: skip
 
 
-def reserve_port(ports: range | None) -> socket.socket:
-    """Return a bound socket that does not listen. It keeps its port free for the group's store.
+@contextmanager
+def reserve_port(ports: range | None) -> Iterator[socket.socket]:
+    """Yield a bound socket that does not listen. It keeps its port free for the group's store.
 
     Members take their ports from the start of `ports`, so this starts at the end. A port that an
     earlier start left in TIME_WAIT is the last resort.
     """
     for is_reused in (False, True):
         for port in reversed(ports or range(1)):
-            reservation = socket.socket()
-            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, is_reused)
-            try:
-                reservation.bind(("", port))
-            except OSError:
-                reservation.close()
-            else:
+            with ExitStack() as stack:
+                reservation = stack.enter_context(socket.socket())
+                reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, is_reused)
+                # With SO_REUSEADDR, two reservations can bind one port, but not one abstract name.
+                lock = stack.enter_context(socket.socket(socket.AF_UNIX))
+                try:
+                    reservation.bind(("", port))
+                    lock.bind(f"\0epochfence-port-{reservation.getsockname()[1]}")
+                except OSError:
+                    continue
                 reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, True)
-                return reservation
+                yield reservation
+                return
     raise ConfigurationError("no port of --port-range is free for MASTER_PORT")
 
 
@@ -46,6 +54,24 @@ def find_stored_job_id(data_directory: Path | None) -> str | None:
         with suppress(OSError, StorageError):  # The member reports that.
             job_ids.add(RecordFile(path, str, is_read_only=True).load())
     return job_ids.pop() if len(job_ids) == 1 else None
+
+
+def find_stored_group_count(
+    data_directory: Path, launcher_count: int | None, group_size: int
+) -> int | None:
+    """Return the group count of the last stored epoch, or that of the stored ranks' placement."""
+    epochs = []
+    for path in islice(data_directory.glob("group-*/rank-0"), MAX_READ_RECORDS):
+        from epochfence.storage.record_file import RecordFile  # It imports numpy.
+
+        with suppress(OSError, StorageError):  # The member reports that.
+            record = RecordFile(path / "membership", HardState, is_read_only=True).load()
+            epochs += [record.epoch] if record and record.epoch else []
+    if epochs:
+        return max(epochs, key=lambda epoch: epoch.order).job.group_count
+    rank_count = len(list(data_directory.glob("group-*/rank-*/job")))
+    group_count, remainder = divmod(rank_count * (launcher_count or 0), group_size)
+    return group_count if group_count and not remainder else None
 
 
 def create_job_environment(settings: LauncherSettings, local_member_count: int) -> dict[str, str]:

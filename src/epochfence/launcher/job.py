@@ -26,6 +26,7 @@ from epochfence.launcher.group import CHECK_SECONDS, GroupSupervisor, Outcome
 from epochfence.launcher.locator import ServiceLocator
 from epochfence.launcher.placement import Assignment
 from epochfence.launcher.policy import find_crash_loop
+from epochfence.launcher.process import has_pending_output
 from epochfence.launcher.resizing import GroupSelection, assign_ranks
 from epochfence.launcher.runs import count_stored_run_ends
 from epochfence.launcher.service import (
@@ -37,6 +38,7 @@ from epochfence.launcher.settings import LauncherSettings, RestartScope
 from epochfence.launcher.shutdown import wait_for_drains
 from epochfence.launcher.standby import StandbySupervisor
 from epochfence.launcher.watcher import StatusWatcher
+from epochfence.protocol.member_settings import get_default_directory
 from epochfence.protocol.records import Address
 from epochfence.protocol.status import LauncherStatus, ProgramReport
 from epochfence.system.run_file import RunFile
@@ -50,6 +52,8 @@ RELAUNCH_SECONDS = 60.0
 """The same limit while the programs of other launchers may start another run."""
 OUTAGE_CHECK_SECONDS = 10.0
 IDLE_SERVICE_SECONDS = 60.0
+PEER_REPORT_LIFETIME_SECONDS = 20.0
+"""Without a service, the other launchers' programs count as running for this long."""
 HANDOVER_DELAY_SECONDS = 2.0
 """Lets the standbys of other released machines end first."""
 HANDOVER_TIMEOUT_SECONDS = 15.0
@@ -110,6 +114,8 @@ class Launcher:
             with self._files:
                 await self._stop_groups()
                 await _cancel_tasks(self._background)
+            while has_pending_output() and not self._signals:
+                await asyncio.sleep(CHECK_SECONDS)
         return ExitCode.SUCCESS
 
     async def _end_signalled_run(self) -> None:
@@ -139,7 +145,7 @@ class Launcher:
         logger.info(
             "stopped at saved step %d; to resume, repeat the command with --data-dir %s",
             saved_step,
-            settings.data_directory,
+            settings.data_directory or get_default_directory(settings.quorum),
         )
 
     def _find_final_status(self) -> LauncherStatus | None:
@@ -384,7 +390,7 @@ class Launcher:
         """Return whether a program of another launcher may still open its next Replica."""
         watcher = self._watcher
         if watcher.peers.is_running:
-            return time.monotonic() - watcher.requested_at < IDLE_SERVICE_SECONDS
+            return time.monotonic() - watcher.requested_at < PEER_REPORT_LIFETIME_SECONDS
         # The launchers reconnect to a restarted service within this time.
         timeout = LATE_GROUP_SECONDS + watcher.refresh_seconds
         is_recent = time.monotonic() - self._peers_running_at < timeout

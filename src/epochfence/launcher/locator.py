@@ -22,6 +22,12 @@ class ServiceLocator:
         self.address = quorum[0] if quorum else None
         """The preferred one of the services that answered last. It may be a standby."""
         self._has_found_job = False
+        self._refusal_count = 0
+
+    @property
+    def has_alternative(self) -> bool:
+        """After a refusal, whether some known address has not refused this launcher."""
+        return max(self._refusal_count, 1) < len(self.known.get_addresses())
 
     async def has_standby(self) -> bool:
         addresses = self.known.get_addresses()
@@ -75,6 +81,7 @@ class ServiceLocator:
         finally:
             for task in tasks.values():
                 task.cancel()
+        self._refusal_count = len(refusing_addresses)
         # A standby that knows no job, such as this launcher's own, does not confirm the token.
         self._has_found_job |= any(info.is_active or info.job_id for info in answers.values())
         if refusing_addresses and not self._has_found_job:

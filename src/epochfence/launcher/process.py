@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import select
 import signal
 import socket
 import subprocess
@@ -21,6 +22,8 @@ REAPER_COMMAND = (sys.executable, "-I", "-S", str(Path(__file__).with_name("reap
 EPOCHFENCE_COMMAND = (sys.executable, "-P", "-m", "epochfence")
 CLEANUP_TIMEOUT_SECONDS = 10.0
 POLL_SECONDS = 0.005
+_blocked_copiers: list[threading.Thread] = []
+"""Their processes have ended, but the reader of this process's output has not caught up."""
 
 
 class ChildProcess:
@@ -53,8 +56,18 @@ def describe_exit(exit_code: int) -> str:
     return f"was killed by signal {-exit_code} ({signal.strsignal(-exit_code)})"
 
 
+def has_pending_output() -> bool:
+    return any(copier.is_alive() for copier in _blocked_copiers)
+
+
+def _has_writer(pipe_descriptor: int) -> bool:
+    poller = select.poll()
+    poller.register(pipe_descriptor, select.POLLHUP)
+    return not poller.poll(0)
+
+
 async def _wait_for_cleanup(
-    reaper: subprocess.Popen[bytes], copiers: list[threading.Thread]
+    reaper: subprocess.Popen[bytes], copiers: dict[threading.Thread, int]
 ) -> None:
     """The timeout covers a process in uninterruptible sleep, and a blocked standard output."""
     deadline = time.monotonic() + CLEANUP_TIMEOUT_SECONDS
@@ -66,6 +79,9 @@ async def _wait_for_cleanup(
             await asyncio.sleep(POLL_SECONDS)
         except asyncio.CancelledError as error:
             cancellation = error
+    _blocked_copiers.extend(
+        c for c, pipe in copiers.items() if c.is_alive() and not _has_writer(pipe)
+    )
     if cancellation:
         raise cancellation
 
@@ -82,7 +98,9 @@ async def start_process(
     (stdout_reader, stdout_writer), (stderr_reader, stderr_writer) = os.pipe(), os.pipe()
     # Progress bars on stderr end their lines with a carriage return.
     streams = (stdout_reader, handle_stdout, b"\n"), (stderr_reader, handle_stderr, b"\n\r")
-    copiers = [threading.Thread(target=copy_lines, args=stream, daemon=True) for stream in streams]
+    copiers = {
+        threading.Thread(target=copy_lines, args=each, daemon=True): each[0] for each in streams
+    }
     for copier in copiers:
         copier.start()
     with (

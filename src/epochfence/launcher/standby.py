@@ -1,5 +1,6 @@
 """The standby that a launcher runs, so that the job outlives the machine of its service."""
 
+import asyncio
 import logging
 from contextlib import ExitStack, suppress
 
@@ -14,6 +15,8 @@ from epochfence.protocol.records import Address
 from epochfence.transport.client import fetch_service_info
 
 logger = logging.getLogger(__name__)
+FIRST_RETRY_SECONDS = 2.0
+MAX_RETRY_SECONDS = 300.0
 
 
 class StandbySupervisor:
@@ -27,23 +30,31 @@ class StandbySupervisor:
         return self._standby.listen.port != 0
 
     async def supervise_standby(self) -> None:
-        """Run until cancelled. The job goes on without a standby that cannot start."""
-        settings, listen = self._settings, self._standby.listen
-        try:
-            finder = LocalHostFinder(settings.quorum, settings.token, settings.advertise_host)
-            host = await finder.wait_for_host_async()
-            with ExitStack() as stack:
-                port = self._address.port if self._address else listen.port
-                if not port:
-                    port = stack.enter_context(reserve_port(settings.ports)).getsockname()[1]
-                self._address = Address(host, port)
-                service = ServiceSettings(
-                    Address(listen.host or host, port), None, self._standby.arguments
+        """Run until cancelled. The job goes on while the standby cannot start."""
+        delay = FIRST_RETRY_SECONDS
+        while True:
+            try:
+                await self._run_standby()
+            except (CommandError, ConfigurationError) as error:
+                self._address = None
+                logger.warning(
+                    "continuing without a standby on this machine for %g s: %s", delay, error
                 )
-                await ServiceSupervisor(settings, service, "standby").supervise_service()
-        except (CommandError, ConfigurationError) as error:
-            self._address = None
-            logger.warning("continuing without a standby on this machine: %s", error)
+            await asyncio.sleep(delay)
+            delay = min(2 * delay, MAX_RETRY_SECONDS)
+
+    async def _run_standby(self) -> None:
+        settings, listen = self._settings, self._standby.listen
+        finder = LocalHostFinder(settings.quorum, settings.token, settings.advertise_host)
+        host = await finder.wait_for_host_async()
+        with ExitStack() as stack:
+            port = self._address.port if self._address else listen.port
+            if not port:
+                port = stack.enter_context(reserve_port(settings.ports)).getsockname()[1]
+            self._address = Address(host, port)
+            address = Address(listen.host or host, port)
+            service = ServiceSettings(address, None, self._standby.arguments)
+            await ServiceSupervisor(settings, service, "standby").supervise_service()
 
     async def has_taken_over(self) -> bool:
         info = None

@@ -10,7 +10,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 from epochfence.errors import RefusedError, WrongPortError
-from epochfence.group.dialer import REFUSAL_TIMEOUT_SECONDS
+from epochfence.group.dialer import get_refusal_timeout
 from epochfence.launcher.locator import ServiceLocator
 from epochfence.launcher.runs import RunTracker, count_left_runs
 from epochfence.protocol.member_settings import get_default_directory
@@ -129,10 +129,12 @@ class StatusWatcher:
         try:
             answer = await self.send_command(Subscribe(self._groups), REQUEST_TIMEOUT_SECONDS)
         except RefusedError as error:
-            deadline = min(self._refusal_deadline, requested_at + REFUSAL_TIMEOUT_SECONDS)
-            if self.status is None and (len(self.quorum) == 1 or requested_at > deadline):
-                raise
-            self._refusal_deadline = deadline
+            if self.status is None:
+                has_stored_job = self.credentials.find_job_id() is not None
+                timeout = get_refusal_timeout(error, has_stored_job=has_stored_job)
+                self._refusal_deadline = min(self._refusal_deadline, requested_at + timeout)
+                if not self.locator.has_alternative or requested_at > self._refusal_deadline:
+                    raise
             # The address has a service of another job, or with a wrong token. Members wait, too.
             if str(error) != self._refusal:
                 logger.warning("waiting for the job's quorum service: %s", error)

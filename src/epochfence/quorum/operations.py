@@ -199,7 +199,10 @@ def _release_surplus_groups(state: JobState) -> None:
     if not surplus:
         return
     is_needed = is_surplus_needed(state)
-    if is_needed and departures.has_readers(state):
+    assert state.job is not None
+    leases = filter(None, state.readers.leases.values())
+    has_earlier_export = any(lease.epoch < state.job.resize_epoch for lease in leases)
+    if has_earlier_export or (is_needed and departures.has_readers(state)):
         return
     for group in surplus:
         # A service with a larger --groups keeps the groups that wait for a resize.

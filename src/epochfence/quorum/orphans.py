@@ -18,7 +18,7 @@ REVIEW_SECONDS = 0.5
 RERUN_SECONDS = 20.0
 """How long an orphan waits for the processes with which it could reach the last step."""
 DRAIN_LIFETIME_SECONDS = 90.0
-"""For how long the drain of a single rank applies to the rest of its group."""
+"""A process that starts this long after the drain of a single rank is a restart of its group."""
 
 ParkedRanks = dict[int, dict[int, Hello]]
 """Ranks that wait for their leader, by group and connection."""
@@ -94,7 +94,7 @@ class OrphanDetector:
         for group_id, (rank, drained_at) in list(self._drains.items()):
             group = state.groups[group_id]
             idle_seconds = state.now - max(drained_at, self._started_at[group_id])
-            if state.now - drained_at > DRAIN_LIFETIME_SECONDS:
+            if self._started_at[group_id] - drained_at > DRAIN_LIFETIME_SECONDS:
                 del self._drains[group_id]
             elif idle_seconds > RERUN_SECONDS and not group.has_reported:
                 if is_waiting(group):

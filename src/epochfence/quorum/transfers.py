@@ -290,7 +290,10 @@ def renew_leases(state: JobState) -> None:
         return
     for connection, lease in state.readers.leases.items():
         if lease is None:
-            if not checkpoints.start_checkpoint(state) and checkpoints.get_head_holders(state):
+            # During a resume, no group holds the head yet, and no disk may have its chunks.
+            is_stored = state.checkpoints.newest == state.commit.value.snapshot
+            needs_write = checkpoints.get_head_holders(state) or not is_stored
+            if not checkpoints.start_checkpoint(state) and needs_write:
                 continue
             schedule = state.schedule
             position = find_batch_position(schedule, state.saved_step + 1)

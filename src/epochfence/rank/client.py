@@ -104,6 +104,7 @@ class MemberClient:
             connect_timeout,
             settings.quorum,
             has_verified_settings=has_launcher and has_job,
+            has_stored_job=has_job,
         )
         self._stale_counts: dict[str, int] = {}
         self._requests: dict[Leave | Stop, float] = {}
@@ -255,10 +256,12 @@ class MemberClient:
         if self._is_released or not (path and (run := read_run(path)) and run.is_abandoned):
             return
         reason = f"run {run.number} has finished without group {self._settings.group}"
+        is_leaving = any(type(request) is Leave for request in self._requests)
+        release = Release(reason, has_missed_run_end=not is_leaving)
         if self._leader:
-            self._leader.release_from_run(run.number, reason)
+            self._leader.release_from_run(run.number, release)
         elif not self._is_leader_responsive and self._executor.describe_rank().epoch_number:
-            self._handle_command(Release(reason))
+            self._handle_command(release)
 
     # The link of a rank above 0 to its leader.
 
