@@ -253,3 +253,14 @@ def test_transfer_outlasts_a_long_silence_of_its_only_source(create_job, monkeyp
     learner.healer.start_heal(job.create_command())
     wait_until(lambda: learner.replies or len(dropped) >= 100)
     assert learner.replies == []
+
+
+def test_source_that_answers_after_the_first_timeout_heals_a_learner(create_job, monkeypatch):
+    monkeypatch.setattr(exchange, "SILENCE_TIMEOUT_SECONDS", 1)
+    job = create_job(1)
+    job.write_checkpoint()
+    source, learner = job.holders[0], job.add_member(9)
+    accept = source.server.accept
+    source.server.accept = lambda connection: threading.Timer(1.5, accept, [connection]).start()
+    learner.healer.start_heal(job.create_command())
+    learner.wait_for_step(job.value)

@@ -6,7 +6,9 @@ import sys
 import pytest
 from jobs.trainer import Trainer, get_flag_path
 
+from epochfence.protocol.service_messages import Drain
 from epochfence.storage import files
+from epochfence.transport.client import send_command
 
 SERVICE_OPTIONS = {"progress_timeout": 1}
 
@@ -98,3 +100,27 @@ def test_hang_of_every_group_in_compute_summand_is_detected(start_job):
     wait_for_removal(job, 0)
     job.clear_flag("summand", *job.get_members(0))
     job.wait_for_more_steps()
+
+
+class CleaningTrainer(HangingTrainer):
+    def compute_gradients(self, step):
+        self.block_on_flag("hang", step.index)
+        return super().compute_gradients(step)
+
+    def train(self):
+        try:
+            super().train()
+        finally:
+            self.block_on_flag("cleanup", 0)
+
+
+def test_cleanup_of_a_drained_group_is_no_hang(start_job):
+    """Group 3 hangs after the cleanup of group 2 has begun, so it reaches each limit later."""
+    job = start_job(CleaningTrainer, group_count=4, min_replicas=2, service_options=SERVICE_OPTIONS)
+    job.set_flag("cleanup", *job.get_members(2))
+    assert send_command(job.addresses, job.token, Drain(2), timeout=60).is_successful
+    job.wait_for_event("blocked", group=2)
+    job.block_trainer("hang", *job.get_members(3))
+    assert send_command(job.addresses, job.token, Drain(3), timeout=60).is_successful
+    job.wait_until(lambda status: status.group_details[3].state == "hung", description="the hang")
+    assert job.wait_for_more_steps(10).group_details[2].state == "draining"

@@ -1,7 +1,7 @@
 """Slow updates and first computations are no hangs. GIL holds and drains hide no hang."""
 
 import pytest
-from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
+from jobs.known_issues import check_promise, parametrize_trigger
 from msgspec.structs import replace
 from scenarios.scripted_job import (
     ADDRESS,
@@ -110,7 +110,6 @@ def test_group_that_ends_a_usual_update_last_is_not_removed(update_seconds):
     assert count_removals(job) == 0
 
 
-@mark_known_issue("the state `draining` hides `hung`, on which a launcher kills its group")
 def test_drained_late_group_is_hung_after_the_progress_timeout():
     job = start_training_job(4, 2)
     job.positions[3] = None
@@ -120,7 +119,17 @@ def test_drained_late_group_is_hung_after_the_progress_timeout():
     report_busy_groups(job, [3], 35)
     detail = job.get_status().group_details[3]
     assert detail.is_drain_confirmed
-    check_promise(detail.state == "hung", detail.state)
+    assert detail.state == "hung"
+
+
+def test_member_that_hangs_while_a_stalled_job_drains_it_is_hung():
+    job = start_training_job(2, 2)
+    job.kill_groups(0)
+    job.send_message(OTHER_CONNECTION, messages.Drain(1, force=True))
+    report_busy_groups(job, [1], 25)
+    assert get_group_state(job, 1) == "draining"
+    report_busy_groups(job, [1], 35)
+    assert get_group_state(job, 1) == "hung"
 
 
 def get_group_state(job, group):

@@ -58,6 +58,8 @@ class _Source:
     """The start of the request that determined `available`."""
     first_timeout_time: float | None = None
     """The start of the first of the consecutive requests that have timed out."""
+    timeout_count: int = 0
+    """Each lengthens the timeout, since an overloaded source may answer every request late."""
     request_time: float = 0.0
     """No request is sent before this time."""
     probe_time: float = 0.0
@@ -341,7 +343,13 @@ class Download:
             copy_index=source.corruption_counts[indexes[0]],
         )
         self._start_exchange(
-            Exchange(source.address, request, self._staging, is_duplicate=is_duplicate)
+            Exchange(
+                source.address,
+                request,
+                self._staging,
+                is_duplicate=is_duplicate,
+                timeout_count=source.timeout_count,
+            )
         )
 
     def _probe_sources(
@@ -365,7 +373,9 @@ class Download:
                 self._last_probe_time = now
             tag, client_id = self._transfer.tag, self._fetcher.client_id
             request = Request(tag, client_id, self._checksum, self._manifest_count)
-            self._start_exchange(Exchange(source.address, request))
+            self._start_exchange(
+                Exchange(source.address, request, timeout_count=source.timeout_count)
+            )
             probe_count += 1
 
     def _start_exchange(self, exchange: Exchange) -> None:
@@ -389,6 +399,7 @@ class Download:
         source.query_time = exchange.start_time
         timeout_time = source.first_timeout_time or exchange.start_time
         source.first_timeout_time = timeout_time if exchange.has_timed_out else None
+        source.timeout_count += exchange.has_timed_out
         source.has_lost_offer = exchange.has_failed and bool(previous)
         source.available = set()
         if response is not None and not self.manifests:

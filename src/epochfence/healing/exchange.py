@@ -25,6 +25,7 @@ from epochfence.transport.tcp_progress import read_tcp_progress
 
 logger = logging.getLogger(__name__)
 SILENCE_TIMEOUT_SECONDS = 3
+MAX_TIMEOUT_DOUBLINGS = 2
 MAX_IDLE_CONNECTION_COUNT = 128
 RECEIVING_TIMEOUT_MS = 300
 """Above TCP's smallest retransmission timeout."""
@@ -48,9 +49,9 @@ class ConnectionPool:
                     return connection
         return None
 
-    def open_connection(self, address: Address) -> socket.socket:
-        connection = connect_blocking(address, Channel.CHUNKS, self._token, SILENCE_TIMEOUT_SECONDS)
-        set_kernel_timeouts(connection, SILENCE_TIMEOUT_SECONDS, SILENCE_TIMEOUT_SECONDS)
+    def open_connection(self, address: Address, timeout: int) -> socket.socket:
+        connection = connect_blocking(address, Channel.CHUNKS, self._token, timeout)
+        set_kernel_timeouts(connection, timeout, timeout)
         self.local_host = connection.getsockname()[0]
         self.window.add_connection(connection)
         return connection
@@ -84,7 +85,9 @@ class Exchange:
         staging: Staging | None = None,
         *,
         is_duplicate: bool = False,
+        timeout_count: int = 0,
     ) -> None:
+        self._timeout = SILENCE_TIMEOUT_SECONDS << min(timeout_count, MAX_TIMEOUT_DOUBLINGS)
         self.address = address
         self.request = request
         self.is_duplicate = is_duplicate
@@ -134,13 +137,14 @@ class Exchange:
             self.has_failed = True
             if (connection := pool.take_idle(self.address)) is not None:
                 try:
+                    set_kernel_timeouts(connection, self._timeout, self._timeout)
                     self._use_connection(pool, connection)
                 except ConnectionError:
                     # The source closes idle connections.
                     if self.response is not None or self.is_interrupted:
                         raise
             if self.response is None:
-                self._use_connection(pool, pool.open_connection(self.address))
+                self._use_connection(pool, pool.open_connection(self.address, self._timeout))
             self.has_failed = False
         except (OSError, RefusedError) as error:
             is_closed = isinstance(error, ConnectionError) and error.errno != errno.ECONNREFUSED

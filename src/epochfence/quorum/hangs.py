@@ -198,11 +198,13 @@ def _remove_hung_majority(state: JobState, members: list[Group]) -> None:
 
 
 def _is_hung_outside_epoch(state: JobState, group: Group) -> bool:
-    """It may hang in a replay or a warm-up, or be removed for another fault during a hang."""
+    """It may hang in a replay or a warm-up, or be removed or drained during a hang."""
     session, timeout = group.session, state.settings.progress_timeout
     # A restarted program may still be in an iteration that the job has passed.
     is_iterating = session.final_step >= 0 and not session.heartbeat.has_finished_iteration
-    if not (group.is_learner and is_iterating) or state.run_end.has_run_ended(group.run.number):
+    is_drained = group.departure.is_drain and group.has_reported
+    is_learner = group.is_learner and not state.run_end.has_run_ended(group.run.number)
+    if not (is_iterating and (is_learner or is_drained)):
         return False
     seconds = min(_get_busy_seconds(state, group), state.now - group.heal.marker_changed_at)
     replay_seconds = group.position.replay_seconds if group.position else 0.0
@@ -221,7 +223,7 @@ def _mark_hung_learner(state: JobState, group: Group) -> None:
     cause = f"made no progress outside the epoch for {_get_busy_seconds(state, group):.0f} s"
     state.add_notice(cause, group)
     has_computed = session.gradient_layouts or (session.report and session.report.was_member)
-    is_in_step = has_computed and not (group.position or group.heal.transfer)
+    is_in_step = has_computed and group.is_learner and not (group.position or group.heal.transfer)
     if is_in_step and state.commit and state.change.causes and not state.history.rollback:
         state.change.record_hang(group.id)
 

@@ -196,7 +196,7 @@ def _get_group_state(state: JobState, group: Group, contributors: set[int]) -> G
         (group.session.connection is None and not group.is_member, "absent"),
         (not group.has_reported and not group.is_member, "starting"),
         (not state.is_responsive(group), "silent"),
-        (group.departure.is_drain, "draining"),
+        (group.departure.is_drain and group.role is not Role.HUNG, "draining"),
         (group.id >= state.group_limit, "surplus"),
         (group.run.has_reached_end, "ready"),
         (group.is_member and group.id in contributors, "training"),

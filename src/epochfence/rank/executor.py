@@ -38,6 +38,8 @@ from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import Channel
 
 logger = logging.getLogger(__name__)
+RELEASED_EXTENSION_SECONDS = 86_400.0
+"""A program that has got MemberReleased is not hung, however long its cleanup takes."""
 REFUSAL_TIMEOUT_SECONDS = 5.0
 
 
@@ -70,6 +72,7 @@ class RankExecutor:
         self.standbys: tuple[Address, ...] = ()
         self.release: messages.Release | None = None
         self.released = threading.Event()
+        self._min_extension_seconds = 0.0
 
         with ExitStack() as resources:
             self.shard = Shard(state, callbacks.update_only, settings.saved_copy_path)
@@ -151,7 +154,7 @@ class RankExecutor:
     def create_heartbeat(self) -> ranks.RankHeartbeat:
         return ranks.RankHeartbeat(
             self.trainer.is_blocked and not self._running_summands,
-            max(0.0, self.extended_until - time.monotonic()),
+            max(self._min_extension_seconds, self.extended_until - time.monotonic()),
             self._collective.get_unreachable(),
             self._healer.get_progress(),
             self._collective.is_receiving(),
@@ -345,8 +348,8 @@ class RankExecutor:
             self.threads.run_in_pool(partial(self._writer.bind_job, command.job_id))
         self._healer.start_heal(command)
 
-    @staticmethod
-    def _raise_released(release: messages.Release) -> None:
+    def _raise_released(self, release: messages.Release) -> None:
+        self._min_extension_seconds = RELEASED_EXTENSION_SECONDS
         reason, is_late = release.reason, release.has_missed_run_end
         text = "%s; its code after the loop does not run" if is_late else "released: %s"
         logger.log(
