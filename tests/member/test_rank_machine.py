@@ -63,3 +63,17 @@ def test_rows_of_an_ended_attempt_are_not_reduced(ends_epoch):
     assert not run_machine(
         *inputs, enter_epoch(3) if ends_epoch else ranks.CancelReduce(), selected
     )
+
+
+def test_late_verification_does_not_release_the_gradient_of_the_next_computation():
+    inputs = [
+        ranks.Compute(1, step=2, batch_index=0),
+        work.GradientStarted(1, "first"),
+        work.GradientStored(1, True, 0.0, "layout"),
+        ranks.Compute(2, step=2, batch_index=1),
+        work.GradientStarted(2, "second"),
+        work.GradientStored(2, True, 0.0, "layout"),
+        work.VerificationEnded(1, is_intact=True),
+    ]
+    assert work.ReleaseGradient("second") not in run_machine(*inputs)
+    assert work.ReleaseGradient("second") in run_machine(*inputs, work.VerificationEnded(2, True))

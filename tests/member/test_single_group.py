@@ -82,7 +82,6 @@ def test_update_that_cannot_be_replayed_is_not_saved(create_job):
     assert job.require_status().saved_step == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stored gradient has no checksum")
 def test_bit_that_flips_in_a_submitted_gradient_is_not_saved(create_job):
     assert start_faulty_job(create_job, "gradient").wait_for_event("finished").total == 5
 
@@ -92,10 +91,7 @@ def test_stuck_bit_is_not_saved(create_job):
     assert start_faulty_job(create_job, "stuck_bit").wait_for_event("finished").total == 5
 
 
-LIKE_FLIPPED_BITS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="one word changes")
-
-
-@pytest.mark.parametrize("fault", ["write", pytest.param("small_write", marks=LIKE_FLIPPED_BITS)])
+@pytest.mark.parametrize("fault", ["write", "small_write"])
 def test_single_write_of_the_loop_is_refused(create_job, fault):
     job = start_faulty_job(create_job, fault)
     assert "state tensor 'total' was modified" in job.run_until_error(*job.get_members(0))

@@ -246,3 +246,15 @@ def test_applied_update_is_kept_only_if_the_next_epoch_adopts_it(
 def test_report_names_the_highest_epoch_that_a_rank_has_entered():
     (report,) = ScriptedLeader(group_size=3).get_messages(messages.Report)
     assert (report.epoch_number, report.rank_epoch_number) == (0, 2)
+
+
+@pytest.mark.parametrize(
+    ("summands", "expected"), [(("inf", "-inf"), "nan"), (("1e308", "1e308"), "inf")]
+)
+def test_group_sum_may_be_non_finite(summands, expected):
+    leader = ScriptedLeader(group_size=2)
+    leader.start_reduce()
+    request_id = leader.get_messages(ranks.Reduce)[-1].request_id
+    for rank, summand in enumerate(summands):
+        leader.receive_reply(ranks.Reduced(request_id, float(summand)), rank)
+    assert str(leader.get_messages(ranks.Apply)[-1].group_sum) == expected

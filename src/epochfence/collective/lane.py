@@ -303,6 +303,9 @@ class Lane:
                 self.poller.update_events(connection)
 
     def _queue_frames(self, operation: Operation) -> None:
+        if operation.has_corrupt_input:
+            self._end_operation(CollectiveError((), "its gradient changed in memory"))
+            return
         for peer, payload in operation.outbox:
             link = self._mesh.links[peer]
             link.queue.append(payload)

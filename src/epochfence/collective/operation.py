@@ -1,7 +1,7 @@
 """Executes the plans of one lane's blocks. Does no I/O."""
 
 from bisect import bisect_right
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -105,6 +105,10 @@ class Operation:
         self._block_ends = [(b.output_index, b.start + len(b.output)) for b in blocks]
         self._unready_counts = {index: len(block.output) for index, block in enumerate(blocks)}
         """The missing input elements of each block that is not ready."""
+        self._overlaps: dict[int, list[tuple[tuple[int, int, int], int]]] = defaultdict(list)
+        """By block, its input ranges and the number of its elements in each."""
+        self.has_corrupt_input = False
+        """The lane must discard `outbox`, without which no group finishes."""
         self._ready: deque[int] = deque()
         self._running: set[int] = set()
         self._finished: set[int] = set()
@@ -128,6 +132,7 @@ class Operation:
                 if block.output_index != segment or overlap <= 0:
                     break
                 self._unready_counts[index] -= overlap
+                self._overlaps[index].append(((segment, start, stop), overlap))
                 if not self._unready_counts[index]:
                     del self._unready_counts[index]
                     self._ready.append(index)
@@ -210,12 +215,21 @@ class Operation:
                     data = get_bytes(progress.get_elements(source, span))
                     is_sum = kind == Kind.RESULT and span == stage.sum_span
                     payload = Payload(kind, index, span.start, data, checksum if is_sum else None)
+                    if source is Source.INPUT:
+                        payload.get_checksum()  # The receiver detects any later change.
                 self.outbox.append((peer, payload))
+            if progress.stage_index == progress.block.plan.last_input_stage:
+                self._verify_inputs(index)
             progress.stage_index += 1
         # The result depends on every frame that was sent from the scratch memory.
         self._running.remove(index)
         self._finished.add(index)
         self._scratch.release_slot(self._progress.pop(index).scratch, 2 * self._window_blocks)
+
+    def _verify_inputs(self, index: int) -> None:
+        for elements, element_count in self._overlaps.pop(index, ()):
+            if self.reduction.record_read(elements, element_count):
+                self.has_corrupt_input |= not self._inputs.verify_range(elements)
 
     def _sum_operands(self, progress: _BlockProgress, stage: Stage, span: range) -> int | None:
         """Return the checksum of the sum if it is final."""

@@ -1,6 +1,7 @@
 """One all-reduce as its caller sees it: the arrays, split into blocks, and the future."""
 
 import threading
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass, field
@@ -13,7 +14,7 @@ from epochfence.collective.frames import OperationKey
 from epochfence.collective.topology import Plan
 from epochfence.errors import EpochfenceError
 from epochfence.state.encodings import Encoding
-from epochfence.state.memory import Array
+from epochfence.state.memory import Array, ArrayChecksum
 
 
 def get_bytes(array: Array) -> memoryview:
@@ -38,6 +39,16 @@ class InputProgress:
     ranges: list[tuple[int, int, int]] = field(default_factory=list)
     """Segment index, start and stop, disjoint and in the order in which they became ready."""
     on_change: Callable[[], None] = lambda: None
+    checksums: dict[tuple[int, int, int], list[ArrayChecksum]] = field(default_factory=dict)
+    """By range, the arrays that are verified once an operation has read all its elements."""
+    is_corrupt: bool = False
+
+    def verify_range(self, elements: tuple[int, int, int]) -> bool:
+        is_intact = all(entry.is_intact() for entry in self.checksums.get(elements, ()))
+        # The owner removes a checksum before it overwrites withdrawn elements.
+        if not is_intact and elements in self.checksums:
+            self.is_corrupt = True
+        return not self.is_corrupt
 
     def add_ranges(self, ranges: Iterable[tuple[int, int, int]]) -> None:
         """May be called from any thread."""
@@ -103,6 +114,13 @@ class Reduction:
         self._running_lane_count = lane_count
         self._is_complete = True
         self._error: CollectiveError | None = None
+        self._read_counts: Counter[tuple[int, int, int]] = Counter()
+
+    def record_read(self, elements: tuple[int, int, int], element_count: int) -> bool:
+        """Return whether the lanes have now read the whole input range `elements`."""
+        with self._lock:
+            self._read_counts[elements] += element_count
+            return self._read_counts[elements] == elements[2] - elements[1]
 
     def release_lane(self, is_complete: bool, error: CollectiveError | None = None) -> None:
         with self._lock:

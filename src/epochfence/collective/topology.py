@@ -131,6 +131,14 @@ class Plan:
         for send in (send for stage in stages for send in stage.sends):
             self.send_bytes[send.peer] += len(send.span) * dtypes[send.source].itemsize
         self.stage_receive_counts = [len(stage.receives) for stage in stages]
+        self.last_input_stage = max(
+            (
+                index
+                for index, stage in enumerate(stages)
+                if Source.INPUT in (stage.local_operand, *(send.source for send in stage.sends))
+            ),
+            default=None,
+        )
         self.scratch_bytes = 0
         self.operands: list[list[Region]] = [[] for _ in stages]
         self.partial_sums: dict[int, Region] = {}

@@ -58,6 +58,13 @@ class Gradient:
     reduced_at: float = 0.0
 
 
+def _add_summands(summands: list[float]) -> float:
+    try:
+        return math.fsum(summands)
+    except (OverflowError, ValueError):  # The sum overflows, or has infinities of both signs.
+        return sum(summands)
+
+
 class StepDriver:
     """Lives from the group's admission to its exclusion."""
 
@@ -339,6 +346,8 @@ class StepDriver:
                 ):
                     self._gradient.is_outlier = True
                 elif reply.request_id == self._reduced.request_id:
+                    if reply.is_corrupt:
+                        self._gradient = None
                     self._context.broadcast_command(ranks.CancelReduce())
                     failure = ReduceFailed(
                         *self.attempt_order, reply.peers, reply.reason, reply.is_link_fault
@@ -354,7 +363,7 @@ class StepDriver:
         self._phase, self._applied = AttemptPhase.APPLYING, context.create_gather()
         self._is_applied = True
         stripe = find_stripe(self.epoch.holders, context.group)
-        group_sum = math.fsum(summands) if summands else None
+        group_sum = _add_summands(summands) if summands else None
         context.broadcast_command(ranks.Apply(self._applied.request_id, step, stripe, group_sum))
         batch_index = self._get_batch_index(step + 1)
         if step < context.final_step and batch_index is not None:

@@ -272,6 +272,8 @@ class ReduceError(Message, frozen=True):
     is_link_fault: bool = True
     is_outlier: bool = False
     """The update is discarded because of this rank's gradient."""
+    is_corrupt: bool = False
+    """This rank's stored gradient has changed, so the group must compute it again."""
 
 
 class Applied(Message, frozen=True):

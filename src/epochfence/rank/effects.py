@@ -168,6 +168,7 @@ class ReductionFailed(Completion, frozen=True):
     peers: tuple[int, ...]
     reason: str
     is_outlier: bool = False
+    is_corrupt: bool = False
 
 
 class SummandComputed(Completion, frozen=True):

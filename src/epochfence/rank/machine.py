@@ -162,8 +162,9 @@ class RankMachine:
         def release_if_valid(is_valid: bool) -> None:
             """Only a complete, finite gradient of a verified state may reach an update."""
             verdicts.append(is_valid)
-            if verdicts == [True, True] and self._gradient and not command.is_warmup:
-                self._effects.append(work.ReleaseGradient(self._gradient.gradient))
+            held = self._gradient
+            if verdicts == [True, True] and held and held.request_id == command.request_id:
+                self._effects.append(work.ReleaseGradient(held.gradient))
 
         def report_gradient(stored: work.GradientStored) -> None:
             self._handlers.pop((work.GradientStarted, stored.request_id), None)
@@ -205,7 +206,11 @@ class RankMachine:
         def report_failure(failure: work.ReductionFailed) -> None:
             self._send_reply(
                 ranks.ReduceError(
-                    failure.request_id, failure.peers, failure.reason, is_outlier=failure.is_outlier
+                    failure.request_id,
+                    failure.peers,
+                    failure.reason,
+                    is_outlier=failure.is_outlier,
+                    is_corrupt=failure.is_corrupt,
                 )
             )
 

@@ -4,10 +4,10 @@ from collections.abc import Mapping, Sequence
 
 from xxhash import xxh3_64_hexdigest
 
-from epochfence.collective.reduction import ResultSpan, Segment
+from epochfence.collective.reduction import InputProgress, ResultSpan, Segment
 from epochfence.rank.effects import ReduceGradient
 from epochfence.state import GradientBuffer, Update
-from epochfence.state.memory import Array
+from epochfence.state.memory import Array, ArrayChecksum
 from epochfence.state.sparse import SparseGradient
 
 ROW_PHASE = 1
@@ -28,11 +28,18 @@ class RowReduction:
         self.layout_digest = f"{gradients.layout_digest} {xxh3_64_hexdigest(union_bitmap.data)}"
         self.update, means = gradients.append_rows(dense_update, union_bitmap)
         stored: Mapping[str, SparseGradient] = effect.gradient.sparse if effect.gradient else {}
-        self.segments = [
-            Segment(*gradients.sparse.create_segment(name, stored.get(name), mean))
-            for name, mean in means.items()
-            if mean.values.size
-        ]
+        self.segments: list[Segment] = []
+        self.inputs = InputProgress()
+        for name, mean in means.items():
+            if not mean.values.size:
+                continue
+            segment = Segment(*gradients.sparse.create_segment(name, stored.get(name), mean))
+            elements = (len(self.segments), 0, len(segment.output))
+            self.segments.append(segment)
+            self.inputs.ranges.append(elements)
+            if segment.input is not None:
+                sources = effect.gradient.sparse_checksums[name]
+                self.inputs.checksums[elements] = [*sources, ArrayChecksum(segment.input)]
         self._first_index = len(self.update.segments)
         self._dense_spans = [s for s in dense_spans if s.output_index < self._first_index]
         self.update.segments += [segment.output for segment in self.segments]

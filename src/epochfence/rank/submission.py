@@ -10,7 +10,7 @@ from epochfence.collective.reduction import InputProgress
 from epochfence.errors import ConfigurationError
 from epochfence.rank.outliers import MOMENT_COUNT, compute_moments
 from epochfence.state.gradients import GradientBuffer, Gradients
-from epochfence.state.memory import Array
+from epochfence.state.memory import Array, ArrayChecksum
 from epochfence.state.sparse import SparseGradient, copy_gradient
 
 
@@ -20,6 +20,7 @@ class GradientProgress(InputProgress):
     """The input of the last block."""
     sparse: dict[str, SparseGradient] = field(default_factory=dict)
     """The input of the second all-reduce."""
+    sparse_checksums: dict[str, list[ArrayChecksum]] = field(default_factory=dict)
     magnitude: float = 0.0
     magnitude_factor: float = 1.0
     """Removes the weight. It is 0 if the magnitude is only that of flags and buffers."""
@@ -72,4 +73,6 @@ class Submission:
         if stored and stored.ranges:
             self.progress.magnitude = max(self.progress.magnitude, stored.magnitude)
             self.progress.sparse.update(stored.sparse)
+            self.progress.checksums.update(stored.checksums)
+            self.progress.sparse_checksums.update(stored.sparse_checksums)
             self.progress.add_ranges(stored.ranges)

@@ -1,5 +1,6 @@
 """Holds a rank's gradient, and obtains each update by an all-reduce or a download."""
 
+import logging
 import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
@@ -9,7 +10,7 @@ from functools import partial
 import numpy as np
 
 from epochfence.collective import Collective, CollectiveError
-from epochfence.collective.reduction import ResultSpan, Segment
+from epochfence.collective.reduction import InputProgress, ResultSpan, Segment
 from epochfence.healing import Healer
 from epochfence.healing.catalog import Catalog
 from epochfence.protocol.rank_messages import Compute, EnterEpoch
@@ -22,6 +23,8 @@ from epochfence.state import GradientBuffer, Manifest, Update, UpdateLink
 from epochfence.state.encodings import FLOAT64_ENCODING
 from epochfence.state.gradients import Gradients
 from epochfence.state.sparse_buffer import BITMAP_ENCODING
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True, slots=True)
@@ -60,6 +63,8 @@ class UpdateWorker:
         self._describe_layout = describe_layout
         self._submission = (0, Submission())
         """That of the latest computation, with its request."""
+        self._stored_progress = InputProgress()
+        """Of the gradient that the buffer holds."""
         self._outputs: list[Update] = []
         """Of each all-reduce of the last attempt, finished or not. Learners prefetch the first."""
         self._reduced_step: int | None = None
@@ -114,7 +119,9 @@ class UpdateWorker:
         elif command.is_warmup:  # It is never reduced, and a learner needs the memory for updates.
             submission.names.update(arrays)
         else:
-            is_started = submission.is_started
+            if not (is_started := submission.is_started):
+                self._stored_progress.checksums.clear()
+                self._stored_progress = submission.progress
             submission.store_gradients(buffer, arrays, command.step)
             if not is_started:
                 self._complete(work.GradientStarted(command.request_id, submission.progress))
@@ -195,7 +202,7 @@ class UpdateWorker:
             rows = RowReduction(effect, gradients, update, spans, union)
             self._complete(work.RowsSelected(effect.request_id, rows))
 
-        self._await_reduction(future, effect.request_id, finish_reduce)
+        self._await_reduction(future, effect.request_id, inputs, finish_reduce)
 
     def reduce_rows(self, rows: RowReduction) -> None:
         effect = rows.effect
@@ -214,13 +221,18 @@ class UpdateWorker:
             rows.segments,
             effect.find_contributors(),
             rows.layout_digest,
+            rows.inputs,
             phase=ROW_PHASE,
         )
         on_success = partial(finish_reduce, self._collective.finished_spans)
-        self._await_reduction(future, effect.request_id, on_success)
+        self._await_reduction(future, effect.request_id, rows.inputs, on_success)
 
     def _await_reduction(
-        self, future: Future[None], request_id: int, on_success: Callable[[], None]
+        self,
+        future: Future[None],
+        request_id: int,
+        inputs: InputProgress | None,
+        on_success: Callable[[], None],
     ) -> None:
         # The collective keeps the callback until the next start, so it must release the update.
         callbacks = [on_success]
@@ -231,7 +243,14 @@ class UpdateWorker:
                 return
             if error := future.exception():
                 assert isinstance(error, CollectiveError)
-                self._complete(work.ReductionFailed(request_id, error.peers, error.reason))
+                is_corrupt = inputs is not None and inputs.is_corrupt
+                if is_corrupt:
+                    logger.warning("the submitted gradient changed in memory; it is computed again")
+                self._complete(
+                    work.ReductionFailed(
+                        request_id, error.peers, error.reason, is_corrupt=is_corrupt
+                    )
+                )
             else:
                 callback()
 
@@ -260,6 +279,8 @@ class UpdateWorker:
         self._catalog.release_updates()
         if self._gradients is not None:
             self._threads.run_on_trainer(self._gradients.release_memory)
+            # The checksums refer to the buffer.
+            self._threads.run_on_trainer(lambda: self._stored_progress.checksums.clear())
 
     def close(self) -> None:
         self._download_cancelled.set()

@@ -15,7 +15,7 @@ from epochfence.state import _small_tensors
 from epochfence.state.encodings import Dtype, Encoding, MaximumEncoding, find_magnitude
 from epochfence.state.layout import copy_elements, group_small_items
 from epochfence.state.manifest import ChunkSet, Manifest, TensorSpec, choose_chunk_bytes
-from epochfence.state.memory import Array, BufferPool, allocate_buffer, map_parallel
+from epochfence.state.memory import Array, ArrayChecksum, BufferPool, allocate_buffer, map_parallel
 from epochfence.state.quantization import (
     COMPRESSIBLE_DTYPES,
     MAX_EXACT_ELEMENT_COUNT,
@@ -59,6 +59,9 @@ class StoredGradients(NamedTuple):
     """The largest absolute value."""
     sparse: dict[str, SparseGradient]
     """Coalesced copies, which nothing overwrites."""
+    checksums: dict[tuple[int, int, int], list[ArrayChecksum]]
+    """By entry of `ranges`."""
+    sparse_checksums: dict[str, list[ArrayChecksum]]
 
 
 @cache
@@ -373,7 +376,15 @@ class GradientBuffer:
         sparse = self._remove_sparse_gradients(arrays := dict(arrays)) if self.sparse.slots else {}
         blocks, values = self._ensure_plan(arrays).blocks, tuple(arrays.values())
 
+        checksums: dict[tuple[int, int, int], list[ArrayChecksum]] = {}
+        sparse_checksums = {}
+
         def store_block(block: _Block) -> float:
+            block_magnitude = copy_block(block)
+            checksums[block.elements] = [ArrayChecksum(self._get_values(block))]
+            return block_magnitude
+
+        def copy_block(block: _Block) -> float:
             if isinstance(encoding := self.encodings[block.elements.segment], QuantizedEncoding):
                 return max(run.encode_arrays(values, encoding, step) for run in block.runs)
             with np.errstate(all="ignore"):
@@ -396,7 +407,12 @@ class GradientBuffer:
             sparse[name], sparse_magnitude = self.sparse.store_gradient(name, gradient)
             magnitude, bits = max(magnitude, sparse_magnitude), self.sparse.slots[name].bitmap_range
             ranges.append(ElementRange(self.bitmap_segment, bits.start, bits.stop))
-        return None if magnitude == math.inf else StoredGradients(ranges, magnitude, sparse)
+            checksums[ranges[-1]] = [ArrayChecksum(self.sparse.bitmap[bits])]
+            rows = sparse[name]
+            sparse_checksums[name] = [ArrayChecksum(rows.indexes), ArrayChecksum(rows.values)]
+        if magnitude == math.inf:
+            return None
+        return StoredGradients(ranges, magnitude, sparse, checksums, sparse_checksums)
 
     def create_update(self, step: int = 0, *, is_retry: bool = False) -> Update:
         """Return an update with uninitialized segments of the same lengths."""

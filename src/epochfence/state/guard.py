@@ -14,7 +14,7 @@ from epochfence.state.shard import Shard
 logger = logging.getLogger(__name__)
 MAX_LISTED_TENSORS = 8
 MAX_FLIPPED_WORD_COUNT = 4
-"""A change of more 32-bit words in one step is a write of the program."""
+"""A change of more 32-bit words in one step, or of several bits in one, is the program's write."""
 
 
 def _format_names(names: Sequence[str]) -> str:
@@ -99,14 +99,18 @@ class StateGuard:
 
     def _is_written(self) -> bool:
         sums = self._column_sums.get(self._shard.position[1])
-        return sums is not None and bool(
-            (sums != self._shard.sum_exposed_columns()).sum() > MAX_FLIPPED_WORD_COUNT
+        if sums is None:
+            return False
+        changes = list(filter(None, (self._shard.sum_exposed_columns() - sums).tolist()))
+        # A flipped bit adds or subtracts a power of two.
+        return len(changes) > MAX_FLIPPED_WORD_COUNT or any(
+            min(change, (1 << 32) - change).bit_count() > 1 for change in changes
         )
 
     def verify_state(self) -> tuple[bool, StateModified | None]:
         """Return whether the state that the computation read equals the shard's position.
 
-        Raises ConfigurationError if the change is large, or the second in a row. A
+        Raises ConfigurationError if the change is no flipped bit, or the second in a row. A
         flipped bit does not recur once the state has been restored.
         """
         if not self._shard.position[1]:

@@ -15,6 +15,7 @@ from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
+from xxhash import xxh3_64_intdigest
 
 Array = NDArray[Any]
 ItemT = TypeVar("ItemT")
@@ -50,6 +51,17 @@ def allocate_buffer(byte_count: int) -> Array:
     if byte_count < MIN_MAPPED_BYTES:
         return np.zeros(byte_count, np.uint8)
     return np.frombuffer(_map_memory(byte_count), np.uint8)
+
+
+class ArrayChecksum:
+    """Detects later changes of a contiguous `array`."""
+
+    def __init__(self, array: Array) -> None:
+        self._data = array.reshape(-1).view(np.uint8).data
+        self._checksum = xxh3_64_intdigest(self._data)
+
+    def is_intact(self) -> bool:
+        return xxh3_64_intdigest(self._data) == self._checksum
 
 
 class BufferPool:

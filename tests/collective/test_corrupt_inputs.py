@@ -1,0 +1,40 @@
+"""An input that changes in memory reaches no group's result."""
+
+from contextlib import closing
+
+import numpy as np
+import pytest
+from collective.cluster import Cluster
+from jobs.support import TIMEOUT_SECONDS
+
+from epochfence.collective import CollectiveError, Topology, Tuning
+from epochfence.collective.reduction import InputProgress, Segment
+from epochfence.state.encodings import FLOAT64_ENCODING
+from epochfence.state.memory import ArrayChecksum
+
+SIZE, RANGE_LENGTH = 3000, 1000
+
+
+@pytest.mark.parametrize("topology", Topology)
+@pytest.mark.parametrize(("corrupt_group", "index"), [(0, 0), (2, 1500), (4, SIZE - 1)])
+def test_no_group_finishes_with_a_changed_input(topology, corrupt_group, index):
+    groups, values = range(5), np.ones(SIZE)
+    checksums = {
+        (0, start, start + RANGE_LENGTH): [ArrayChecksum(values[start : start + RANGE_LENGTH])]
+        for start in range(0, SIZE, RANGE_LENGTH)
+    }
+    progress = {corrupt_group: InputProgress(list(checksums), checksums=checksums)}
+    values[index] = -1
+    tuning = Tuning(topology, 2, frame_bytes=512, window_blocks=2, min_lane_bytes=2000)
+    with closing(Cluster(groups, tuning)) as cluster:
+        cluster.set_epoch(1)
+        futures = []
+        for group, member in cluster.members.items():
+            inputs = values if group == corrupt_group else np.ones(SIZE)
+            segments = [Segment(FLOAT64_ENCODING, inputs, np.empty(SIZE))]
+            futures.append(
+                member.start_reduce(1, 0, segments, frozenset(groups), "", progress.get(group))
+            )
+        with pytest.raises(CollectiveError, match="changed in memory"):
+            futures[corrupt_group].result(TIMEOUT_SECONDS)
+    assert all(future.cancelled() or future.exception(TIMEOUT_SECONDS) for future in futures)
