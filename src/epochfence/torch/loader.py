@@ -1,21 +1,36 @@
 """A DataLoader that loads batches by their global index and prefetches a forecast."""
 
+import logging
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 from torch.utils.data import DataLoader, Dataset, default_collate, default_convert, get_worker_info
 
 from epochfence.errors import ConfigurationError
 from epochfence.protocol.steps import Step
+from epochfence.torch.batch_digests import BatchVerifier, PartDigests
 from epochfence.torch.determinism import derive_seed, seed_generators
 from epochfence.torch.item_copies import copy_item
 from epochfence.torch.loader_options import is_stream
+from epochfence.torch.loader_workers import LoaderIterator
 from epochfence.torch.sampling import SampleOrder
 from epochfence.torch.sequential_source import MAX_STEP_PARTS, SequentialSource
 from epochfence.torch.source_digest import compute_source_digest
+
+logger = logging.getLogger(__name__)
+
+
+class _Seek(NamedTuple):
+    """Makes one worker read its sampler or stream up to a batch, and load no sample."""
+
+    batch_index: int
+    request_index: int
+
+
+_Request = int | _Seek
 
 
 class _BatchDataset(Dataset[Any]):
@@ -63,12 +78,17 @@ class _BatchDataset(Dataset[Any]):
             return self._collate(get_items(items))
         return self._collate([self._dataset[index] for index in items])
 
-    def __getitem__(self, batch_index: int | None) -> tuple[Any, dict[int, int]]:
-        if batch_index is None:
-            return None, {}
-        parts = list(map(self._load_part, self._order.list_parts(batch_index)))
-        pass_starts = self.source.take_new_pass_starts() if self.source else {}
-        return parts if self._order.micro_batch_count else parts[0], pass_starts
+    def __getitem__(self, request: _Request | None) -> tuple[Any, dict[int, int], dict[int, str]]:
+        """Return the batch, and the source's new pass starts and digests."""
+        batch, source = None, self.source
+        if isinstance(request, _Seek):
+            self.read_part(self._order.list_parts(request.batch_index)[-1])
+        elif request is not None:
+            parts = list(map(self._load_part, self._order.list_parts(request)))
+            batch = parts if self._order.micro_batch_count else parts[0]
+        if source is None:
+            return batch, {}, {}
+        return batch, source.take_new_pass_starts(), source.take_new_digests()
 
 
 def _convert_only_sample(convert: Callable[[Any], Any], samples: list[Any]) -> Any:
@@ -83,11 +103,11 @@ class _RequestSampler:
     """Gives the DataLoader the first upcoming batch that is neither requested nor loaded."""
 
     def __init__(self) -> None:
-        self.upcoming: list[int] = []
-        self.requested: deque[int | None] = deque()
-        self.loaded: dict[int, Any] = {}
+        self.upcoming: list[_Request] = []
+        self.requested: deque[_Request | None] = deque()
+        self.loaded: dict[_Request, Any] = {}
 
-    def __iter__(self) -> Iterator[int | None]:
+    def __iter__(self) -> Iterator[_Request | None]:
         while True:
             # The DataLoader asks for one index per batch that it returns; None loads nothing.
             missing = (i for i in self.upcoming if i not in self.loaded and i not in self.requested)
@@ -103,15 +123,19 @@ class BatchLoader:
         dataset: Any,
         order: SampleOrder,
         source: Iterable[Any] | None,
-        on_load: Callable[[int], None],
+        on_load: Callable[[int], int],
         extend_deadline: Callable[[], AbstractContextManager[object]],
+        verifier: BatchVerifier,
         /,
         *,
         is_batched: bool,
         collate_fn: Callable[[Any], Any] | None = None,
         **options: Any,
     ) -> None:
-        """Without `is_batched`, each sample is a batch, as with `DataLoader(batch_size=None)`."""
+        """Without `is_batched`, each sample is a batch, as with `DataLoader(batch_size=None)`.
+
+        `on_load(batch_index)` returns the batch up to which a sampler or stream is then read.
+        """
         if not is_batched:
             collate_fn = partial(_convert_only_sample, collate_fn or default_convert)
         options.pop("sampler", None)
@@ -145,7 +169,10 @@ class BatchLoader:
             ),
             **options,
         )
-        self._iterator: Iterator[Any] | None = None
+        self._iterator: LoaderIterator | None = None
+        self._suspects: set[_Request | None] = set()
+        """The requests that were outstanding at the last failure, which are not prefetched."""
+        self._verifier, self.part_digests = verifier, PartDigests(order)
         self.prefetch_count = self._loader.num_workers * (self._loader.prefetch_factor or 0)
 
     def get_sample_indexes(self, batch_index: int) -> list[int]:
@@ -169,36 +196,62 @@ class BatchLoader:
 
     def load_batch(self, batch_index: int, forecast: Sequence[int] = ()) -> Any:
         """Return batch `batch_index` and prefetch `forecast`. A wrong forecast costs only time."""
-        self._on_load(batch_index)
+        seek_index = self._on_load(batch_index)
         self._stop_outdated_workers()
-        previous, self._last_batch_index = self._last_batch_index, batch_index
-        # After a join or a rollback, a source may be read from its start.
-        is_seeking = self._batches.source and (
-            previous is None or not 0 <= batch_index - previous <= MAX_STEP_PARTS
-        )
-        with self._extend_deadline() if is_seeking else nullcontext():
-            return self._fetch_batch(batch_index, forecast)
+        batch = self._fetch_with_retry(batch_index, forecast)
+        if self._batches.source:
+            self._verifier.record_load(self.part_digests, batch_index)
+            # Consecutive requests go to consecutive workers.
+            seeks = [_Seek(seek_index, i) for i in range(max(1, self._loader.num_workers))]
+            while seeks and seek_index > batch_index:
+                self._fetch_with_retry(seeks.pop(0), seeks)
+        return batch
 
-    def _fetch_batch(self, batch_index: int, forecast: Sequence[int]) -> Any:
+    def _fetch_with_retry(self, request: _Request, forecast: Sequence[_Request]) -> Any:
+        """Raise only for `request` itself, since the service blames the batch in progress."""
+        is_retry, forecast = False, [i for i in forecast if i not in self._suspects]
+        while True:
+            try:
+                with self._guard_seek(request):
+                    return self._fetch_batch(request, forecast)
+            except BaseException as error:
+                requested = list(self._sampler.requested)
+                is_ambiguous = self._loader.num_workers and (
+                    self._iterator is None
+                    or self._iterator.has_failed_worker()
+                    or requested[:1] != [request]
+                )
+                self.close()
+                if is_retry or not (is_ambiguous and isinstance(error, Exception)):
+                    raise
+                is_retry, forecast, self._suspects = True, [], set(requested)
+                logger.warning("restarting the loader's workers after an error: %s", error)
+
+    def _guard_seek(self, request: _Request) -> AbstractContextManager[object]:
+        """After a join or a rollback, a source may be read from its start."""
+        batch_index = request.batch_index if isinstance(request, _Seek) else request
+        previous, self._last_batch_index = self._last_batch_index, batch_index
+        is_near = previous is not None and 0 <= batch_index - previous <= MAX_STEP_PARTS
+        is_seeking = self._batches.source and (isinstance(request, _Seek) or not is_near)
+        return self._extend_deadline() if is_seeking else nullcontext()
+
+    def _fetch_batch(self, request: _Request, forecast: Sequence[_Request]) -> Any:
         sampler = self._sampler
-        sampler.upcoming = [batch_index, *forecast]
+        sampler.upcoming = [request, *forecast]
         sampler.loaded = {i: batch for i, batch in sampler.loaded.items() if i in sampler.upcoming}
-        try:
-            if self._iterator is None:
-                if self._batches.source:
-                    self._batches.source.close()
-                self._worker_digest = self._compute_worker_digest()
-                self._iterator = iter(self._loader)
-            while batch_index not in sampler.loaded:
-                batch, pass_starts = next(self._iterator)
-                if self._batches.source:
-                    self._batches.source.add_pass_starts(pass_starts)
-                if (index := sampler.requested.popleft()) is not None and index in sampler.upcoming:
-                    sampler.loaded[index] = batch
-        except BaseException:
-            self.close()
-            raise
-        return sampler.loaded.pop(batch_index)
+        if self._iterator is None:
+            if self._batches.source:
+                self._batches.source.close()
+            self._worker_digest = self._compute_worker_digest()
+            self._iterator = LoaderIterator(self._loader)
+        while request not in sampler.loaded:
+            batch, pass_starts, digests = self._iterator.fetch_next()
+            if self._batches.source:
+                self._batches.source.add_pass_starts(pass_starts)
+                self.part_digests.add_digests(digests)
+            if (index := sampler.requested.popleft()) is not None and index in sampler.upcoming:
+                sampler.loaded[index] = batch
+        return sampler.loaded.pop(request)
 
     def _compute_worker_digest(self) -> int | None:
         """Only a stream needs one, since its new worker reads the current pass from the start."""
@@ -211,6 +264,8 @@ class BatchLoader:
     def begin_iteration(self) -> None:
         """Like `iter()` of a DataLoader, give workers the current dataset, unless they persist."""
         self._is_iteration_new = self._has_temporary_workers()
+        self.part_digests.clear_digests()  # The program may have changed its source.
+        self._verifier.discard_saved_record()
 
     def _stop_outdated_workers(self) -> None:
         """Runs at the first load, since a framework's hook may change the dataset before that."""

@@ -22,6 +22,7 @@ from epochfence.member.settings import SettingKeywords, load_settings
 from epochfence.protocol.steps import JobRollback, SavedStep, Step
 from epochfence.state.memory import Array
 from epochfence.state.metrics import Metrics, validate_weight
+from epochfence.torch.batch_digests import BATCH_DIGESTS_KEY, BatchVerifier
 from epochfence.torch.constructor_values import ConstructorValues
 from epochfence.torch.data_parallel import find_data_partition
 from epochfence.torch.determinism import (
@@ -152,6 +153,12 @@ class Replica:
         self.declare_inputs(seed=seed, **layout.describe_inputs(optimizer))
         self.declare_inputs(**training.describe_inputs(self.settings.rank))
         self._loaders = LoaderInputs(self.declare_inputs, exports)
+        self._verifier = BatchVerifier(self.settings.group)
+        self._created_loaders: list[BatchLoader] = []
+        self._step: Step | None = None
+        self._has_contributed = False
+        self._ended_final_step = 0
+        """The argument of the last `iter_steps` whose iteration has ended."""
         partition = self._partition = find_data_partition(model, group_size, data_mesh)
         self._unsharded = UnshardedReplicas(model, is_data_parallel=partition.count > 1)
         self._agreement = RankAgreement(group_size, model, training.optimizers)
@@ -223,6 +230,8 @@ class Replica:
 
     def _apply_update(self, arrays: object, update: Any, step_index: int) -> object:
         proposals = self._state.hyperparameters.proposals
+        if step_index == self._submitted_index and BATCH_DIGESTS_KEY in update:
+            self._verifier.check_records(update[BATCH_DIGESTS_KEY].tobytes(), "another group")
         self._constructor_values.record_update(step_index)
         proposals.begin_update(is_contributed=step_index == self._submitted_index)
         result = self._state.apply_update(arrays, update, step_index, self._core.update_metrics)
@@ -312,7 +321,7 @@ class Replica:
             self._record_expected_values()
             raise
 
-    def _begin_step(self, steps: Iterator[Step]) -> Step | None:
+    def _begin_step(self, steps: Iterator[Step], final_step: int) -> Step | None:
         self._contribution = self._weight = None
         self._stream.begin_step()
         self._iterator_id = id(steps)
@@ -329,7 +338,7 @@ class Replica:
         is_continued = self._is_step_unsubmitted
         self._is_step_unsubmitted = self._has_loop_ended = False
         with self._guard_refusal():
-            step = next(steps, None)
+            step = self._step = next(steps, None)
         self._optimizer_guard.loop_thread = None if step is None else threading.current_thread()
         if step is None:
             self._state.check_unmodified()
@@ -340,16 +349,34 @@ class Replica:
         self._state.clear_gradients()
         self._state.gradients.release_submitted()
         if step is None:
-            self._has_loop_ended = True
+            self._has_loop_ended, self._ended_final_step = True, final_step
             self._record_expected_values()
         else:
             self._is_step_unsubmitted = True
             if not (step.is_warmup or is_continued):
                 self._constructor_values.assign_overrides(step.index)
             self._loaders.current_batch_index = step.batch_index
+            self._verifier.begin_step(step.batch_index, self._find_saved_batch_record(step))
             self._step_index = 0 if step.is_warmup else step.index
             self._seed_step(step)
         return step
+
+    def _find_saved_batch_record(self, step: Step) -> str:
+        """A new process compares its source with the state's, unless that is an earlier loop's."""
+        if (
+            self._has_contributed
+            or step.index == self._ended_final_step + 1
+            or "sample_order" in self.settings.override_inputs
+        ):
+            return ""
+        return str(self._state.hyperparameters.program_values.get(BATCH_DIGESTS_KEY, ""))
+
+    def _record_load(self, batch_index: int) -> int:
+        """Return the batch to seek to. No member waits for a seek in a warm-up."""
+        self._loaders.record_load(batch_index)
+        if (step := self._step) and step.is_warmup and step.batch_index == batch_index:
+            return step.consumed_batch_count - 1
+        return batch_index
 
     def _seed_step(self, step: Step) -> None:
         seed_generators(derive_seed("step", self._seed, step.batch_index, self._seed_key))
@@ -360,7 +387,9 @@ class Replica:
         The iterator can be resumed after a StepRefusedError.
         """
         steps = self._core.iter_steps(final_step)
-        begin_step = partial(self._begin_step, steps)
+        begin_step = partial(self._begin_step, steps, final_step)
+        for loader in self._created_loaders:  # A source may change between two loops.
+            loader.part_digests.clear_digests()
         weakref.finalize(begin_step, self._record_break, id(steps))
         return iter(begin_step, None)
 
@@ -422,12 +451,14 @@ class Replica:
             dataset,
             order,
             source,
-            self._loaders.record_load,
+            self._record_load,
             self._extend_deadline_for_seek,
+            self._verifier,
             is_batched=batch_size is not None,
             **options,
         )
         self._loaders.record_creation(order)
+        self._created_loaders.append(loader)
         self._resources.callback(loader.close)
         return loader
 
@@ -482,7 +513,9 @@ class Replica:
                 is_warmup=self._step_index == 0,
             )
             self._constructor_values.report_unassigned_differences()
-            contribution = self._state.collect_contribution()
+            records = self._verifier.collect_records()
+            contribution = self._state.collect_contribution() | {BATCH_DIGESTS_KEY: records}
+            self._has_contributed |= self._step_index > 0
             if contribution.get(OVERFLOW_KEY):
                 self._stream.withdraw_parts()
             self._contribution = self._stream.select_remainder(contribution)

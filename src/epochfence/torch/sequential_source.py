@@ -4,7 +4,7 @@ import random
 from bisect import bisect_right
 from collections import deque
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import islice
 from typing import Any
 
@@ -87,18 +87,24 @@ class SequentialSource:
         self._next_part = 0
         self._recent: dict[int, list[Any]] = {}
         self._window = MIN_WINDOW_PARTS
+        self._new_digests: dict[int, str] = {}
 
     def __getstate__(self) -> dict[str, Any]:
         return {**vars(self), "_iterator": None, "_recent": {}, "_copier": StreamItemCopier()}
 
     def close(self) -> None:
         """Call this before a fork, whose child would share the offsets of open files."""
-        self._iterator = None
+        self._iterator, self._new_digests = None, {}
 
     def take_new_pass_starts(self) -> dict[int, int]:
         """Return the positions of the passes that were found since the last call, by pass index."""
         start, self._reported_pass_count = self._reported_pass_count, len(self._pass_starts)
         return dict(enumerate(self._pass_starts[start:], start))
+
+    def take_new_digests(self) -> dict[int, str]:
+        """Return the digests of the parts that were read since the last call, by part index."""
+        digests, self._new_digests = self._new_digests, {}
+        return digests
 
     def add_pass_starts(self, pass_starts: dict[int, int]) -> None:
         """Keep what a worker has found, so that its successor need not read those passes."""
@@ -143,7 +149,9 @@ class SequentialSource:
                 if offset or age >= self._window:
                     deque(items, maxlen=0)
                 else:  # A source may refill one buffer for each item.
-                    self._recent[part_index] = list(map(copy_item, items))
+                    part = self._recent[part_index] = list(map(copy_item, items))
+                    with suppress(ConfigurationError):  # A part without a digest is not compared.
+                        self._new_digests[part_index] = compute_value_digest("part", part)
                 while len(self._recent) > self._window:
                     del self._recent[next(iter(self._recent))]
             self._generator_states = _get_generator_states()

@@ -14,6 +14,7 @@ from epochfence.state.memory import Array
 from epochfence.state.sparse import ChangedRows
 from epochfence.state.update import GROUP_SUM_KEY
 from epochfence.torch.assignments import read_scalars
+from epochfence.torch.batch_digests import select_saved_record
 from epochfence.torch.buffers import ModelBuffers
 from epochfence.torch.determinism import (
     has_step_hooks,
@@ -327,6 +328,7 @@ class TrainingState:
             )
         self._store_tensors(has_format_key=FORMAT_KEY in update)
         hyperparameters.metrics = dict(metrics or {})
+        hyperparameters.program_values |= select_saved_record(update)
         hyperparameters.store_state()
         self.parameters.record_versions()
         return changed_rows

@@ -1,13 +1,11 @@
-"""Known issues of loader workers and streams."""
+"""The failure of a loader's worker costs no batch but the one that caused it."""
 
 import os
 import subprocess
 import sys
 
 from jobs.job import PYTHON_PATH
-from jobs.known_issues import check_promise, mark_known_issue
-from torch.utils.data import IterableDataset
-from torch_adapter.test_loader import create_loader
+from torch_adapter.test_loader import AugmentedDataset, create_loader
 
 # A DataLoader's SIGCHLD handler raises at any line, so these run in their own process.
 PROGRAM_PREFIX = """
@@ -37,34 +35,33 @@ loader.load_batch(1)
 """
 
 
-def check_no_worker_error(program):
+def run_program(program):
     command = [sys.executable, "-c", PROGRAM_PREFIX + program]
     environment = os.environ | {"PYTHONPATH": PYTHON_PATH}
-    result = subprocess.run(command, env=environment, capture_output=True, text=True)
-    check_promise("DataLoader worker (pid" not in result.stderr, result.stderr)
+    return subprocess.run(command, env=environment, capture_output=True, text=True)
+
+
+def check_no_worker_error(program):
+    result = run_program(program)
     assert result.returncode == 0, result.stderr
 
 
-@mark_known_issue("a worker's exit is raised in the current batch, which is then blamed")
 def test_prefetched_sample_that_kills_its_worker_fails_no_other_batch():
     check_no_worker_error(PREFETCHING_PROGRAM)
 
 
-@mark_known_issue("a worker ends on SIGTERM, and is not replaced")
 def test_loader_outlasts_a_sigterm_to_its_worker():
     check_no_worker_error(PREEMPTED_PROGRAM)
 
 
-class CountingStream(IterableDataset):
-    read_count = 0
-
-    def __iter__(self):
-        while True:
-            CountingStream.read_count += 1
-            yield 0
+def test_sample_that_kills_its_worker_fails_its_own_batch():
+    result = run_program(PREFETCHING_PROGRAM + "print('loading 7'); loader.load_batch(7)")
+    assert result.returncode == 1 and "loading 7" in result.stdout
+    assert "RuntimeError: DataLoader worker (pid" in result.stderr
 
 
-@mark_known_issue("a stream's position is not part of the saved state")
-def test_first_load_of_a_joining_process_does_not_read_the_whole_stream():
-    create_loader(CountingStream()).load_batch(5000)
-    check_promise(CountingStream.read_count < 5000, CountingStream.read_count)
+def test_error_in_a_wrong_forecast_fails_no_other_batch():
+    loader = create_loader(AugmentedDataset(failing_index=1), shuffle=False, num_workers=1)
+    loader.load_batch(0, forecast=[1])
+    assert loader.load_batch(2)[0, 0] == 2
+    loader.close()

@@ -1,0 +1,97 @@
+"""A sampler or stream that differs between groups or runs is refused before it is trained on."""
+
+import sys
+from contextlib import nullcontext, suppress
+from itertools import count
+
+import pytest
+import torch
+from jobs.known_issues import check_promise, mark_known_issue
+from torch.utils.data import IterableDataset
+from torch_adapter.test_replica import cluster as cluster
+
+from epochfence import ConfigurationError, Step
+from epochfence.testing.cluster import Cluster
+from epochfence.torch import Replica
+
+PROGRAM = """
+import os, sys, torch
+from epochfence.torch import Replica
+
+order = list(range(100))
+if os.environ["EPOCHFENCE_GROUP"] == "0":
+    del order[40]
+model = torch.nn.Linear(1, 1)
+with Replica(model, torch.optim.SGD(model.parameters())) as replica:
+    loader = replica.create_loader(range(100), sampler=order, num_workers=2)
+    for _ in replica.iter_batches(loader, 30):
+        replica.submit_gradients()
+"""
+
+
+def test_step_of_groups_with_different_samplers_is_not_saved(tmp_path):
+    with Cluster(tmp_path, group_count=2, command=[sys.executable, "-c", PROGRAM]) as job:
+        job.start_all()
+        (member,) = job.get_members(1)
+        assert job.wait_for_exit(member, timeout=180) == [1]
+        assert "other items in batch 40 than that of another group" in member.read_log()
+        assert job.wait_until(lambda _: True).saved_step == 20
+
+
+class Stream(IterableDataset):
+    def __init__(self, missing_item=None):
+        self.missing_item, self.scale, self.read_count = missing_item, 1, 0
+
+    def __iter__(self):
+        for item in count():
+            self.read_count += 1
+            if item != self.missing_item:
+                yield item * self.scale
+
+
+def create_replica(**settings):
+    model = torch.nn.Linear(1, 1)
+    return Replica(model, torch.optim.SGD(model.parameters()), **settings)
+
+
+def train_stages(stream, *final_steps, **settings):
+    items = []
+    with create_replica(**settings) as replica:
+        loader = replica.create_loader(stream, 10)
+        for final_step in final_steps:
+            for _, batch in replica.iter_batches(loader, final_step):
+                replica.submit_gradients()
+                items += batch.tolist()
+            stream.scale *= -1
+    return items
+
+
+def test_resume_on_a_stream_with_a_missing_item_needs_an_override(cluster):
+    assert train_stages(Stream(), 3) + train_stages(Stream(), 4) == list(range(40))
+    with pytest.raises(ConfigurationError, match="batch 3 than that of the last saved step"):
+        train_stages(Stream(missing_item=20), 5)
+    assert train_stages(Stream(20), 5, override_inputs="sample_order") == list(range(41, 51))
+    assert train_stages(Stream(20), 6) == list(range(51, 61))
+
+
+@pytest.mark.parametrize("first_run", [(2,), (2, 3)])
+def test_stream_may_change_between_two_loops(cluster, first_run):
+    items = train_stages(Stream(), *first_run) + train_stages(Stream(), 2, 4)
+    assert items == [*range(20), *range(-20, -40, -1)]
+
+
+@mark_known_issue("the program may have changed its stream on purpose between the loops")
+def test_resume_between_two_loops_on_a_stream_with_a_missing_item_is_refused(cluster):
+    train_stages(Stream(), 3)
+    with suppress(ConfigurationError):
+        check_promise(-30 in train_stages(Stream(missing_item=20), 3, 4))
+
+
+def test_warmup_reads_a_stream_up_to_the_position_of_the_job():
+    replica = create_replica(quorum="127.0.0.1:1", group=0)
+    replica.extend_deadline = nullcontext
+    loader = replica.create_loader(stream := Stream())
+    replica._begin_step(iter([Step(2501, 0, True, 2, 5000)]), 10_000)
+    assert loader.load_batch(0) == 0
+    stream.read_count = 0
+    assert (loader.load_batch(5009), stream.read_count) == (5009, 10)
