@@ -4,18 +4,25 @@ from contextlib import ExitStack, closing
 
 import pytest
 from msgspec.structs import replace
-from scenarios.scripted_job import COMMIT, create_epoch
+from scenarios.scripted_job import COMMIT, create_epoch, create_value
 
 from epochfence.healing.export.stopped_job import open_stopped_job
 from epochfence.protocol.records import HardState, ProgressRecord, Schedule
 from epochfence.storage import DiskStore
 
-ORIGINAL = create_epoch(group_count=4, min_replicas=3)
+ORIGINAL = create_epoch(group_count=4, min_replicas=4)
 
 
 def create_shrink(group_count, first_step=COMMIT.value.step + 1):
-    epoch = create_epoch(group_count, min_replicas=2)
+    epoch = create_epoch(group_count, min_replicas=group_count)
     return replace(epoch, number=2, base_commit=COMMIT, schedule=Schedule(first_step))
+
+
+def write_records(directory, group, epoch, proposals=(), commit=COMMIT):
+    membership = HardState(epoch.term, epoch, proposals, has_participated=True)
+    with closing(DiskStore(directory / f"group-{group}" / "rank-0")) as store:
+        store.open_record("membership", HardState).write(membership)
+        store.open_record("progress", ProgressRecord).write(ProgressRecord(commit))
 
 
 @pytest.mark.parametrize(
@@ -29,11 +36,26 @@ def create_shrink(group_count, first_step=COMMIT.value.step + 1):
     ids=["no shrink", "dropped shrink", "both removed", "one removed"],
 )
 def test_removed_groups_prove_nothing(tmp_path, caplog, epoch, proposals, has_warning):
-    membership = HardState(epoch.term, epoch, proposals, has_participated=True)
     for group in (2, 3):
-        with closing(DiskStore(tmp_path / f"group-{group}" / "rank-0")) as store:
-            store.open_record("membership", HardState).write(membership)
-            store.open_record("progress", ProgressRecord).write(ProgressRecord(COMMIT))
+        write_records(tmp_path, group, epoch, proposals)
     with ExitStack() as stack:
         open_stopped_job([tmp_path], stack)
     assert ("may have saved later steps" in caplog.text) == has_warning
+
+
+@pytest.mark.parametrize(("group_count", "has_warning"), [(3, True), (5, False)])
+def test_one_directory_may_be_an_old_copy(tmp_path, caplog, group_count, has_warning):
+    for group in range(group_count - 1):
+        write_records(tmp_path, group, create_epoch(group_count, group_count // 2 + 1))
+    with ExitStack() as stack:
+        open_stopped_job([tmp_path], stack)
+    assert ("may have saved later steps" in caplog.text) == has_warning
+
+
+def test_steps_that_a_forced_recovery_abandoned_are_not_exported(tmp_path):
+    job = replace(ORIGINAL.job, generation=ORIGINAL.job.generation + 1)
+    for group in range(3):
+        write_records(tmp_path, group, replace(ORIGINAL, job=job, number=2, base_commit=COMMIT))
+    write_records(tmp_path, 3, ORIGINAL, commit=replace(COMMIT, value=create_value(80)))
+    with ExitStack() as stack:
+        assert open_stopped_job([tmp_path], stack).value == COMMIT.value

@@ -221,9 +221,11 @@ def test_export_from_too_few_disks_names_what_is_absent(create_job, tmp_path, ca
     job.start_all()
     job.wait_for_success()
     directories = [job.directory / "data"]
+    export_from_disks(directories, tmp_path / "all")
+    assert "later steps" not in caplog.text
     job.wipe(*job.get_members(0))
     export_from_disks(directories, tmp_path / "majority")
-    assert "later steps" not in caplog.text
+    assert "only 2 of the job's 3 groups" in caplog.text
     job.wipe(*job.get_members(1))
     export_from_disks(directories, tmp_path / "minority")
     assert "only 1 of the job's 3 groups" in caplog.text

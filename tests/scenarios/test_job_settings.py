@@ -1,5 +1,6 @@
 """The job's record carries its settings to every later service."""
 
+import pytest
 from scenarios.scripted_job import COMMIT, ScriptedJob, create_epoch, create_report
 
 from epochfence.cli.job_options import create_quorum_settings, format_job_options
@@ -66,3 +67,17 @@ def test_omitted_retention_options_are_inherited_settings():
     job = restart_service(epoch, contributors=3, run_id="first", inherited_settings=names)
     assert job.epoch == epoch
     assert format_job_options(5, {"retained_checkpoints": 4}) == ["--retained-checkpoints=4"]
+
+
+@pytest.mark.parametrize("has_settings", [False, True])
+def test_standby_takes_over_only_a_job_whose_settings_it_knows(has_settings):
+    epoch, standby = record_epoch() if has_settings else create_epoch(5, 2), create_standby()
+    for now in (index / 10 for index in range(50)):
+        for group in range(5):
+            standby.handle_message(group, messages.Hello(group, 0, 1, group, ADDRESS), now)
+            standby.handle_message(group, messages.Vote(create_report(epoch, attempt=0)), now)
+        standby.advance(now)
+        if standby.state:
+            break
+    assert (standby.state is not None) == has_settings
+    assert has_settings or "no recorded settings" in standby.get_status().stall_reason

@@ -1,6 +1,7 @@
 import errno
 import os
 import signal
+import threading
 import time
 from contextlib import closing
 
@@ -244,3 +245,16 @@ def test_torn_record_leaves_the_previous_one(tmp_path):
     RecordFile(path, str).write("next")
     assert RecordFile(path, str).load() == "next"
     assert path.stat().st_size == 4 * MIN_REGION_BYTES
+
+
+def test_queued_retention_deletes_no_checkpoint_that_is_written_after_it(store, monkeypatch):
+    may_delete = threading.Event()
+    monkeypatch.setattr(files, "delete_incrementally", lambda *_: may_delete.wait(30))
+    store.write_update(create_update(151), Stripe(0, 1))
+    store.delete_abandoned_files(50)
+    retention = store.retain_objects((50, 151), 50)
+    shard = create_saved_shard({"a": np.zeros(1000)})
+    store.write_checkpoint(shard.pin_stripe(shard.position[1], Stripe(0, 1)), 62)
+    may_delete.set()
+    retention.result()
+    assert [entry.step for entry in store.list_stripe_files()] == [62]

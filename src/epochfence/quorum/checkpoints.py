@@ -315,7 +315,9 @@ def _list_used_steps(state: JobState) -> set[int]:
     snapshots = [table.synced, table.complete, table.newest]
     snapshots += (commit.checkpoint for commit in commits if commit)
     snapshots += (group.heal.snapshot for group in state.groups)
-    snapshots += (lease.snapshot for lease in state.readers.leases.values() if lease)
+    # A rollback has abandoned any later step, which would make newer checkpoints seem superseded.
+    leases = filter(None, state.readers.leases.values())
+    snapshots += (lease.snapshot for lease in leases if lease.snapshot.step <= state.saved_step)
     return {snapshot.step for snapshot in snapshots if snapshot}
 
 

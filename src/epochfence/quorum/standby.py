@@ -28,6 +28,10 @@ VOTE_LIFETIME_SECONDS = 2.0
 REHEARSAL_SECONDS_PER_GROUP = 1e-3
 NO_VOTES_REASON = "no group asks for a takeover"
 MANUAL_COMMAND = "epochfence recover --take-over"
+UNKNOWN_SETTINGS_REASON = (
+    "the stored job has no recorded settings yet; start `serve` without --standby, or launcher 0; "
+    f"or run `{MANUAL_COMMAND}` to apply this standby's, including its --retained-checkpoints"
+)
 
 
 def find_obstacle(state: JobState) -> str | None:
@@ -58,6 +62,8 @@ class Election:
         self, settings: QuorumSettings, log: Sequence[LogRecord], *, may_create_job: bool = False
     ) -> None:
         self.log, self._may_create_job = log, may_create_job
+        self._knows_settings = may_create_job
+        """Whether `options` are those of a service that was not started as a standby."""
         self.reason = NO_VOTES_REASON
         """Why the standby does not take over."""
         self.options = dataclasses.replace(settings, inherited_settings=STANDBY_SETTINGS)
@@ -73,7 +79,7 @@ class Election:
     def adopt_settings(self, info: ServiceInfo) -> None:
         """Copy those of a working service. The job's record overrides them at a takeover."""
         values: dict[str, Any] = {**info.settings, "run_id": info.run_id or self.options.run_id}
-        self.options = dataclasses.replace(self.options, **values)
+        self.options, self._knows_settings = dataclasses.replace(self.options, **values), True
 
     def request_vote(self, connection: int, hello: Hello, now: float) -> EpochRecord | None:
         """Expect a vote on `connection`, and return the record that it may omit."""
@@ -147,7 +153,9 @@ class Election:
         if recovery.try_recover(state):
             for group in filter(lambda group: group.has_reported, state.groups):
                 sessions.synchronize_group(state, group)
-        return find_obstacle(state)
+        epoch = self.find_newest_epoch()
+        lacks_settings = epoch and not (epoch.job.settings or self._knows_settings)
+        return find_obstacle(state) or (UNKNOWN_SETTINGS_REASON if lacks_settings else None)
 
     def _explain_obstacle(self, obstacle: str) -> str:
         if self.find_newest_epoch() is None:

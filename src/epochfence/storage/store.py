@@ -411,9 +411,11 @@ class DiskStore:
 
     def retain_objects(self, checkpoint_steps: Collection[int], log_floor: int) -> Future[None]:
         """Delete, in the background, updates up to `log_floor` and superseded checkpoints."""
+        # The caller knows nothing about the files that are written while this call is queued.
+        entries, cancelled = self.list_stripe_files(), self._retentions_cancelled
         try:
             return self._cleaner.submit(
-                self._delete_obsolete, set(checkpoint_steps), log_floor, self._retentions_cancelled
+                self._delete_obsolete, entries, set(checkpoint_steps), log_floor, cancelled
             )
         except RuntimeError:  # The store is closed.
             skipped: Future[None] = Future()
@@ -444,12 +446,15 @@ class DiskStore:
                 logger.warning("cannot delete %s: %s", path, error)
 
     def _delete_obsolete(
-        self, checkpoint_steps: set[int], log_floor: int, cancelled: threading.Event
+        self,
+        entries: list[StripeFile],
+        checkpoint_steps: set[int],
+        log_floor: int,
+        cancelled: threading.Event,
     ) -> None:
         newest_step = max(checkpoint_steps, default=-1)
         slots: list[Path] = []
         deleted: list[Path] = []
-        entries = self.list_stripe_files()
         retained = next(
             (e for e in entries if not e.is_update and e.step in checkpoint_steps and e.is_synced),
             None,

@@ -109,8 +109,14 @@ def _check_absent_groups(
         for group, membership in memberships.items()
         if group < job.group_count and membership.has_participated_in(job, group)
     }
-    if job.group_count - len(groups) >= job.min_replicas and not groups.issuperset(epoch.groups):
-        if errors:
+    absent_count = job.group_count - len(groups)
+    has_all_members = groups.issuperset(epoch.groups)
+    is_unproven = absent_count >= job.min_replicas and not has_all_members
+    # As in a recovery, one directory may be an old copy, whose original joined the absent groups.
+    if len(memberships) < job.group_count:
+        absent_count, has_all_members = absent_count + 1, False
+    if absent_count >= job.min_replicas and not has_all_members:
+        if errors and is_unproven:
             raise StorageError(f"an unreadable directory may hold later steps: {errors[0]}")
         logger.warning(
             "the directories hold only %d of the job's %d groups, so the other groups may have "
@@ -123,8 +129,7 @@ def _check_absent_groups(
 def open_stopped_job(directories: list[Path], stack: ExitStack) -> StoppedJob:
     """`stack` releases the directories. Raises StorageError if a member still runs."""
     stores: dict[int, list[DiskStore]] = {}
-    epochs, revisions, memories = [], [], []
-    memberships: dict[int, HardState] = {}
+    disks: list[tuple[int, HardState, ProgressRecord | None]] = []
     errors: list[Exception] = []
     for path, (group, rank) in _find_member_directories(directories, errors).items():
         try:
@@ -138,18 +143,22 @@ def open_stopped_job(directories: list[Path], stack: ExitStack) -> StoppedJob:
             errors.append(error)
             continue
         if rank == 0:
-            epochs += [membership.epoch] if membership and membership.epoch else []
-            revisions.append(membership.revision if membership else None)
-            first_epoch = membership.first_epoch if membership else 0
-            memories += [(group, first_epoch, progress)] if progress else []
-            memberships |= {group: membership} if membership and progress else {}
+            disks.append((group, membership or HardState(), progress))
+    epochs = [membership.epoch for _, membership, _ in disks if membership.epoch]
     for failure in errors:
         logger.warning("cannot read a member's directory: %s", failure)
     names = ", ".join(map(str, directories))
     if len(job_ids := {epoch.job.job_id for epoch in epochs}) > 1:
         raise ConfigurationError(f"{names} hold several jobs: {', '.join(sorted(job_ids))}")
     epoch = max(epochs, key=lambda epoch: epoch.order, default=None)
-    revision = find_newest_revision(epoch, revisions) if epoch else None
+    revision = find_newest_revision(epoch, [m.revision for _, m, _ in disks]) if epoch else None
+    memories, memberships = [], {}
+    for group, membership, progress in sorted(disks, key=lambda disk: disk[1].member_epoch):
+        known = membership.epoch
+        is_abandoned = known and epoch and known.job.generation < epoch.job.generation
+        if progress and not is_abandoned:
+            memories.append((group, membership.first_epoch, progress))
+            memberships[group] = membership
     if epoch is None or (head := _find_head(epoch, revision, memories)) is None:
         if errors:
             raise StorageError(f"cannot read the job in {names}: {errors[0]}")

@@ -1,0 +1,5 @@
+# `export --data-dir` took an old copy for proof
+
+The model tester `history-check` exported step 30 of 80 with no warning, from one backup and one group that had been down.
+Unlike a recovery, the export did not allow for one old copy. It now does, so two of three directories always give the warning.
+The test of removed groups has a higher minimum, so that its cases still differ. Test: `tests/durability/test_export_proof.py`.
