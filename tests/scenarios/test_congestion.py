@@ -1,6 +1,7 @@
 """Symptoms of a saturated network that must remove no group."""
 
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
 from msgspec.structs import replace
 from scenarios.scripted_job import COMMIT, ScriptedJob, create_epoch, create_report, recover_job
 
@@ -46,3 +47,14 @@ def test_failures_of_different_links_do_not_add_up():
         assert job.epoch.number == 1
     fail_attempt(job, 2, 3)
     assert job.epoch.groups == (0, 1, 2)
+
+
+@parametrize_trigger("backoff_seconds", 1.0, 6.4, "a long backoff looks like a failed link")
+def test_connection_in_its_retransmission_backoff_removes_no_group(backoff_seconds):
+    """Linux 6.15 caps the backoff at 1 s. Earlier kernels reach 6.4 s after five more losses."""
+    job = recover_job()
+    job.heartbeat_fields[2]["unreachable"] = (3,)
+    job.run_for(backoff_seconds)
+    job.heartbeat_fields[2].clear()
+    job.run_for(1)
+    check_promise(job.get_status().counters["removals"] == 0, job.epoch.cause)

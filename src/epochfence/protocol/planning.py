@@ -62,9 +62,13 @@ class _Assignment:
         self, suspect: FailedBatch, first_row_index: int, suspects: Collection[int]
     ) -> None:
         """Assign `suspect` to a group on which it has failed least, in a new row if necessary."""
-        rows, fewest = self.rows, min(map(suspect.groups.count, self._contributors))
+        rows, row_size = self.rows, len(self._contributors)
+        indexes = range(first_row_index, MAX_SUSPECT_ROW_COUNT)
+        if not (vacant := [i for i in indexes if i >= len(rows) or len(rows[i]) < row_size]):
+            return
+        fewest = min(map(suspect.groups.count, self._contributors))
         candidates = [g for g in self._contributors if suspect.groups.count(g) == fewest]
-        for index, group in product(range(first_row_index, MAX_SUSPECT_ROW_COUNT), candidates):
+        for index, group in product(vacant, candidates):
             rows += [{} for _ in range(len(rows), index + 1)]
             # A crash in a speculative computation may be attributed to the group's previous batch.
             neighbors = (row.get(group) for row in rows[max(0, index - 1) : index + 2])

@@ -52,13 +52,18 @@ def record_fault(state: JobState, group: Group, fault: BatchFault) -> bool:
     return False
 
 
+def get_max_range_length(schedule: Schedule) -> float:
+    """Return how many consecutive bad batches the quarantine could hold."""
+    return min(MAX_FAILED_SHARE * schedule.next_index, MAX_CAPACITY)
+
+
 def apply_faults(state: JobState, schedule: Schedule, step: int, group_count: int) -> Schedule:
     """Return `schedule` with a failed attempt on the batch that each failed group has in `step`."""
     suspects = {batch.batch_index: batch for batch in schedule.suspects}
     for hung_index, hung_groups in state.suspicion.list_hung_batches().items():
         suspects.setdefault(hung_index, FailedBatch(hung_index, hung_groups, step - 1, "hung"))
     if sum(batch.step == step for batch in suspects.values()) > max(
-        MIN_SUSPECTS_PER_STEP, 4 * group_count
+        MIN_SUSPECTS_PER_STEP, 4 * group_count, get_max_range_length(schedule)
     ):
         # Every batch fails in this step, so the state or the program is at fault.
         suspects = {i: b for i, b in suspects.items() if b.step != step or b.is_blocking}

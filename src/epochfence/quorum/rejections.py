@@ -14,7 +14,7 @@ from epochfence.quorum.membership import (
     get_ready_learners,
     plan_next_schedule,
 )
-from epochfence.quorum.quarantine import announce_quarantine, record_fault
+from epochfence.quorum.quarantine import announce_quarantine, get_max_range_length, record_fault
 from epochfence.quorum.removal import remove_member, require_epoch_change
 from epochfence.quorum.state import Counter, Group, JobState
 from epochfence.quorum.state.epoch_change import Hold
@@ -45,7 +45,9 @@ def handle_rejected_gradient(state: JobState, group: Group, message: GradientRej
         if state.attempt.failure_streak:
             text = f"step {step} has too few finite gradients; retrying with other batches"
             state.attempt.report_stall("non_finite_gradients", text)
-            state.change.delay_until(state.now + get_retry_delay(state))
+            # Until then, the step may only be passing through a range of bad batches.
+            if state.attempt.failure_streak > get_max_range_length(state.schedule):
+                state.change.delay_until(state.now + get_retry_delay(state))
         state.attempt.count_failure()
     if group.steps.rejected_gradient_count >= MAX_REJECTED_GRADIENTS:
         remove_member(state, group, f"had {MAX_REJECTED_GRADIENTS} non-finite gradients in a row")
