@@ -55,7 +55,9 @@ def create_report(epoch, commit=COMMIT, acknowledgement=None, **fields):
     fields.setdefault("has_current_disk", "attempt" in fields)
     return replace(
         EMPTY_REPORT,
-        membership=HardState(epoch.term, epoch, has_participated=True, first_epoch=1),
+        membership=HardState(
+            epoch.term, epoch, has_participated=True, first_epoch=1, member_epoch=epoch.number
+        ),
         progress=ProgressRecord(commit, acknowledgement),
         epoch_number=epoch.number,
         job_id=epoch.job.job_id,

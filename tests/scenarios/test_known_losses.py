@@ -1,7 +1,6 @@
 """Known issues in which a recovery loses saved steps, since no report or log shows them."""
 
 from jobs.known_issues import check_promise, parametrize_trigger
-from scenarios.runner import ScenarioRunner
 from scenarios.scripted_job import (
     EMPTY_REPORT,
     ScriptedJob,
@@ -56,24 +55,3 @@ def test_lost_original_groups_of_a_grown_job_start_no_new_job(group_count):
         job.connect_group(group, EMPTY_REPORT)
     job.run_for(60)
     check_promise(job.get_status().job_id is None, job.get_status().job_id)
-
-
-@parametrize_trigger("fault", "", "kill A\nstart A", "the service does not log the conflict")
-def test_stall_on_lost_steps_outlasts_a_service_restart(fault):
-    runner = ScenarioRunner(seed=0)
-    runner.run_script("job group_count=4 min_replicas=3\nstart A,0,1,2,3\nsave-steps A 0,1,2,3")
-    runner.run_script("\n".join(f"copy-disk {node}" for node in "A012"))
-    runner.run_script("save-steps A 0,1,2,3 10\npower-off 3")
-    runner.run_script("\n".join(f"restore-disk {node}" for node in "A012"))
-    runner.run_script(f"""
-        abandon-history
-        start A,0,1,2
-        save-steps A 0,1,2
-        start 3
-        wait A 'stall_reason~lacks saved steps of group 3'
-        power-off 3
-        {fault}
-        sleep 35
-    """)
-    status = runner.job.services[0].machine.get_status()
-    check_promise(status.stall_kind == "recovering", status.saved_step)

@@ -282,7 +282,14 @@ class GroupMachine:
         if membership.epoch and proposal.order <= membership.epoch.order:
             return
         if proposal not in membership.proposals:
-            proposals = (*membership.proposals, proposal)
+            # Until the group has entered an epoch, only its proposal shows the admission.
+            dropped = (
+                p for p in self.context.membership.proposals if p not in membership.proposals
+            )
+            admissions = (
+                p for p in dropped if p == message.base and self.context.group in p.groups
+            )
+            proposals = (*admissions, *membership.proposals, proposal)
             self.context.persist_record(replace(membership, proposals=proposals))
         self.context.send_when_durable(messages.ProposalSynced(proposal.number))
 

@@ -131,7 +131,12 @@ class JobRecord(Record, frozen=True):
     id_offset: int = 0
     """Grows by a random amount in each recovery that may have abandoned saved steps."""
     disk_epochs: dict[int, int] = msgspec.field(default_factory=dict)
-    """By group, the last epoch after epoch 1 that admitted it with an empty disk."""
+    """By group, the last epoch after epoch 1 that admitted it with an empty disk, or that
+    admitted it with a restarted one and has saved a step."""
+    restart_epochs: dict[int, int] = msgspec.field(default_factory=dict)
+    """By group, a later epoch that admitted it with a restarted disk, which may be a copy."""
+    log_id: int = 0
+    """That of the service which proposed the epoch."""
 
     @property
     def fork_epoch(self) -> int:
@@ -399,8 +404,22 @@ class TransferRecord(Message, frozen=True):
     reason: str = ""
 
 
+class Conflict(Record, frozen=True):
+    """The saved steps that the newest epoch of `generation` lacks."""
+
+    generation: int
+    group_steps: dict[int, int]
+    """The last such step of each group that has one."""
+    has_diverged_log: bool
+
+
 class TermRecord(Message, frozen=True):
+    """It is logged again when `conflict` changes."""
+
     term: Term
+    log_id: int = 0
+    """The `service_id` of the log's first term."""
+    conflict: Conflict | None = None
 
 
 class TransferFence(Message, frozen=True):
@@ -421,7 +440,7 @@ class HardState(Message, frozen=True, tag="MembershipMemory"):
     epoch: EpochRecord | None = None
     """The newest epoch that is known to have started."""
     proposals: tuple[EpochRecord, ...] = ()
-    """Synced proposals that are newer than `epoch`."""
+    """Synced proposals that are newer than `epoch`, and its own until the group enters it."""
     has_participated: bool = False
     """False on an empty disk, until the group is a member of a started epoch."""
     first_epoch: int = 0

@@ -4,8 +4,10 @@ The epochs of one term form one sequence. Two histories therefore agree up to a 
 attribute it to the same term.
 """
 
+from msgspec.structs import replace
+
 from epochfence.protocol.adoption import has_same_update
-from epochfence.protocol.records import NO_STEP, CommitRecord, EpochRecord, Term
+from epochfence.protocol.records import NO_STEP, CommitRecord, Conflict, EpochRecord, Term
 from epochfence.protocol.service_messages import Report
 from epochfence.quorum.quorums import FORCE_COMMAND
 from epochfence.quorum.state import Counter, JobState, format_groups
@@ -64,23 +66,40 @@ def find_lost_commit(report: Report, epoch: EpochRecord) -> CommitRecord | None:
     return _find_diverged_commit(report.progress.commit, report.membership.epoch, epoch)
 
 
-def _has_diverged_log(state: JobState, epoch: EpochRecord) -> bool:
+def _has_diverged_log(state: JobState, epoch: EpochRecord, logged: Conflict) -> bool:
     commit, known = state.commit, state.epoch
     if commit and known and known.job.generation < epoch.job.generation:
         # This process may have saved its steps after the operator's decision.
-        return state.counters[Counter.COMMITS] > 0 and not is_ancestor(commit, known, epoch)
+        has_saved_steps = state.counters[Counter.COMMITS] > 0 or logged.has_diverged_log
+        return has_saved_steps and not is_ancestor(commit, known, epoch)
     return _find_diverged_commit(commit, known, epoch) is not None
 
 
-def describe_conflict(state: JobState, epoch: EpochRecord) -> str | None:
-    """Return why continuing from `epoch`, the newest one, would discard saved steps."""
-    steps = {
+def _update_conflict(state: JobState, epoch: EpochRecord) -> Conflict:
+    """Log each change. A group's entry lasts until its next report, or a forced recovery."""
+    record, generation = state.history.term_record, epoch.job.generation
+    logged, reports = record.conflict, state.recovery.get_latest_reports()
+    if logged is None or logged.generation != generation:
+        logged = Conflict(generation, {}, has_diverged_log=False)
+    steps = {group: step for group, step in logged.group_steps.items() if group not in reports}
+    steps |= {
         group: commit.value.step
-        for group, report in state.recovery.get_latest_reports().items()
+        for group, report in reports.items()
         if (commit := find_lost_commit(report, epoch))
     }
+    conflict = Conflict(generation, steps, _has_diverged_log(state, epoch, logged))
+    if conflict != logged:
+        state.history.set_term_record(record := replace(record, conflict=conflict))
+        state.append_record(record)
+    return conflict
+
+
+def review_conflict(state: JobState, epoch: EpochRecord) -> str | None:
+    """Return why continuing from `epoch`, the newest one, would discard saved steps."""
+    conflict = _update_conflict(state, epoch)
+    steps = conflict.group_steps
     holders = [f"{format_groups(steps)} (up to step {max(steps.values())})"] if steps else []
-    if _has_diverged_log(state, epoch):
+    if conflict.has_diverged_log:
         holders.append(f"this service (up to step {state.saved_step})")
     if not holders:
         return None

@@ -89,13 +89,17 @@ class QuorumMachine:
         counters = [lower.counter, *(r.term.counter for r in log if isinstance(r, TermRecord))]
         term = Term(max(counters) + 1, lower.service_id)
         self.state = state = JobState(settings, term, log, now, self._clock_offset)
-        state.append_record(TermRecord(state.term))
+        previous = state.history.term_record
+        record = TermRecord(term, previous.log_id or term.service_id, previous.conflict)
+        state.history.set_term_record(record)
+        state.append_record(record)
         transfers.restore_transfers(state, (r for r in log if isinstance(r, TransferRecord)))
 
     def get_current_records(self) -> list[LogRecord]:
         """Return the records from which a later term of this process starts."""
         state = self.state
         records = [
+            state.history.term_record,
             state.epoch,
             state.history.logged_revision,
             state.history.logged_commit,

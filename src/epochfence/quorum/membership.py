@@ -23,8 +23,8 @@ from epochfence.protocol.status import RESIZE_CAUSE
 from epochfence.quorum import adoption, ancestry, checkpoints, quarantine, restore_points, transfers
 from epochfence.quorum.quorums import (
     find_missing_confirmation,
-    find_participants,
     list_next_predecessors,
+    record_disks,
 )
 from epochfence.quorum.recovery import review_job_id
 from epochfence.quorum.removal import require_epoch_change, send_exclusion
@@ -183,9 +183,7 @@ def _create_record(state: JobState, groups: list[Group], resize: Resize | None) 
     is_new_history = state.epoch is not None and job.history_key != state.epoch.job.history_key
     points = state.restore_points.points if is_new_history else ()
     group_ids = tuple(sorted(group.id for group in groups))
-    if number > 1:  # A replaced machine may still run, with a disk that must no longer count.
-        empty = set(group_ids) - find_participants(state, job, set(group_ids))
-        job = replace(job, disk_epochs=job.disk_epochs | dict.fromkeys(sorted(empty), number))
+    job = record_disks(state, job, set(group_ids), number)
     admitted = [group.id for group in groups if not group.is_member]
     schedule = plan_next_schedule(state, group_ids, admitted, job)
     if len(causes) > MAX_LISTED_CAUSES:

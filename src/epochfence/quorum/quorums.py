@@ -6,6 +6,8 @@ fewer than `min_replicas` empty disks, and one disk that is an old copy.
 
 from collections.abc import Set
 
+from msgspec.structs import replace
+
 from epochfence.protocol.records import (
     STRIPE_COPY_COUNT,
     CommitRecord,
@@ -13,6 +15,7 @@ from epochfence.protocol.records import (
     EpochRecord,
     JobRecord,
 )
+from epochfence.protocol.service_messages import Report
 from epochfence.quorum.state import JobState, format_groups
 
 FORCE_COMMAND = "`epochfence recover --force`"
@@ -33,27 +36,74 @@ def list_next_predecessors(state: JobState, job: JobRecord) -> tuple[Configurati
     return (*predecessors, Configuration(epoch.job, epoch.number, epoch.groups))
 
 
-def find_participants(state: JobState, job: JobRecord, groups: Set[int]) -> set[int]:
-    """Return those of `groups` that are in the configuration of `job` and have no empty disk."""
-    reports = state.recovery.reports
+def _is_participant(group: int, report: Report, job: JobRecord, epoch: EpochRecord | None) -> bool:
+    membership = report.membership
+    if epoch and any(p.order == epoch.order and group in p.groups for p in membership.proposals):
+        # The started `epoch` has admitted this disk, which has yet to enter it.
+        membership = replace(membership, has_participated=True, member_epoch=epoch.number)
+    if report.has_current_disk and membership.member_epoch < job.restart_epochs.get(group, 0):
+        return False  # The admitted disk is restarted until it enters, so this is another machine.
+    return membership.has_participated_in(job, group)
+
+
+def find_participants(
+    state: JobState, job: JobRecord, groups: Set[int], newest_epoch: EpochRecord | None = None
+) -> set[int]:
+    """Return those of `groups` in the configuration of `job` without an empty or replaced disk."""
+    reports, epoch = state.recovery.reports, newest_epoch or state.epoch
     return {
         group
         for group in groups
-        if group < job.group_count and reports[group].membership.has_participated_in(job, group)
+        if group < job.group_count and _is_participant(group, reports[group], job, epoch)
     }
 
 
+def record_disks(state: JobState, job: JobRecord, groups: Set[int], number: int) -> JobRecord:
+    """Return `job` with the disks that epoch `number` admits. Their originals may still run."""
+    disk_epochs, restart_epochs = dict(job.disk_epochs), dict(job.restart_epochs)
+    epoch, commit = state.epoch, state.history.logged_commit
+    if epoch and commit and commit.epoch == epoch.number:
+        for group in filter(restart_epochs.__contains__, epoch.groups):
+            disk_epochs[group] = max(disk_epochs.get(group, 0), restart_epochs.pop(group))
+    if number > 1:
+        participants = find_participants(state, job, groups)
+        disk_epochs |= dict.fromkeys(sorted(groups - participants), number)
+        restart_epochs |= dict.fromkeys(sorted(_find_restarted_groups(state, participants)), number)
+    for proposal in state.history.unresolved_proposals:
+        # It may have started, so two machines of these groups may each have a current disk.
+        admissions = (*proposal.job.disk_epochs.items(), *proposal.job.restart_epochs.items())
+        restart_epochs |= {g: number for g, first in admissions if first > state.epoch_number}
+    log_id = state.history.term_record.log_id
+    return replace(job, disk_epochs=disk_epochs, restart_epochs=restart_epochs, log_id=log_id)
+
+
+def _has_enough_disks(state: JobState, job: JobRecord, participant_count: int) -> bool:
+    """Return whether the other disks are no quorum of `job`, even beside empty replacements.
+
+    Of two halves, only the one whose service has proposed the epoch is a quorum.
+    """
+    other_count = job.group_count - participant_count
+    wins_tie = job.log_id == state.history.term_record.log_id != 0
+    return other_count < job.min_replicas and (
+        participant_count + wins_tie > other_count or state.recovery.is_exclusive
+    )
+
+
 def has_lost_quorum(state: JobState, job: JobRecord) -> bool:
-    """Return whether at least `min_replicas` groups of `job` have reported empty disks."""
+    """Return whether too many groups of `job` have reported empty disks for any quorum."""
     reporters = {group for group in state.recovery.reports if group < job.group_count}
-    return len(reporters - find_participants(state, job, reporters)) >= job.min_replicas
+    empty_count = len(reporters - find_participants(state, job, reporters))
+    return not _has_enough_disks(state, job, job.group_count - empty_count)
 
 
 def _find_record_participants(
-    state: JobState, record: EpochRecord | Configuration, groups: Set[int]
+    state: JobState,
+    record: EpochRecord | Configuration,
+    groups: Set[int],
+    newest_epoch: EpochRecord | None = None,
 ) -> set[int]:
     """Include the members that have synced `record` as a proposal, and lack only its start."""
-    participants = find_participants(state, record.job, groups)
+    participants = find_participants(state, record.job, groups, newest_epoch)
     admitted = set(record.groups).intersection(groups) - participants
     reports = state.recovery.reports
     return participants | {g for g in admitted if record in reports[g].membership.proposals}
@@ -73,21 +123,40 @@ def _find_restarted_groups(state: JobState, groups: Set[int]) -> set[int]:
     return {group for group in groups if not state.recovery.reports[group].has_current_disk}
 
 
+def _find_old_groups(
+    state: JobState, groups: Set[int], epoch: EpochRecord, commit: CommitRecord | None
+) -> set[int]:
+    """Return those of `groups` that have acknowledged `commit`, but whose disks lack its step."""
+    if commit is None or commit.epoch != epoch.number:
+        return set()
+
+    def is_old(group: int) -> bool:
+        progress = state.recovery.reports[group].progress
+        records = (progress.acknowledgement, progress.commit)
+        return all(
+            (r.epoch, r.value.step) < (commit.epoch, commit.value.step) for r in records if r
+        )
+
+    return set(filter(is_old, _find_restarted_groups(state, groups).intersection(epoch.groups)))
+
+
 def _discount_restarted_group(
-    state: JobState, record: EpochRecord | Configuration, groups: set[int]
+    state: JobState, record: EpochRecord | Configuration, groups: set[int], old_groups: set[int]
 ) -> set[int]:
     """Return `groups` without one restarted group, which is a member of `record` if possible."""
     restarted = _find_restarted_groups(state, groups)
     candidates = restarted.intersection(record.groups) or restarted
-    return groups - {min(candidates)} if candidates else groups
+    return groups - {min(candidates & old_groups or candidates)} if candidates else groups
 
 
 def _describe_awaited_groups(
     state: JobState, job: JobRecord, present: Set[int], participants: set[int]
 ) -> str:
     absent = set(range(job.group_count)) - present
-    empty = set(range(job.group_count)) - absent - participants
-    parts = [f"the job is not on the disks of {format_groups(empty)}"] if empty else []
+    lost = set(range(job.group_count)) - absent - participants
+    old = {group for group in lost if state.recovery.reports[group].membership.has_participated}
+    parts = [f"the job is not on the disks of {format_groups(lost - old)}"] if lost - old else []
+    parts += [f"the disks of {format_groups(old)} are old or were replaced"] if old else []
     if not absent:
         awaited = "their data directories, for any group that a resize has added"
     else:
@@ -105,17 +174,20 @@ def _find_missing_sync(
     # An empty or old disk may have forgotten a promise to another service, if there can be one.
     is_exclusive = state.recovery.is_exclusive
     participants = _find_record_participants(state, previous, synced)
-    empty_limit = old.group_count if is_exclusive else old.min_replicas
-    has_few_empty_disks = old.group_count - len(participants) < empty_limit
+    assert state.epoch is not None
+    old_groups = _find_old_groups(state, participants, state.epoch, state.history.logged_commit)
+    intact = participants - old_groups
+    has_few_lost_disks = (
+        bool(participants) if is_exclusive else _has_enough_disks(state, old, len(intact))
+    )
     has_all_syncs = len(synced) == old.group_count
     # Without a commit, `recovery.review_job_id` has given the proposal a new id.
-    if has_all_syncs and (has_few_empty_disks or state.commit is None):
+    if has_all_syncs and (has_few_lost_disks or state.commit is None):
         return None
-    voters = synced if is_exclusive else participants
+    voters = synced if is_exclusive else intact
     if not (is_exclusive or has_all_syncs):
-        voters = _discount_restarted_group(state, previous, participants)
+        voters = intact & _discount_restarted_group(state, previous, participants, old_groups)
     is_resize, is_current = not old.has_same_size(job), previous is state.epoch
-    assert state.epoch is not None
     if _is_resize_proposal(previous, state.epoch) and not voters.isdisjoint(previous.groups):
         return None
     absent = format_groups(set(range(old.group_count)) - synced)
@@ -130,18 +202,24 @@ def _find_missing_sync(
     # Replacements can fill another service's epoch too, so fewer voters must be a majority. Two
     # quorums have one old disk together, so a discounted group counts as half a vote.
     if len(voters) < old.min_replicas and len(voters) + len(participants) <= old.group_count:
-        reason = f"only {len(participants)} groups that remember the job synced it"
+        reason = f"only {len(intact)} groups that remember the job synced it"
     elif voters.isdisjoint(previous.groups):
         reason = f"one of {format_groups(previous.groups)} of epoch {previous.number} must sync it"
     else:
         return None
-    return f"{reason}; {_describe_awaited_groups(state, old, synced, participants)}"
+    return f"{reason}; {_describe_awaited_groups(state, old, synced, intact)}"
 
 
 def find_missing_confirmation(state: JobState, job: JobRecord, confirmers: Set[int]) -> str | None:
     """Return why an epoch of `job` cannot start, or None if every later recovery will see it."""
     if (count := sum(group < job.group_count for group in confirmers)) < job.min_replicas:
         return f"{count} groups have synced it, min_replicas={job.min_replicas}"
+    record = proposal.record if (proposal := state.change.proposal) else None
+    if record and record.number == job.resize_epoch and job.group_count - count >= job.min_replicas:
+        # After a power loss, these members would count as lost disks.
+        added = {g for g in record.groups if job.disk_epochs.get(g) == record.number}
+        if missing := added.difference(confirmers):
+            return f"the added {format_groups(missing)} must sync it"
     return find_missing_old_quorum(state, job, confirmers)
 
 
@@ -159,27 +237,26 @@ def find_missing_reports(
     record: EpochRecord | Configuration,
     newest_epoch: EpochRecord,
     reporters: Set[int],
-    *,
-    has_saved_step: bool,
+    commit: CommitRecord | None,
 ) -> str | None:
     """Return what is missing for `reporters` to reveal any successor of `record`."""
     job, reports = record.job, state.recovery.reports
     participants = {
         group
-        for group in _find_record_participants(state, record, reporters)
+        for group in _find_record_participants(state, record, reporters, newest_epoch)
         if (known := reports[group].membership.epoch) and known.job.job_id == job.job_id
     }
     has_all_reports = all(group in reporters for group in range(job.group_count))
-    accounted = (
-        participants if has_all_reports else _discount_restarted_group(state, record, participants)
-    )
-    has_few_empty_disks = job.group_count - len(participants) < job.min_replicas
+    old_groups = _find_old_groups(state, participants, newest_epoch, commit)
+    accounted = intact = participants - old_groups
+    if not has_all_reports:
+        accounted = intact & _discount_restarted_group(state, record, participants, old_groups)
     if (
         job.group_count - len(accounted) < job.min_replicas
         or accounted.issuperset(record.groups)
         or (_is_resize_proposal(record, newest_epoch) and not accounted.isdisjoint(record.groups))
-        or (has_all_reports and (has_few_empty_disks or not has_saved_step))
+        or (has_all_reports and commit is None)
     ):
         return None
-    awaited = _describe_awaited_groups(state, job, reporters, participants)
-    return f"{len(participants)} of {job.group_count} groups remember the job; {awaited}"
+    awaited = _describe_awaited_groups(state, job, reporters, intact)
+    return f"{len(intact)} of {job.group_count} groups remember the job; {awaited}"

@@ -162,17 +162,15 @@ def _find_missing_proof(
             f"no reporting group remembers a job, and a new job starts only once every group "
             f"has reported; waiting for {format_groups(absent)}{advice}"
         )
-    if conflict := ancestry.describe_conflict(state, epoch):
+    if conflict := ancestry.review_conflict(state, epoch):
         return conflict
     commit = find_newest_commit(state, epoch)
-    has_saved_step = commit is not None
     records: list[EpochRecord | Configuration] = [epoch, *proposals]
     for record in (*records, *get_predecessors(epoch, commit)):
-        missing = find_missing_reports(state, record, epoch, groups, has_saved_step=has_saved_step)
-        if missing:
+        if missing := find_missing_reports(state, record, epoch, groups, commit):
             return f"a history newer than epoch {epoch.number} may exist: {missing}"
     has_witness = any(report.knows_saved_step for report in _get_all_reports(state))
-    if has_witness and not has_saved_step and _may_replace_step_zero(state, epoch):
+    if has_witness and commit is None and _may_replace_step_zero(state, epoch):
         awaited = f"; waiting for {format_groups(absent)}" if absent else ""
         return f"a process has heard of a saved step that no reporting disk records{awaited}"
     return None

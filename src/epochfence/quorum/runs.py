@@ -113,5 +113,10 @@ def is_next_run_due(state: JobState) -> bool:
     end = state.run_end
     if not end.stop.is_requested or (end.is_stop_pending and list_open_groups(state)):
         return False
+    # Only a commit can tell a silent group that its run has ended. Later runs help to save it.
+    if state.commit is None and any(
+        group.run.number == end.number and not group.departure.has_started for group in state.groups
+    ):
+        return False
     later_groups = [g for g in state.groups if g.is_learner and is_in_later_run(state, g)]
     return has_steps_left(state, later_groups)

@@ -142,7 +142,7 @@ class ServiceMachine:
     # Changes of role.
 
     def _take_over(self, election: Election, *, is_automatic: bool) -> None:
-        log = [*election.log, TermRecord(election.get_highest_term())]
+        log = [TermRecord(election.get_highest_term()), *election.log]
         self._role = machine = QuorumMachine(
             election.options, log, self._service_id, self._now, self._clock_offset
         )
@@ -159,7 +159,7 @@ class ServiceMachine:
         self._effects += [e for e in machine.take_effects() if not isinstance(e, Fenced)]
         self._effects += map(Close, sorted(self._connections))
         self._effects.append(Notice(f"continuing as a standby: {reason}"))
-        log = [TermRecord(machine.state.term), *machine.get_current_records()]
+        log = machine.get_current_records()
         may_create_job = self._peers.own_address is None
         self._role = Election(machine.state.options, log, may_create_job=may_create_job)
         self._eligible_at = self._now + FENCED_DELAY_SECONDS

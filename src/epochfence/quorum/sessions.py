@@ -243,6 +243,7 @@ def synchronize_group(state: JobState, group: Group) -> None:
     is_in_epoch = state.epoch is not None and recovery.knows_epoch(report, state.epoch)
     if not is_in_epoch and _has_missed_epoch_start(state, group, report):
         assert state.epoch is not None
+        state.recovery.record_admission(group.id, state.epoch)
         peers = [state.groups[index] for index in state.epoch.groups]
         state.send_message([group], create_first_directive(state, peers, peers))
         return

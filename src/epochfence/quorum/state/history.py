@@ -16,6 +16,8 @@ from epochfence.protocol.records import (
     RestorePoint,
     Schedule,
     ScheduleRevision,
+    Term,
+    TermRecord,
     find_newest_revision,
 )
 from epochfence.protocol.schedule import create_fork_schedule
@@ -50,6 +52,7 @@ class JobHistory:
         self.commit_times: deque[float] = deque(maxlen=HISTORY_LENGTH)
         self.recent_epochs: deque[tuple[EpochRecord, float]] = deque(maxlen=HISTORY_LENGTH)
         self._highest_epoch_number = 0
+        self.term_record = TermRecord(Term())
         for record in log:
             if isinstance(record, EpochRecord):
                 self.epoch = record
@@ -57,6 +60,8 @@ class JobHistory:
                 self.commit = record
             elif isinstance(record, ScheduleRevision):
                 self.logged_revision = record
+            elif isinstance(record, TermRecord):
+                self.term_record = record
         if self.epoch:
             self.revision = find_newest_revision(self.epoch, [self.logged_revision])
             if self.commit and self.commit.epoch < self.epoch.job.fork_epoch:
@@ -77,6 +82,9 @@ class JobHistory:
     def get_step_seconds(self) -> float | None:
         intervals = [later - earlier for earlier, later in pairwise(self.commit_times)]
         return statistics.median(intervals) if intervals else None
+
+    def set_term_record(self, record: TermRecord) -> None:
+        self.term_record = record
 
     def configure_job(self, job: JobRecord) -> None:
         self.job = job

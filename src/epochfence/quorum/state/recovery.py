@@ -119,8 +119,9 @@ class Recovery:
     def start_epoch(self, epoch: EpochRecord) -> None:
         self.phase = RecoveryPhase.COMPLETE
         for group in epoch.groups:
-            report = self.reports[group]
-            membership = replace(
-                report.membership, has_participated=True, member_epoch=epoch.number
-            )
-            self.reports[group] = replace(report, membership=membership, has_current_disk=True)
+            self.record_admission(group, epoch)
+
+    def record_admission(self, group: int, epoch: EpochRecord) -> None:
+        report = self.reports[group]
+        membership = replace(report.membership, has_participated=True, member_epoch=epoch.number)
+        self.reports[group] = replace(report, membership=membership, has_current_disk=True)

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from epochfence.protocol.records import Address, BatchFault, JobRecord, LogRecord, Term
+from epochfence.protocol.records import Address, BatchFault, EpochRecord, JobRecord, LogRecord, Term
 from epochfence.protocol.service_messages import Directive, Propose, Resize
 from epochfence.quorum.settings import QuorumSettings, get_majority
 from epochfence.testing.simulator.data_model import Disk, SimulatedUpdateLink, compute_digest
@@ -60,6 +60,8 @@ class Job:
         self.has_exclusive_service = world.seed % 13 < 3 and len(self.services) == 1
         self.restored_groups: set[int] = set()
         """Those whose leader's disk was replaced with an old one since they were in an epoch."""
+        self.emptied_groups: set[int] = set()
+        """Those whose leader's disk was ever replaced with an empty one."""
         self.bad_batches: dict[int, BatchFault] = {}
         """How every computation of each of these batches fails on the last rank."""
         self.on_bad_batch: Callable[[MemberProcess], None] | None = None
@@ -81,13 +83,16 @@ class Job:
         source = epoch.job if (epoch := self.invariants.last_epoch) else self.settings
         return Resize(source.group_count, source.min_replicas)
 
-    def list_open_configurations(self) -> list[JobRecord]:
-        """Return those of the epochs and proposals that a recovery may have to prove."""
+    def list_open_records(self) -> list[EpochRecord]:
+        """Return the epochs and proposals that a recovery may have to prove."""
         records = self.invariants.list_unsettled_epochs()
         if records:
             proposals = (p for disks in self.disks for p in disks[0].membership.proposals)
             records += [proposal for proposal in proposals if proposal.order > records[0].order]
-        return [record.job for record in records]
+        return records
+
+    def list_open_configurations(self) -> list[JobRecord]:
+        return [record.job for record in self.list_open_records()]
 
     def get_active_service(self) -> ServiceProcess:
         return max(self.iter_services(), key=lambda service: service.machine.get_status().term)
@@ -128,8 +133,9 @@ class Job:
     def replace_disk(self, group: int, rank: int, old_disk: Disk) -> None:
         self.invariants.disk_losses.record_loss(group, rank)
         self.disks[group][rank] = old_disk.copy_disk()
-        if rank == 0 and old_disk.membership.has_participated:
-            self.restored_groups.add(group)
+        if rank == 0:
+            is_old = old_disk.membership.has_participated
+            (self.restored_groups if is_old else self.emptied_groups).add(group)
 
     def has_current_disk(self, group: int) -> bool:
         """Return whether a leader or launcher has observed the disk since it was in an epoch."""

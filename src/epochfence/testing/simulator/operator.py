@@ -4,10 +4,13 @@ import re
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
-from epochfence.protocol.records import JobRecord
+from msgspec.structs import replace
+
+from epochfence.protocol.records import EpochRecord, Term, TermRecord
 from epochfence.protocol.service_messages import CommandResult, Drain, Recover, Refusal
 from epochfence.quorum.state.group import Role
 from epochfence.testing.simulator.data_model import Disk
+from epochfence.testing.simulator.invariants import require
 from epochfence.testing.simulator.service import ServiceProcess
 from epochfence.testing.simulator.world import Process, connect_processes
 
@@ -15,6 +18,7 @@ if TYPE_CHECKING:
     from epochfence.testing.simulator.job import Job
 
 IRREPRODUCIBLE_REASON = "no group reproduces its checksum"
+LOST_UPDATE_RISK = "which may have been saved"
 FOREIGN_DATA_REASON = "belongs to job"
 OUTSIDE_REASON = re.compile(r"group=(\d+) is outside 0\.\.")
 
@@ -28,6 +32,9 @@ class Operator(Process):
         self.has_forced_recovery = False
         """The command was sent, although its answer may be lost."""
         self.destroyed_groups: set[int] = set()
+        self._forced_counts: dict[tuple[str, int], int] = {}
+        """`forced_recovery_count` at the first stall of each kind and count of started members."""
+        self._first_refused_steps: dict[tuple[int, Term], int] = {}
 
     def _send_command(
         self,
@@ -89,63 +96,91 @@ class Operator(Process):
 
     def check_sent_refusal(self, refusal: Refusal) -> None:
         """A resize may add the group before `refusal` arrives, so its index is checked now."""
-        epoch = self._job.invariants.last_epoch
-        if epoch and refusal.saved_progress and refusal.saved_progress[0] < epoch.term:
-            return  # RefusalPolicy retries until that term saves a step, and it is superseded.
         if match := OUTSIDE_REASON.match(refusal.reason):
-            group, records = int(match[1]), self._job.list_open_configurations()
+            group, epoch = int(match[1]), self._job.invariants.last_epoch
+            records = self._job.list_open_configurations()
             records += [epoch.job] if epoch else []  # A forced recovery may precede the last step.
+            if epoch and refusal.saved_progress and not refusal.is_retryable:
+                # A superseded term cannot know of a growth. Its next step would end the process.
+                term, step = refusal.saved_progress
+                has_advanced = step > self._first_refused_steps.setdefault((group, term), step)
+                refusal = replace(refusal, is_retryable=term < epoch.term and not has_advanced)
             if all(group < record.group_count for record in records):
                 self._job.invariants.check_refusal(f"group {group}", refusal)
 
-    def _may_hide_epoch(self, record: JobRecord) -> bool:
-        """Return whether the absent groups, the empty disks and one old disk could be a quorum."""
-        job, groups = self._job, set(range(record.group_count))
-        running = groups & {member.group for member in job.iter_members()}
-        intact = [g for g in running if job.disks[g][0].membership.has_participated_in(record, g)]
-        may_have_old_disk = running != groups and not all(map(job.has_current_disk, intact))
-        voter_count = len(intact) - may_have_old_disk
-        has_no_majority = running != groups and voter_count + len(intact) <= record.group_count
-        return has_no_majority or record.group_count - voter_count >= record.min_replicas
+    def _has_intact_disk(self, group: int, record: EpochRecord) -> bool:
+        """Return whether an epoch has admitted the disk, and no fault has replaced it since."""
+        job, membership = self._job, self._job.disks[group][0].membership
+        is_emptied = group in job.emptied_groups and not membership.has_participated
+        if is_emptied or group in job.restored_groups:
+            return False
+        is_admitted = (epoch := job.invariants.last_epoch) is not None and group in epoch.groups
+        return is_admitted or membership.has_participated_in(record.job, group)
 
-    def _is_proof_destroyed(self) -> bool:
-        """Return whether the running groups' disks may lack a saved step or a started epoch."""
+    def _may_hide_epoch(self, record: EpochRecord, service: ServiceProcess) -> bool:
+        """Return whether the absent groups, the lost disks and one old disk could be a quorum."""
+        job, groups = self._job, set(range(record.job.group_count))
+        running = groups & {member.group for member in job.iter_members()}
+        intact = {group for group in running if self._has_intact_disk(group, record)}
+        may_have_old_disk = running != groups and not all(map(job.has_current_disk, intact))
+        is_started = job.invariants.epochs.get(record.number) == record
+        has_member = len(intact.intersection(record.groups)) > may_have_old_disk
+        if has_member and record.number == record.job.resize_epoch and not is_started:
+            return False
+        log = job.service_disks[job.services.index(service)] if service.is_alive else []
+        terms = {entry.term for entry in log if isinstance(entry, TermRecord)}
+        wins_tie = running == groups and record.term in terms
+        voter_count = len(intact) - may_have_old_disk
+        has_majority = voter_count + len(intact) + wins_tie > len(groups)
+        return not has_majority or len(groups) - voter_count >= record.job.min_replicas
+
+    def _is_proof_destroyed(self, service: ServiceProcess) -> bool:
+        """Return whether the running groups' disks may lack a started epoch."""
         job = self._job
-        records = job.list_open_configurations()
-        if self.destroyed_groups and (
-            not records or job.invariants.disk_losses.tolerated_count < 0
-        ):
-            return True
+        if not (records := job.list_open_records()):
+            return bool(self.destroyed_groups)
         running = {member.group for member in job.iter_members()}
-        adopted = epoch.adopted if (epoch := job.invariants.last_epoch) else None
-        if (
-            adopted
-            and adopted.value.step > job.invariants.saved_step
-            and any(
-                c.refuting_group is not None and set(c.groups) - running for c in adopted.claims
-            )
-        ):
-            return True  # Only one disk, which may be old, shows that this step is unsaved.
         is_first_start = not job.invariants.saved and len(running) == len(job.members)
-        return not is_first_start and any(map(self._may_hide_epoch, records))
+        return not is_first_start and any(self._may_hide_epoch(r, service) for r in records)
+
+    def _is_update_destroyed(self) -> bool:
+        """Return whether the running groups may lack the update of a step that may be saved."""
+        invariants = self._job.invariants
+        if self.destroyed_groups and invariants.disk_losses.tolerated_count < 0:
+            return True
+        adopted = epoch.adopted if (epoch := invariants.last_epoch) else None
+        if adopted is None or adopted.value.step <= invariants.saved_step:
+            return False
+        # Only one disk, which may be old, shows that this step is unsaved.
+        running = {member.group for member in self._job.iter_members()}
+        return any(c.refuting_group is not None and set(c.groups) - running for c in adopted.claims)
 
     def _promote_standby(self, service: ServiceProcess) -> None:
         services = list(self._job.iter_services())
-        is_required = self._is_proof_destroyed()
+        is_required = self._is_proof_destroyed(service)
         if is_required and service in services[:1] and not any(s.machine.state for s in services):
             self._send_command(service, Recover(take_over=True), lambda _: None)
 
     def resolve_stall(self, service: ServiceProcess) -> None:
-        """Intervene only if the stall is one of the documented limits that require it."""
+        """Intervene only if the faults explain this kind of stall, and once until a restart."""
+        invariants = self._job.invariants
 
         def handle_diagnosis(result: CommandResult) -> None:
             if service.machine.state is None:
                 self._promote_standby(service)
+            if result.risk is None:
+                return
             if IRREPRODUCIBLE_REASON in result.text:
-                is_required = self._job.invariants.has_binding_corrupt_claim()
+                kind, is_required = "corrupt claim", invariants.has_binding_corrupt_claim()
+            elif LOST_UPDATE_RISK in result.risk:
+                kind, is_required = "lost update", self._is_update_destroyed()
             else:
-                is_required = self._is_proof_destroyed()
-            if result.risk and is_required:
+                kind, is_required = "lost proof", self._is_proof_destroyed(service)
+            if is_required:
+                key = (kind, len(self._job.members_by_address))
+                first_count = self._forced_counts.setdefault(key, self.forced_recovery_count)
+                is_first = first_count == self.forced_recovery_count
+                require(is_first, "P5", f"a {kind} needs a second forced recovery")
                 self.force_recovery(service, result.risk)
 
         self._send_command(service, Recover(), handle_diagnosis)

@@ -76,7 +76,9 @@ def is_unrecoverable(job: Job) -> bool:
         checkpoint, step = epoch.adopted.value.snapshot, 0
     else:
         return False
-    ranks = range(job.group_size)
-    return not set.intersection(
+    # The service refuses a group outside the job, whatever its initial state is.
+    ranks, groups = range(job.group_size), set(range(_get_recorded_size(job).group_count))
+    groups.update(g for g, disks in enumerate(job.disks) if disks[0].membership.has_participated)
+    return not groups.intersection(
         *(_list_recoverable_groups(job, branch, r, checkpoint, step) for r in ranks)
     )

@@ -12,6 +12,7 @@ from epochfence.testing.simulator import operation_checks
 from epochfence.testing.simulator.faults import FaultInjector
 from epochfence.testing.simulator.invariants import InvariantError, require
 from epochfence.testing.simulator.job import ENDLESS_STEP, Job
+from epochfence.testing.simulator.replacement import check_replacement
 from epochfence.testing.simulator.supervision import (
     CONVERGENCE_SECONDS,
     PROGRESS_SECONDS,
@@ -26,6 +27,7 @@ from epochfence.testing.simulator.world import World
 
 DESTRUCTION_PROBABILITY = 0.25
 BAD_BATCH_PROBABILITY = 0.3
+REPLACEMENT_PROBABILITY = 0.4
 
 
 @dataclass(frozen=True)
@@ -200,6 +202,9 @@ def check_liveness(job: Job, groups: list[int], injector: FaultInjector | None =
         check_takeover(job, groups)
     elif len(groups) > job.size.min_replicas:
         _check_drain(job, groups)
+    may_replace = injector and not (job.has_standbys or job.has_exclusive_service)
+    if may_replace and job.world.random.random() < REPLACEMENT_PROBABILITY:
+        check_replacement(job)
 
 
 def simulate_seed(seed: int, trace: Callable[[str], None] | None = None) -> SeedResult:
