@@ -31,6 +31,7 @@ from epochfence.transport.credentials import Token
 
 logger = logging.getLogger(__name__)
 MAX_MISMATCH_COUNT = 3
+"""Per snapshot. A running job offers a second one, which may follow the step that fails."""
 MISSING_TIMEOUT_SECONDS = 5.0
 MONITOR_SECONDS = 0.1
 ResultT = TypeVar("ResultT")
@@ -221,7 +222,16 @@ class HealSession:
     def _count_mismatch(self, error: ChecksumMismatchError) -> None:
         self._mismatch_count += 1
         self._report_position(self._shard.position)
-        if self._mismatch_count >= MAX_MISMATCH_COUNT:
+        if self._mismatch_count == MAX_MISMATCH_COUNT and self._command.is_job_running:
+            logger.warning("%s; requesting a newer snapshot", error)
+            with self._changed:
+                failed_id = self._command.transfer_id
+                self._learner.reply(TransferFailed(failed_id, str(error)))
+                self._changed.wait_for(
+                    lambda: self._stopped.is_set() or self._command.transfer_id != failed_id
+                )
+            return
+        if self._mismatch_count % MAX_MISMATCH_COUNT == 0:
             details = describe_differences(self._learner.environment, self._command.environment)
             raise ReplayMismatchError(
                 f"{error} ({self._mismatch_count} mismatches). apply_update must be deterministic "
