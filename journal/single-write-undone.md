@@ -5,8 +5,12 @@ failed verification was always taken for a flipped bit.
 
 A comparison with the saved copy cannot measure the change, since that copy is made while the loop runs and
 may include the write. So after an update with one contributor, a rank adds up the state's words in 509
-columns. If a failed verification finds more than four changed sums, it raises an `unsaved change` error. That
-costs one pass over the state in such steps, and a burst of memory errors ends such a job. Smaller writes, and
-writes in only some of several contributors, are still undone.
+columns. If a failed verification finds more than four changed sums, or a change that is no power of two and
+so no flipped bit, it raises an `unsaved change` error. That
+costs one pass over the state in such steps, and a burst of memory errors ends such a job.
+
+Other writes are still undone. One that equals a few flipped bits, or a write in only some of several
+contributors, leaves the same bytes as the corruption that a job must survive. Read-only NumPy arrays would
+tell the two apart, but Cython, ctypes and DLPack refuse them in correct programs, and PyTorch ignores the flag.
 
 Test: `tests/member/test_single_group.py`.

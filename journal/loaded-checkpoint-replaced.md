@@ -1,0 +1,11 @@
+# One of two groups' checkpoint is replaced with random weights
+
+Model testers listed this documented limit, which is open. Group 1 alone loads a checkpoint, and group 0's
+random weights become step 0.
+
+The library gets two unequal states, exactly as from an unseeded program, which must keep working. So any rule
+that refuses or prefers one of them does the same to that program. PyTorch's version counters were tried as
+further evidence: a `Linear` has 1, and 2 after `load_state_dict`, but 0 with `assign=True`. The higher counter
+can therefore be the random weights, and preferring it would discard a checkpoint that group 0 loads.
+
+Expected failure: `tests/member/test_ambiguous_initial_state.py`.
