@@ -9,8 +9,9 @@
 **Fix.** A new job always records the mask. Without one, the program's flags are used, as in 0.4.0, and a difference is
 logged.
 
-**Cost.** A layer that such a job unfroze in a step is frozen again if the program freezes it before its loop. The
-export is the same as for a second stage that freezes it deliberately, so no rule serves both.
+A layer that the export trains and the program freezes before its loop is refused in the new job's first step. The job may
+have unfrozen it in a step, or the program may be a second stage, and the export is the same in both cases.
 
-**Test.** `test_export_without_an_initial_mask_freezes_no_trained_layer` in
-`tests/torch_adapter/test_restored_values.py`, with an expected failure for that case.
+**Cost.** Such a second stage must freeze the layer inside its first step.
+
+**Test.** `test_export_without_an_initial_mask_freezes_no_trained_layer` in `tests/torch_adapter/test_restored_values.py`.

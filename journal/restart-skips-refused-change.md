@@ -10,6 +10,10 @@ the failure count.
 
 **Fix.** These errors start with `unsaved change:`, and the launcher exits with 8 on the first one.
 
-**Cost.** Another supervisor that restarts a member or a launcher still continues without the change.
+For other supervisors, a PyTorch member writes the error to its data directory, with digests of its command line and of
+its imported, uninstalled source files. The same program then gets the error again when it opens its Replica.
+
+**Cost.** A program that is corrected only in a configuration file, a variable of the environment or an installed package
+is refused until that file is deleted. The error names it.
 
 **Test.** `tests/torch_adapter/test_refused_job.py`.

@@ -69,12 +69,20 @@ def run_tensor_parallel_cases(mesh):
 
 
 def run_tied_stages(mesh):
-    """Both stages hold the model's only weight, and its all-reduced gradient of norm 5."""
-    model = nn.ParameterDict({"tied": torch.ones(2)})
+    """Only `tied` has both equal values and an equal gradient in the two stages."""
+    model = nn.ParameterDict(
+        {
+            "tied": torch.ones(2),
+            "equal_values": torch.ones(1),
+            "equal_gradient": torch.ones(1) * dist.get_rank(),
+        }
+    )
     optimizer = torch.optim.SGD(model.parameters())
     with Replica(model, optimizer, max_grad_norm=1.0, pipeline_mesh=mesh) as replica:
         for _ in replica.iter_steps(1):
             model.tied.grad = torch.tensor([3.0, 4.0])
+            model.equal_values.grad = torch.tensor([1.0 + dist.get_rank()])
+            model.equal_gradient.grad = torch.tensor([7.0])
             replica.submit_gradients()
     return {"norm": replica.gradient_norm}
 

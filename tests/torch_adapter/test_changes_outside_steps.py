@@ -1,5 +1,6 @@
 """Changes that no update records are refused, and callbacks see only saved values."""
 
+import copy
 import math
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -8,6 +9,7 @@ from types import SimpleNamespace
 
 import pytest
 import torch
+from jobs.known_issues import check_promise, mark_known_issue
 from torch import optim
 from torch.optim import lr_scheduler as schedulers
 from torch_adapter.test_differential import Program
@@ -271,12 +273,42 @@ def test_change_of_one_value_before_and_inside_an_evaluation_is_refused():
             program.progress["step_count"] += 1
 
 
-NUMERIC_RESET = pytest.mark.xfail(strict=True, reason="assigning the saved number is undetectable")
+def reset_in_evaluation(idle, pending, reset_entry):
+    program = StatefulProgram()
+    program.progress["request"] = idle
+    with program.create_replica() as replica:
+        next(replica.iter_steps(1))
+        program.progress["request"] = pending
+        with replica.use_saved_state():
+            assert program.progress["request"] == idle
+            reset_entry(program.progress)
+        return program.progress["request"]
 
 
 @pytest.mark.parametrize(
     ("idle", "pending"),
-    [(False, True), (None, 5), ("train", "evaluate"), pytest.param(0, 1, marks=NUMERIC_RESET)],
+    [(0, 1), (-1, 7), (0.0, 0.5), ([], [1]), ([0, 0], [0, 1]), (torch.zeros(()), torch.ones(()))],
+)
+def test_reset_of_a_changed_entry_to_its_saved_value_is_refused(idle, pending):
+    with pytest.raises(ConfigurationError, match="changed in the step and then inside"):
+        reset_in_evaluation(idle, pending, lambda progress: progress.update(request=idle))
+
+
+def test_evaluation_may_restore_a_copy_of_a_changed_entry():
+    def restore_copy(progress):
+        progress.update(copy.deepcopy(progress))
+
+    assert reset_in_evaluation([0, 0.5], [1, 1.5], restore_copy) == [1, 1.5]
+
+
+@mark_known_issue("clearing an empty list has no observable effect")
+def test_evaluation_clears_a_list_that_was_saved_empty():
+    check_promise(not reset_in_evaluation([], [1], lambda progress: progress["request"].clear()))
+
+
+@pytest.mark.parametrize(
+    ("idle", "pending"),
+    [(False, True), (None, 5), ("train", "evaluate")],
 )
 def test_evaluation_resets_a_flag_that_its_step_has_set(idle, pending):
     def evaluate_model(_):

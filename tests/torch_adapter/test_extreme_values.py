@@ -5,12 +5,13 @@ import math
 import pytest
 import torch
 from torch import nn, optim
-from torch_adapter.local_member import LocalMember
+from torch_adapter.local_member import LocalMember, run_plain_step
 from torch_adapter.test_buffer_reduction import create_member
 
 from epochfence.state import GradientBuffer
 from epochfence.state.metrics import MAX_WEIGHT, scale_gradients
-from epochfence.torch.square_root import ExactSquareRoots, replace_square_roots
+from epochfence.torch.gradients import FORMAT_KEY
+from epochfence.torch.hyperparameters import PROPOSAL_KEY
 
 
 @pytest.mark.parametrize(("value", "weight"), [(-1e35, 1), (1e25, MAX_WEIGHT)])
@@ -39,18 +40,18 @@ def test_changed_buffer_keeps_its_infinities(dtype):
     assert members[2].model.mask.tolist() == [-math.inf, math.inf, -math.inf, 1.5]
 
 
-@pytest.mark.xfail(
-    torch.backends.cpu.get_cpu_capability() in ("AVX2", "AVX512"),
-    strict=True,
-    raises=AssertionError,
-    reason="the native step encodes every NaN as torch's vector loop does",
-)
-def test_bfloat16_adam_encodes_nan_as_earlier_versions_did():
-    def compute_bits(context):
-        parameter = nn.Parameter(torch.full((4099,), math.nan, dtype=torch.bfloat16))
-        parameter.grad = torch.ones_like(parameter)
-        with context():
-            optim.AdamW([parameter]).step()
-        return parameter.detach().view(torch.int16)
+def test_update_from_before_the_native_adam_replays_with_its_nan_encoding():
+    def create_objects():
+        model = nn.ParameterList([torch.full((4099,), math.nan, dtype=torch.bfloat16)])
+        return model, optim.AdamW(model.parameters()), None
 
-    assert compute_bits(replace_square_roots).equal(compute_bits(ExactSquareRoots))
+    def compute_gradients(model):
+        model[0].sum().backward()
+
+    run_plain_step(plain := create_objects(), compute_gradients)
+    member = LocalMember(create_objects())
+    compute_gradients(member.model)
+    update = member.state.collect_contribution()
+    del update[PROPOSAL_KEY], update[FORMAT_KEY]
+    member.state.apply_update(None, update, 1)
+    assert member.model[0].view(torch.int16).equal(plain[0][0].view(torch.int16))

@@ -32,7 +32,7 @@ def write_rows(directory, weight_rows, bias_rows):
     write_export(directory, [{"model.weight": WEIGHT[w], "model.bias": BIAS[b]} for w, b in pairs])
 
 
-@pytest.mark.parametrize("rows", [[[0], [1], [2], [3]], [[0, 1], [2, 3]] * 2, [[0, 1], [2, 3], []]])
+@pytest.mark.parametrize("rows", [[[0, 1], [2, 3]] * 2, [[0, 1], [2, 3], []]])
 def test_shards_of_one_mesh_dimension_are_joined(tmp_path, rows):
     write_rows(tmp_path, rows, rows)
     load_export(tmp_path, model := nn.Linear(3, 4))
@@ -47,6 +47,20 @@ def test_shards_of_two_mesh_dimensions_are_refused(tmp_path, weight_rows, expect
     write_rows(tmp_path, weight_rows, [[0, 1]] * 2 + [[2, 3]] * 2)
     with pytest.raises(ConfigurationError, match=expected):
         load_export(tmp_path, nn.Linear(3, 4))
+
+
+def test_shards_that_a_2_by_2_mesh_may_have_interleaved_are_refused(tmp_path):
+    rows = [[0], [2], [1], [3]]
+    write_rows(tmp_path, rows, rows)
+    with pytest.raises(ConfigurationError, match="their order is unknown"):
+        load_export(tmp_path, nn.Linear(3, 4))
+
+
+def test_four_shards_that_tensor_parallelism_cannot_have_split_are_joined(tmp_path):
+    tensors = {"model.0.weight": WEIGHT, "model.1.weight": BIAS}
+    write_export(tmp_path, [{n: array[[row]] for n, array in tensors.items()} for row in range(4)])
+    load_export(tmp_path, model := nn.Sequential(nn.Linear(3, 4, bias=False), nn.RMSNorm(4)))
+    assert model[0].weight.tolist() == WEIGHT.tolist()
 
 
 def test_parameter_groups_with_swapped_options_are_refused(tmp_path):

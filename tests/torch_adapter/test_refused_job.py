@@ -1,8 +1,10 @@
 """A restart does not let a job train past a change that was refused."""
 
 import sys
+from types import SimpleNamespace
 
 import pytest
+import torch
 from launcher.commands import workspace as workspace
 from torch_adapter.test_differential import Program
 
@@ -37,8 +39,16 @@ class SingleLateAssignment(Program):
                 self.optimizer.param_groups[0]["lr"] /= 2
 
 
-@pytest.mark.xfail(strict=True, reason="the job does not store a refusal, so a rerun skips it")
 def test_rerun_of_a_refused_program_is_refused_too(tmp_path):
     for _ in range(2):
         with pytest.raises(ConfigurationError, match="unsaved change"):
             SingleLateAssignment().run_job(tmp_path, 4)
+
+
+def test_corrected_program_continues_after_a_refusal(tmp_path, monkeypatch):
+    (path := tmp_path / "schedule.py").write_text("IS_LATE = True")
+    monkeypatch.setitem(sys.modules, "schedule", SimpleNamespace(__file__=str(path)))
+    with pytest.raises(ConfigurationError, match="unsaved change"):
+        SingleLateAssignment().run_job(tmp_path, 4)
+    path.write_text("IS_LATE = False")
+    torch.testing.assert_close(Program().run_job(tmp_path, 4), Program().run_plain(4))

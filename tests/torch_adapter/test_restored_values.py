@@ -2,7 +2,7 @@
 
 import subprocess
 import sys
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import pytest
 import torch
@@ -10,6 +10,7 @@ from torch.optim import lr_scheduler as schedulers
 from torch_adapter import replicated_worker
 from torch_adapter.test_differential import Program, Scheduled
 
+from epochfence import ConfigurationError
 from epochfence.healing.export import export_from_service
 from epochfence.testing.cluster import Cluster
 from epochfence.torch import Replica, load_export
@@ -149,10 +150,7 @@ def test_export_restores_requires_grad_and_metrics(tmp_path):
     assert other.model[1].weight.equal(exported["1.weight"]), "another program's freeze was undone"
 
 
-@pytest.mark.parametrize(
-    "is_unfrozen_in_a_step",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="no initial mask"))],
-)
+@pytest.mark.parametrize("is_unfrozen_in_a_step", [False, True])
 def test_export_without_an_initial_mask_freezes_no_trained_layer(is_unfrozen_in_a_step, caplog):
     program = Program()
     state = TrainingState(program.model, program.optimizer)
@@ -162,7 +160,10 @@ def test_export_without_an_initial_mask_freezes_no_trained_layer(is_unfrozen_in_
     program.model[0].requires_grad_(not is_unfrozen_in_a_step)
     state.record_initial_flags(exported)
     state.load_requires_grad()
-    assert program.model[0].weight.requires_grad
+    refusal = pytest.raises(ConfigurationError, match="may have unfrozen it")
+    with refusal if is_unfrozen_in_a_step else nullcontext():
+        state.collect_contribution()
+        assert program.model[0].weight.requires_grad
     assert "began before 0.5.0" in caplog.text
 
 

@@ -1,16 +1,18 @@
 """A sampler or stream that differs between groups or runs is refused before it is trained on."""
 
+import multiprocessing
 import sys
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from itertools import count
 
 import pytest
 import torch
 from jobs.known_issues import check_promise, mark_known_issue
 from torch.utils.data import IterableDataset
+from torch_adapter.test_loader import create_loader
 from torch_adapter.test_replica import cluster as cluster
 
-from epochfence import ConfigurationError, Step
+from epochfence import ConfigurationError
 from epochfence.testing.cluster import Cluster
 from epochfence.torch import Replica
 
@@ -87,11 +89,19 @@ def test_resume_between_two_loops_on_a_stream_with_a_missing_item_is_refused(clu
         check_promise(-30 in train_stages(Stream(missing_item=20), 3, 4))
 
 
-def test_warmup_reads_a_stream_up_to_the_position_of_the_job():
-    replica = create_replica(quorum="127.0.0.1:1", group=0)
-    replica.extend_deadline = nullcontext
-    loader = replica.create_loader(stream := Stream())
-    replica._begin_step(iter([Step(2501, 0, True, 2, 5000)]), 10_000)
-    assert loader.load_batch(0) == 0
-    stream.read_count = 0
-    assert (loader.load_batch(5009), stream.read_count) == (5009, 10)
+class CountingSampler:
+    def __init__(self):
+        self.read_count = multiprocessing.Value("i", 0)
+
+    def __iter__(self):
+        for index in count():
+            with self.read_count.get_lock():
+                self.read_count.value += 1
+            yield index
+
+
+def test_first_load_makes_every_worker_read_up_to_its_batch():
+    loader = create_loader(range(1000), sampler=(sampler := CountingSampler()), num_workers=3)
+    sampler.read_count.value = 0
+    assert (loader.load_batch(499), sampler.read_count.value) == (499, 3 * 500)
+    loader.close()

@@ -30,15 +30,6 @@ def test_length_of_a_cache_is_no_input_of_the_job():
     assert describe_inputs(torch.arange(100.0)) == describe_inputs(torch.arange(200.0))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the buffer may be a cache")
-def test_changed_non_persistent_buffer_is_healed():
-    source, learner = create_member(torch.zeros(1)), create_member(torch.zeros(1))
-    source.run_step(lambda model: model.projection.add_(1))
-    learner.copy_state(source)
-    learner.state.load_objects()
-    assert learner.model.projection == 1
-
-
 class Lookahead(optim.SGD):
     pass
 

@@ -60,9 +60,11 @@ def keeps_gradients_unmodified(optimizer: optim.Optimizer) -> bool:
     return type(optimizer) in (optim.Adam, optim.AdamW) and has_original_step(optimizer)
 
 
-def use_exact_square_roots(optimizer: optim.Optimizer) -> AbstractContextManager[object]:
+def use_exact_square_roots(
+    optimizer: optim.Optimizer, *, uses_native_adam: bool = True
+) -> AbstractContextManager[object]:
     if is_elementwise(optimizer) and not has_step_hooks(optimizer):
-        return replace_square_roots()
+        return replace_square_roots(uses_native_adam=uses_native_adam)
     return ExactSquareRoots()
 
 

@@ -3,7 +3,7 @@
 import math
 import weakref
 from collections.abc import Collection
-from itertools import accumulate
+from itertools import accumulate, compress
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -29,6 +29,8 @@ from epochfence.torch.tensors import (
 FORMAT_KEY = "format.5"
 """An update without it was logged before 0.5.0, and must replay to that version's checksum."""
 PRESENCE_KEY = "presence"
+DUPLICATES_KEY = "duplicates"
+"""Per dense parameter, whether an earlier pipeline stage counts it in the norm."""
 DENSITY_KEY = "density"
 """Per sparse parameter, whether its gradient was dense, as after a use outside its embedding."""
 MAX_PACKED_ELEMENT_COUNT = 1 << 14
@@ -127,6 +129,10 @@ class Bucket:
         # A hook that assigns `grad.data` rebinds the view, which packing must then not reuse.
         return (flat if is_read_only else self._create_views(flat.tensor)).gradients
 
+    def split_mean(self, mean: Array) -> list[Array]:
+        """Return each parameter's elements."""
+        return [mean[start : start + shape.numel()] for shape, _, start in self._geometries]
+
     def release_submitted(self) -> None:
         self._submitted = None
 
@@ -197,7 +203,7 @@ class GradientBuckets:
             Bucket(named, count_shards(next(iter(named.values()))) / group_size)
             for named in members.values()
         ]
-        self._parameters = [p for bucket in self.buckets for p in bucket.parameters]
+        self.dense_parameters = [p for bucket in self.buckets for p in bucket.parameters]
 
     def list_gradient_keys(self) -> list[str]:
         return [bucket.key for bucket in self.buckets] + [each.key for each in self._sparse]
@@ -258,7 +264,7 @@ class GradientBuckets:
                 update[bucket.key], scale, is_read_only=is_read_only
             )
         presence = iter(update[PRESENCE_KEY].tolist())
-        for parameter, gradient in zip(layout._parameters, gradients, strict=True):
+        for parameter, gradient in zip(layout.dense_parameters, gradients, strict=True):
             parameter.grad = gradient if next(presence) else None
         for index, (each, fraction) in enumerate(zip(layout._sparse, presence, strict=True)):
             is_dense = bool(update[DENSITY_KEY][index]) or each.name not in sparse_inputs
@@ -277,6 +283,9 @@ class GradientBuckets:
     def compute_squared_norm(self, update: Gradients) -> float:
         """Return this rank's share of the squared norm. Safe on any thread."""
         means = [(update[bucket.key], bucket.norm_weight) for bucket in self.buckets]
+        if DUPLICATES_KEY in update and update[DUPLICATES_KEY].any():
+            parts = ((p, b.norm_weight) for b in self.buckets for p in b.split_mean(update[b.key]))
+            means = list(compress(parts, update[DUPLICATES_KEY] == 0))
         means += [(s.get_mean(update).values.ravel(), 1 / self._group_size) for s in self._sparse]
         tasks = []
         for mean, weight in means:

@@ -8,6 +8,7 @@ import copy
 import json
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
+from functools import partial
 from itertools import starmap
 from typing import Any
 
@@ -31,6 +32,7 @@ from epochfence.torch.json_values import (
 )
 from epochfence.torch.optimizers import Optimizers
 from epochfence.torch.proposals import Proposals
+from epochfence.torch.repeated_assignments import AssignmentObserver, copy_integers
 from epochfence.torch.schedulers import Schedulers
 
 BASE_CAPACITY_BYTES = 64 << 10
@@ -64,8 +66,12 @@ def _format_state(state: object) -> str:
     return format_json(encode_value(state, keeps_structure=True))
 
 
+def _read_object(value: Any) -> Any:
+    return value if isinstance(value, dict) else value.state_dict()
+
+
 def _format_object(value: Any) -> str:
-    return _format_state(value if isinstance(value, dict) else value.state_dict())
+    return _format_state(_read_object(value))
 
 
 def _copy_object(value: Any) -> Any:
@@ -91,12 +97,16 @@ def _copy_flags(saved: Any, step: Any) -> Any:
     return result
 
 
-def _merge_changes(name: str, saved: Any, step: Any, block: Any) -> Any:
-    """Combine the changes of `saved` by a step and by a later block that read `saved`."""
+def _merge_changes(name: str, saved: Any, step: Any, block: Any, assigned: list[str]) -> Any:
+    """Combine the changes of `saved` by a step and by a later block that read `saved`.
+
+    `assigned` names entries that the block has assigned, perhaps with their saved values.
+    """
     saved_text, step_text, block_text = (
         None if value is _ABSENT else _format_state(value) for value in (saved, step, block)
     )
-    if saved_text in (step_text, block_text):
+    is_assigned = any(each.startswith(name) for each in assigned)
+    if saved_text == step_text or (saved_text == block_text and not is_assigned):
         return step if block_text == saved_text else block
     if not all(isinstance(value, dict) for value in (saved, step, block)):
         raise ConfigurationError(
@@ -105,8 +115,8 @@ def _merge_changes(name: str, saved: Any, step: Any, block: Any) -> Any:
         )
     merged = copy.copy(step)
     for key in [*step, *block]:
-        values = (value.get(key, _ABSENT) for value in (saved, step, block))
-        merged[key] = _merge_changes(f"{name}[{key!r}]", *values)
+        values = saved.get(key, _ABSENT), step.get(key, _ABSENT), block.get(key, _ABSENT)
+        merged[key] = _merge_changes(f"{name}[{key!r}]", *values, assigned)
         if merged[key] is _ABSENT:
             del merged[key]
     return merged
@@ -256,7 +266,12 @@ class Hyperparameters:
             if format_value(saved) != format_value(changed)
         ]
         for _, value, saved, _ in hidden:
-            _load_object(value, saved)
+            _load_object(value, copy_integers(saved))
+        observers = [
+            AssignmentObserver(name, partial(_read_object, value))
+            for name, value, _, _ in hidden
+            if not is_callback
+        ]
         saved_texts = [_format_object(value) for _, value, _, _ in hidden]
         self._are_changes_hidden = True
         try:
@@ -266,8 +281,12 @@ class Hyperparameters:
             if not is_callback:
                 self._block_texts = list(map(_format_object, objects.values()))
             # Groups may share a tensor, so all objects are read before one is loaded.
+            names = [name for observer in observers for name in observer.list_assigned_names()]
             merged = [
-                (value, _merge_changes(name, parse_value(text), changed, _copy_object(value)))
+                (
+                    value,
+                    _merge_changes(name, parse_value(text), changed, _copy_object(value), names),
+                )
                 for (name, value, _, changed), text in zip(hidden, saved_texts, strict=True)
             ]
             for value, state in merged:
@@ -387,7 +406,7 @@ class Hyperparameters:
             name = key.partition(".")[2]
             if text := unpack(f"state[{name!r}]", update[key], saved):
                 self._saved_objects[name] = text
-        self._load_objects()
+        self.load_objects()
 
     def store_object(self, name: str, state: object) -> None:
         self._saved_objects[name] = _format_object(state)
@@ -396,7 +415,7 @@ class Hyperparameters:
         """Make the schedulers' changes, and keep those that step hooks have made to objects."""
         live = self.format_objects().items()
         self._saved_objects |= {n: text for n, text in live if text != self._live_objects[n]}
-        self._load_objects()
+        self.load_objects()
         # An update that was logged before 0.4.0 has no proposal.
         if PROPOSAL_KEY in update:
             if self._unstepped_schedule is None or self._is_proposed_schedule_valid():
@@ -447,7 +466,7 @@ class Hyperparameters:
         if (encoding := self._array[_LENGTH_BYTES:][:length].tobytes()) != self._loaded_encoding:
             self._load_encoding(encoding)
 
-    def _load_objects(self) -> None:
+    def load_objects(self) -> None:
         for name, value in self._objects.items():
             text = self._saved_objects.get(name, self._initial_objects[name])
             _load_object(value, parse_value(text))
@@ -459,7 +478,7 @@ class Hyperparameters:
         self.requires_grad_mask, self._saved_objects, self.metrics, self.program_values = values
         self._proposed_values = {}
         self.schedulers.load_state(decode_value(self._saved_schedule))
-        self._load_objects()
+        self.load_objects()
         decoded_groups = starmap(self._codec.decode_group, enumerate(groups[1:]))
         for group, options in zip(self._optimizers.param_groups, decoded_groups, strict=True):
             for key in _get_options(group).keys() - options.keys():

@@ -39,6 +39,13 @@ class ModelLayout:
         self.tensors = _get_tensors(model)
         self.digest = self._compute_stage_digest(self.tensors)
         """Of the names and the unsharded shapes. It tells apart the stages of a pipeline."""
+        self.tensor_parallel_ids = {
+            id(parameter)
+            for module in model.modules()
+            if isinstance(module, nn.Linear | nn.Embedding)
+            for parameter in module.parameters()
+        }
+        """Of the parameters that torch's tensor parallelism can split."""
         self._sharding_name = _SHARDING_PREFIX + self.digest
         self.parameter_groups_name = f"{LAYOUT_PREFIX}parameter_groups.{self.digest}"
 

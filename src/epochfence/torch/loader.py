@@ -3,7 +3,7 @@
 import logging
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -123,7 +123,7 @@ class BatchLoader:
         dataset: Any,
         order: SampleOrder,
         source: Iterable[Any] | None,
-        on_load: Callable[[int], int],
+        on_load: Callable[[int], None],
         extend_deadline: Callable[[], AbstractContextManager[object]],
         verifier: BatchVerifier,
         /,
@@ -132,10 +132,7 @@ class BatchLoader:
         collate_fn: Callable[[Any], Any] | None = None,
         **options: Any,
     ) -> None:
-        """Without `is_batched`, each sample is a batch, as with `DataLoader(batch_size=None)`.
-
-        `on_load(batch_index)` returns the batch up to which a sampler or stream is then read.
-        """
+        """Without `is_batched`, each sample is a batch, as with `DataLoader(batch_size=None)`."""
         if not is_batched:
             collate_fn = partial(_convert_only_sample, collate_fn or default_convert)
         options.pop("sampler", None)
@@ -196,30 +193,25 @@ class BatchLoader:
 
     def load_batch(self, batch_index: int, forecast: Sequence[int] = ()) -> Any:
         """Return batch `batch_index` and prefetch `forecast`. A wrong forecast costs only time."""
-        seek_index = self._on_load(batch_index)
+        self._on_load(batch_index)
         self._stop_outdated_workers()
         batch = self._fetch_with_retry(batch_index, forecast)
         if self._batches.source:
             self._verifier.record_load(self.part_digests, batch_index)
-            # Consecutive requests go to consecutive workers.
-            seeks = [_Seek(seek_index, i) for i in range(max(1, self._loader.num_workers))]
-            while seeks and seek_index > batch_index:
-                self._fetch_with_retry(seeks.pop(0), seeks)
         return batch
 
-    def _fetch_with_retry(self, request: _Request, forecast: Sequence[_Request]) -> Any:
-        """Raise only for `request` itself, since the service blames the batch in progress."""
+    def _fetch_with_retry(self, batch_index: int, forecast: Sequence[int]) -> Any:
+        """Raise only for `batch_index` itself, since the service blames the batch in progress."""
         is_retry, forecast = False, [i for i in forecast if i not in self._suspects]
         while True:
             try:
-                with self._guard_seek(request):
-                    return self._fetch_batch(request, forecast)
+                return self._seek_and_fetch_batch(batch_index, forecast)
             except BaseException as error:
                 requested = list(self._sampler.requested)
                 is_ambiguous = self._loader.num_workers and (
                     self._iterator is None
                     or self._iterator.has_failed_worker()
-                    or requested[:1] != [request]
+                    or requested[:1] != [batch_index]
                 )
                 self.close()
                 if is_retry or not (is_ambiguous and isinstance(error, Exception)):
@@ -227,13 +219,18 @@ class BatchLoader:
                 is_retry, forecast, self._suspects = True, [], set(requested)
                 logger.warning("restarting the loader's workers after an error: %s", error)
 
-    def _guard_seek(self, request: _Request) -> AbstractContextManager[object]:
-        """After a join or a rollback, a source may be read from its start."""
-        batch_index = request.batch_index if isinstance(request, _Seek) else request
+    def _seek_and_fetch_batch(self, batch_index: int, forecast: Sequence[int]) -> Any:
         previous, self._last_batch_index = self._last_batch_index, batch_index
         is_near = previous is not None and 0 <= batch_index - previous <= MAX_STEP_PARTS
-        is_seeking = self._batches.source and (isinstance(request, _Seek) or not is_near)
-        return self._extend_deadline() if is_seeking else nullcontext()
+        if is_near or not self._batches.source:
+            return self._fetch_batch(batch_index, forecast)
+        # After a join or a rollback, a source may be read from its start.
+        with self._extend_deadline():
+            # Consecutive requests go to consecutive workers, each of which iterates the sampler.
+            seeks = [_Seek(batch_index, index) for index in range(1, self._loader.num_workers)]
+            while seeks:
+                self._fetch_batch(seeks.pop(0), [*seeks, batch_index, *forecast])
+            return self._fetch_batch(batch_index, forecast)
 
     def _fetch_batch(self, request: _Request, forecast: Sequence[_Request]) -> Any:
         sampler = self._sampler

@@ -50,11 +50,12 @@ class OptimizerStep:
         """A program may register hooks between the Replica's creation and the loop."""
         return not (is_elementwise(self._optimizer) and has_original_step(self._optimizer))
 
-    def run_step(self, step_index: int, *, is_current_format: bool) -> None:
+    def run_step(self, step_index: int, *, is_current_format: bool, uses_native_adam: bool) -> None:
+        square_roots = use_exact_square_roots(self._optimizer, uses_native_adam=uses_native_adam)
         with (
             limit_threads(is_single_threaded=self._is_single_threaded),
             isolate_update(step_index, runs_user_code=self.runs_user_code()),
-            use_exact_square_roots(self._optimizer) if is_current_format else nullcontext(),
+            square_roots if is_current_format else nullcontext(),
             self._unsaved_state.check_step() if is_current_format else nullcontext(),
         ):
             self._optimizer.step()

@@ -22,6 +22,7 @@ from epochfence.member.settings import SettingKeywords, load_settings
 from epochfence.protocol.steps import JobRollback, SavedStep, Step
 from epochfence.state.memory import Array
 from epochfence.state.metrics import Metrics, validate_weight
+from epochfence.torch.attribute_values import AttributeValues
 from epochfence.torch.batch_digests import BATCH_DIGESTS_KEY, BatchVerifier
 from epochfence.torch.constructor_values import ConstructorValues
 from epochfence.torch.data_parallel import find_data_partition
@@ -31,7 +32,7 @@ from epochfence.torch.determinism import (
     is_flushing_denormals,
     seed_generators,
 )
-from epochfence.torch.gradients import PRESENCE_KEY
+from epochfence.torch.gradients import DUPLICATES_KEY, PRESENCE_KEY
 from epochfence.torch.heap import disable_heap_trimming
 from epochfence.torch.layout_inputs import ModelLayout
 from epochfence.torch.loaded_values import take_loaded_values
@@ -39,6 +40,7 @@ from epochfence.torch.loader import BatchLoader
 from epochfence.torch.loader_inputs import LoaderInputs
 from epochfence.torch.loader_options import find_sequential_source, is_stream, read_data_loader
 from epochfence.torch.loss_scaling import OVERFLOW_KEY
+from epochfence.torch.module_attributes import ATTRIBUTES_KEY, ModuleAttributes
 from epochfence.torch.optimizers import OptimizerArgument
 from epochfence.torch.parallelism import (
     RankAgreement,
@@ -46,12 +48,15 @@ from epochfence.torch.parallelism import (
     count_stage_ranks,
     validate_parallelism,
 )
+from epochfence.torch.parameters import unwrap_model
+from epochfence.torch.refusal_record import RefusalRecord
 from epochfence.torch.sampling import SampleOrder
 from epochfence.torch.sequential_source import compute_order_digest
+from epochfence.torch.shared_weights import find_duplicate_weights
 from epochfence.torch.streaming import GradientStream
 from epochfence.torch.training_state import GRADIENT_DESCRIPTION, TrainingState
 from epochfence.torch.unsaved_schedulers import SchedulerGuard
-from epochfence.torch.unsaved_state import StepCallGuard
+from epochfence.torch.unsaved_state import StepCallGuard, list_saved_tensors
 
 if TYPE_CHECKING:
     from torch.distributed.device_mesh import DeviceMesh
@@ -153,15 +158,18 @@ class Replica:
         self.declare_inputs(seed=seed, **layout.describe_inputs(optimizer))
         self.declare_inputs(**training.describe_inputs(self.settings.rank))
         self._loaders = LoaderInputs(self.declare_inputs, exports)
+        attributes = AttributeValues(unwrap_model(model), list_saved_tensors(model, *optimizers))
+        self._attributes = ModuleAttributes(attributes, self.settings.group)
+        self._refusal = RefusalRecord(self.settings.data_directory)
         self._verifier = BatchVerifier(self.settings.group)
         self._created_loaders: list[BatchLoader] = []
-        self._step: Step | None = None
-        self._has_contributed = False
+        self._has_contributed, self._is_iterator_new = False, True
         self._ended_final_step = 0
         """The argument of the last `iter_steps` whose iteration has ended."""
         partition = self._partition = find_data_partition(model, group_size, data_mesh)
         self._unsharded = UnshardedReplicas(model, is_data_parallel=partition.count > 1)
         self._agreement = RankAgreement(group_size, model, training.optimizers)
+        self._clipped_stages = pipeline_mesh if max_grad_norm and stage_size < group_size else None
         self._weight: float | None = None
         # Tensor-parallel ranks need equal dropout masks, and pipeline stages independent ones.
         is_batch_shared = partition.count < group_size
@@ -179,6 +187,7 @@ class Replica:
         self.request_stop = self._core.request_stop
 
     def __enter__(self) -> Self:
+        self._refusal.check_program()
         self._core.__enter__()
         self._resources.enter_context(disable_heap_trimming())
         self._resources.callback(self._load_final_objects)
@@ -280,6 +289,7 @@ class Replica:
 
     def _announce_rollback(self, rollback: JobRollback) -> None:
         self._constructor_values.repeat_overrides()
+        self._attributes.discard_steps()
         if self._on_rollback:
             self._run_callback("on_rollback", self._on_rollback, rollback)
 
@@ -324,6 +334,7 @@ class Replica:
     def _begin_step(self, steps: Iterator[Step], final_step: int) -> Step | None:
         self._contribution = self._weight = None
         self._stream.begin_step()
+        is_new_loop = self._is_iterator_new or self._has_loop_ended
         self._iterator_id = id(steps)
         if self._values_at_break:
             self._expected_values, self._values_at_break = self._values_at_break, {}
@@ -338,11 +349,12 @@ class Replica:
         is_continued = self._is_step_unsubmitted
         self._is_step_unsubmitted = self._has_loop_ended = False
         with self._guard_refusal():
-            step = self._step = next(steps, None)
+            step = next(steps, None)
         self._optimizer_guard.loop_thread = None if step is None else threading.current_thread()
         if step is None:
             self._state.check_unmodified()
         self._state.load_objects()
+        self._restore_attributes(step, final_step, is_new_loop=is_new_loop)
         if not is_continued:
             self._state.load_requires_grad()
         self._constructor_values.report_differences()
@@ -356,27 +368,27 @@ class Replica:
             if not (step.is_warmup or is_continued):
                 self._constructor_values.assign_overrides(step.index)
             self._loaders.current_batch_index = step.batch_index
-            self._verifier.begin_step(step.batch_index, self._find_saved_batch_record(step))
+            is_inside_loop = self._ended_final_step + 1 < step.index <= final_step
+            record = self._find_saved_batch_record() if is_inside_loop and not is_continued else ""
+            self._verifier.begin_step(step.batch_index, record)
             self._step_index = 0 if step.is_warmup else step.index
             self._seed_step(step)
         return step
 
-    def _find_saved_batch_record(self, step: Step) -> str:
-        """A new process compares its source with the state's, unless that is an earlier loop's."""
-        if (
-            self._has_contributed
-            or step.index == self._ended_final_step + 1
-            or "sample_order" in self.settings.override_inputs
-        ):
+    def _restore_attributes(self, step: Step | None, final_step: int, *, is_new_loop: bool) -> None:
+        state, self._is_iterator_new = self._state.hyperparameters, False
+        step_index = step.index if step else self._core._executor.shard.position[0] + 1
+        entry = state.program_values.get(ATTRIBUTES_KEY, "")
+        if self._attributes.begin_step(step_index, entry, is_new_loop=is_new_loop):
+            state.load_objects()  # An entry of `state=` may save the same attribute.
+        if step_index > final_step + 1:  # The state already has the changes before the next loop.
+            self._attributes.discard_steps()
+
+    def _find_saved_batch_record(self) -> str:
+        """A new process compares its source with the state's, if that is of the same loop."""
+        if self._has_contributed or "sample_order" in self.settings.override_inputs:
             return ""
         return str(self._state.hyperparameters.program_values.get(BATCH_DIGESTS_KEY, ""))
-
-    def _record_load(self, batch_index: int) -> int:
-        """Return the batch to seek to. No member waits for a seek in a warm-up."""
-        self._loaders.record_load(batch_index)
-        if (step := self._step) and step.is_warmup and step.batch_index == batch_index:
-            return step.consumed_batch_count - 1
-        return batch_index
 
     def _seed_step(self, step: Step) -> None:
         seed_generators(derive_seed("step", self._seed, step.batch_index, self._seed_key))
@@ -387,7 +399,8 @@ class Replica:
         The iterator can be resumed after a StepRefusedError.
         """
         steps = self._core.iter_steps(final_step)
-        begin_step = partial(self._begin_step, steps, final_step)
+        begin_step = partial(self._refusal.record_errors()(self._begin_step), steps, final_step)
+        self._is_iterator_new = True
         for loader in self._created_loaders:  # A source may change between two loops.
             loader.part_digests.clear_digests()
         weakref.finalize(begin_step, self._record_break, id(steps))
@@ -451,7 +464,7 @@ class Replica:
             dataset,
             order,
             source,
-            self._record_load,
+            self._loaders.record_load,
             self._extend_deadline_for_seek,
             self._verifier,
             is_batched=batch_size is not None,
@@ -503,6 +516,21 @@ class Replica:
         `weight` is the gradient's share in the mean. With `backward`, pass it there.
         After a StepRefusedError, call this again or go on iterating.
         """
+        with self._refusal.record_errors():
+            self._submit_gradients(metrics, weight)
+        self._refusal.record_submission()
+
+    def _collect_contribution(self, *, is_warmup: bool) -> dict[str, Array]:
+        arrays = {BATCH_DIGESTS_KEY: self._verifier.collect_records()}
+        if self._clipped_stages is not None:
+            parameters = self._state.gradients.dense_parameters
+            arrays[DUPLICATES_KEY] = find_duplicate_weights(parameters, self._clipped_stages)
+        contribution = self._state.collect_contribution() | arrays
+        contribution[ATTRIBUTES_KEY] = self._attributes.collect_changes(is_warmup=is_warmup)
+        self._has_contributed |= not is_warmup
+        return contribution
+
+    def _submit_gradients(self, metrics: Metrics | None, weight: SupportsFloat | None) -> None:
         self._check_program()
         if self._contribution is None:
             self._stream.check_unmodified()
@@ -513,9 +541,7 @@ class Replica:
                 is_warmup=self._step_index == 0,
             )
             self._constructor_values.report_unassigned_differences()
-            records = self._verifier.collect_records()
-            contribution = self._state.collect_contribution() | {BATCH_DIGESTS_KEY: records}
-            self._has_contributed |= self._step_index > 0
+            contribution = self._collect_contribution(is_warmup=self._step_index == 0)
             if contribution.get(OVERFLOW_KEY):
                 self._stream.withdraw_parts()
             self._contribution = self._stream.select_remainder(contribution)
@@ -532,6 +558,10 @@ class Replica:
 
     def wait_for_saved_step(self) -> int:
         """Wait until the last submitted step is saved or aborted, and return the saved index."""
+        with self._refusal.record_errors():
+            return self._wait_for_saved_step()
+
+    def _wait_for_saved_step(self) -> int:
         is_between_steps = bool(self._expected_values) and not self._has_loop_ended
         if is_between_steps:
             self._check_expected_values()

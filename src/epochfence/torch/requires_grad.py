@@ -28,6 +28,8 @@ class RequiresGradFlags:
         self._initial_flags = self.read_flags()
         """Those of step 0, whose state has no mask."""
         self._unreported_flags: list[bool] = []
+        self._ambiguous_names: list[str] = []
+        """Frozen by this program, and trained at the end of a job that began before 0.5.0."""
 
     def read_flags(self) -> list[bool]:
         return [parameter.requires_grad for parameter in self._parameters.values()]
@@ -61,6 +63,11 @@ class RequiresGradFlags:
             else parameter.requires_grad
             for parameter in self._parameters.values()
         ]
+        self._ambiguous_names = [
+            name
+            for name, parameter in self._parameters.items()
+            if exported.get(id(parameter)) == (None, True) and not parameter.requires_grad
+        ]
         for name, parameter in self._parameters.items():
             if exported.get(id(parameter)) == (None, not parameter.requires_grad):
                 logger.warning(
@@ -71,6 +78,16 @@ class RequiresGradFlags:
                     not parameter.requires_grad,
                 )
                 break
+
+    def check_first_step(self) -> None:
+        """The exported job may have unfrozen a parameter, or this program may be a new stage."""
+        for name in self._ambiguous_names:
+            if not self._parameters[name].requires_grad:
+                raise ConfigurationError(
+                    f"parameter {name!r} is frozen before the loop, but trained in the export, "
+                    "whose job began before 0.5.0 and may have unfrozen it; remove the freeze to "
+                    "continue that job, or freeze it inside the first step instead"
+                )
 
     def decode_exported_flags(self, initial: str | None, final: str) -> dict[int, ExportedFlag]:
         """The mask `initial` is empty if no parameter was frozen, and None if it is unknown."""

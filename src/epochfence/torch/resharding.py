@@ -1,6 +1,5 @@
 """Assembles one rank's tensors from the ranks of an export with another sharding."""
 
-import logging
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -14,8 +13,6 @@ from epochfence.state.memory import Array
 from epochfence.torch.layout_inputs import ModelLayout
 from epochfence.torch.parameters import MODEL_PREFIX, strip_wrappers
 from epochfence.torch.sharding import Sharding, infer_sharding, locate_local_shard, locate_shard
-
-logger = logging.getLogger(__name__)
 
 
 class TensorAssembly:
@@ -100,7 +97,8 @@ def assemble_tensors(
     prefix: str,
 ) -> None:
     """Fill `assemblies` from the tensors with `prefix`, with one file in memory at a time."""
-    inferred = None if layout.is_recorded(info.inputs) else _infer_shardings(path, info, assemblies)
+    is_recorded = layout.is_recorded(info.inputs)
+    inferred = None if is_recorded else _infer_shardings(path, info, layout, assemblies)
     for rank in range(len(info.checksums)):
         shards = read_tensors(path, rank, prefix)
         if unexpected := shards.keys() - assemblies.keys():
@@ -119,7 +117,10 @@ def assemble_tensors(
 
 
 def _infer_shardings(
-    path: Path | str, info: ExportInfo, assemblies: Mapping[str, TensorAssembly]
+    path: Path | str,
+    info: ExportInfo,
+    layout: ModelLayout,
+    assemblies: Mapping[str, TensorAssembly],
 ) -> dict[str, Sharding]:
     """For an export that records no sharding, accept only the splits of one mesh dimension."""
     shapes: dict[str, list[tuple[int, ...]]] = {}
@@ -131,15 +132,15 @@ def _infer_shardings(
         for name in shapes.keys() & assemblies.keys()
     }
     counts = sorted({len(sharding.ranks) for sharding in shardings.values()} - {1})
-    if len(counts) > 1:
+    # Two mesh dimensions may split one axis, and then interleave their shards.
+    may_be_interleaved = any(n % divisor == 0 for n in counts for divisor in range(2, n)) and all(
+        id(layout.tensors[name]) in layout.tensor_parallel_ids and placement.axis == 0
+        for name, sharding in shardings.items()
+        for placement in sharding.placements
+    )
+    if len(counts) > 1 or may_be_interleaved:
         raise ConfigurationError(
             f"export {path} records no sharding of this model, and its tensors have {counts} "
             "shards, so their order is unknown; load it into a model with the job's sharding"
-        )
-    if counts and any(counts[0] % divisor == 0 for divisor in range(2, counts[0])):
-        logger.warning(
-            "export %s records no sharding, so its shards are joined in rank order; if its job "
-            "combined fully_shard with tensor parallelism, load it into a model with that sharding",
-            path,
         )
     return shardings

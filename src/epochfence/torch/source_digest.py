@@ -21,7 +21,7 @@ _SEEDED_GENERATOR_IDS = {id(vars(random)["_inst"]), id(np.random.mtrand._rand)}
 """The loader sets their states for each pass and batch."""
 
 
-def _is_program_module(name: str) -> bool:
+def is_program_module(name: str) -> bool:
     path = getattr(sys.modules.get(name), "__file__", None) or _STANDARD_LIBRARY
     is_installed = not {"site-packages", "dist-packages"}.isdisjoint(path.split("/"))
     return name == "__main__" or not (is_installed or path.startswith(_STANDARD_LIBRARY))
@@ -51,7 +51,7 @@ class _SourcePickler(pickle.Pickler):
 
     def reducer_override(self, value: Any) -> Any:
         state: object
-        if isinstance(value, FunctionType | type) and _is_program_module(value.__module__):
+        if isinstance(value, FunctionType | type) and is_program_module(value.__module__):
             if isinstance(value, type):
                 members = vars(value).items()
                 state = (

@@ -84,10 +84,17 @@ def _restrict_to_thread(replacement: _Function, original: _Function) -> _Functio
 
 
 @contextmanager
-def replace_square_roots() -> Iterator[None]:
-    """For code that calls only the functions in `_REPLACEMENTS`. Other threads are unaffected."""
+def replace_square_roots(*, uses_native_adam: bool = True) -> Iterator[None]:
+    """For code that calls only the functions in `_REPLACEMENTS`. Other threads are unaffected.
+
+    Updates from before 0.4.0 need torch's Adam, whose scalar loop has other bits for a NaN.
+    """
     with _method_lock, np.errstate(invalid="ignore"):
-        originals = {attribute: getattr(*attribute) for attribute in _REPLACEMENTS}
+        originals = {
+            attribute: getattr(*attribute)
+            for attribute in _REPLACEMENTS
+            if uses_native_adam or attribute[1] != "_single_tensor_adam"
+        }
         try:
             for attribute, original in originals.items():
                 setattr(*attribute, _restrict_to_thread(_REPLACEMENTS[attribute], original))

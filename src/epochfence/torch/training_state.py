@@ -24,9 +24,10 @@ from epochfence.torch.determinism import (
 )
 from epochfence.torch.extra_state import ExtraState, compute_value_digest
 from epochfence.torch.gradients import FORMAT_KEY, GradientBuckets
-from epochfence.torch.hyperparameters import Hyperparameters
+from epochfence.torch.hyperparameters import PROPOSAL_KEY, Hyperparameters
 from epochfence.torch.loaded_values import ExportedFlag
 from epochfence.torch.loss_scaling import OVERFLOW_KEY, OVERFLOW_SUMMAND, LossScaling
+from epochfence.torch.module_attributes import store_attributes
 from epochfence.torch.optimizer_step import OptimizerStep
 from epochfence.torch.optimizers import OptimizerArgument, Optimizers
 from epochfence.torch.parameters import ModelParameters, unwrap_model
@@ -208,6 +209,8 @@ class TrainingState:
     def collect_contribution(self) -> dict[str, Any]:
         """Take the gradients from the parameters, and add the step's other changes."""
         self.check_unmodified()
+        if self.hyperparameters.is_initial:
+            self._flags.check_first_step()
         for name, parameter in self._unowned.items():
             if parameter.grad is not None and any(map(has_step_hooks, self.optimizers.members)):
                 raise ConfigurationError(
@@ -270,7 +273,11 @@ class TrainingState:
         self.is_updating = True
         try:
             for step in self._steps:
-                step.run_step(step_index, is_current_format=REQUIRES_GRAD_KEY in update)
+                step.run_step(
+                    step_index,
+                    is_current_format=REQUIRES_GRAD_KEY in update,
+                    uses_native_adam=PROPOSAL_KEY in update,
+                )
         finally:
             self.is_updating = False
             self.clear_gradients()
@@ -329,6 +336,7 @@ class TrainingState:
         self._store_tensors(has_format_key=FORMAT_KEY in update)
         hyperparameters.metrics = dict(metrics or {})
         hyperparameters.program_values |= select_saved_record(update)
+        store_attributes(update, hyperparameters.program_values)
         hyperparameters.store_state()
         self.parameters.record_versions()
         return changed_rows

@@ -1,0 +1,13 @@
+# The parts of a split activation share a dropout mask
+
+**Found by.** Model testers, from the documented limits.
+
+**Cause.** Tensor-parallel ranks have one seed, which a replicated activation needs: with different masks, their replicated
+weights would diverge.
+
+**Open.** `ColwiseParallel` returns a plain local tensor, so `dropout` gets the same type and shape for a split and for a
+replicated activation, and draws from the same generator. Only the program knows which it is. Switching the seed between a
+column-wise and a row-wise layer would guess, and a wrong guess, as for a parallel branch, makes replicas diverge. A plain
+tensor-parallel loop with one seed has the same masks.
+
+**Test.** An expected failure in `tests/torch_adapter/test_sharded_arithmetic.py`.

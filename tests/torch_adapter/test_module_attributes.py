@@ -1,0 +1,180 @@
+"""A loop that changes module attributes equals a plain one through faults."""
+
+import copy
+import json
+import sys
+
+import pytest
+import torch
+from jobs.known_issues import check_promise, mark_known_issue
+from jobs.support import wait_for_result
+from launcher.commands import workspace as workspace
+from torch import nn
+from torch_adapter.test_differential import Program
+from torch_adapter.test_replica import cluster as cluster
+
+from epochfence.torch import Replica
+from epochfence.torch.attribute_values import AttributeValues
+from epochfence.torch.module_attributes import ATTRIBUTES_KEY, ModuleAttributes, store_attributes
+
+
+class Annealing(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.temperature, self._call_count = 1.0, 0
+        self.register_buffer("mean", torch.zeros(2), persistent=False)
+        self.register_buffer("queue", torch.zeros(1000), persistent=False)
+
+    def forward(self, inputs):
+        self._call_count += 1
+        self.mean.lerp_(inputs.detach(), 1 / self._call_count)
+        return inputs * self.temperature - self.mean * self.training + self.queue[0]
+
+
+class GrowingCache(nn.Module):
+    length = 0
+
+    def forward(self, inputs):
+        if self.length < 1000:
+            self.length, self.table = 1000, torch.ones(1000)
+        return inputs * self.table[999]
+
+
+class AnnealingProgram(Program):
+    def configure_objects(self):
+        self.model.extend([Annealing(), GrowingCache()])
+        self.layer = self.model[2]
+
+    def end_loop(self): ...
+
+    def run_plain(self, final_step):
+        for index in range(1, final_step + 1):
+            self.run_step(index, self.apply_plain_update)
+            if index % 2 == 0:
+                self.end_loop()
+        return self.model.state_dict()
+
+    def run_loops(self, final_step):
+        with Replica(self.model, self.optimizer) as replica:
+            for last_index in [*range(2, final_step, 2), final_step]:
+                for step in replica.iter_steps(last_index):
+                    self.run_step(step.index, replica.submit_gradients)
+                self.end_loop()
+        return self.model.state_dict()
+
+
+class ChangesInSteps(AnnealingProgram):
+    def begin_step(self, index):
+        self.layer.temperature *= 0.9
+        if index == 4:
+            self.layer.eval()
+
+    def end_loop(self):
+        self.layer.temperature += 0.25
+
+
+class ResetAfterSubmission(AnnealingProgram):
+    def begin_step(self, index):
+        self.model.factor = getattr(self.model, "factor", 1) / 2
+        self.layer.temperature = self.model.factor
+
+    def end_step(self, index):
+        del self.model.factor
+
+
+class DecayAfterSubmission(AnnealingProgram):
+    def end_step(self, index):
+        self.layer.temperature *= 0.9
+
+
+class LargeBuffer(AnnealingProgram):
+    def begin_step(self, index):
+        self.layer.queue += 0.1
+
+
+class ProgramVariable(AnnealingProgram):
+    temperature = 1.0
+
+    def begin_step(self, index):
+        self.layer.temperature = self.temperature = self.temperature * 0.9
+
+
+@pytest.mark.parametrize(
+    ("program", "final_steps"),
+    [
+        (ChangesInSteps, (2, 5, 6)),
+        (ResetAfterSubmission, (3, 4)),
+        *(
+            pytest.param(program, (1, 2), marks=mark_known_issue("no update has the change"))
+            for program in (DecayAfterSubmission, LargeBuffer, ProgramVariable)
+        ),
+    ],
+)
+def test_resumed_program_equals_the_plain_loop(cluster, program, final_steps):
+    *_, actual = (program().run_loops(final_step) for final_step in final_steps)
+    expected = program().run_plain(final_steps[-1])
+    check_promise(all(actual[name].equal(value) for name, value in expected.items()))
+
+
+KILLED_PROGRAM = """
+import json, os, pathlib, time, torch
+from epochfence.torch import Replica
+
+model = torch.nn.Linear(1, 1)
+model.count, rollbacks = 0, []
+model.register_buffer("total", total := torch.zeros(()), persistent=False)
+with Replica(model, torch.optim.SGD(model.parameters()), on_rollback=rollbacks.append) as replica:
+    for step in replica.iter_steps(10**6):
+        model.count += 1
+        total += 2
+        with open("steps.jsonl", "a") as file:
+            counts = step.index, model.count, model.total.item() / 2
+            print(json.dumps([os.getpid(), len(rollbacks), step.is_warmup, counts]), file=file)
+        if (step.index, replica.settings.group) == (5, 1) and not os.path.exists("killed"):
+            pathlib.Path("killed").touch()
+            os.kill(os.getpid(), 9)
+        time.sleep(0.05)
+        replica.submit_gradients()
+"""
+
+
+def test_counters_follow_the_step_through_a_kill_and_a_rollback(tmp_path, workspace):
+    def read_records():
+        return list(map(json.loads, path.read_text().split("\n")[:-1]))
+
+    def count_processes(rollback_count):
+        return len({r[0] for r in read_records() if r[1:3] == [rollback_count, False]})
+
+    (path := tmp_path / "steps.jsonl").touch()
+    arguments = ("--groups=3", "--retained-checkpoints=64", "--", sys.executable, "-c")
+    quorum = workspace.start_command("run", *arguments, KILLED_PROGRAM).wait_for_address()
+    wait_for_result(lambda: count_processes(0) >= 4, "a step of each process")
+    workspace.run_command("rollback", f"--quorum={quorum}", "--to-step=0", "--yes")
+    wait_for_result(lambda: count_processes(1) >= 3, "a step of each process")
+    assert all(len(set(counts)) == 1 for *_, counts in read_records())
+
+
+@pytest.mark.parametrize("warmup_length", [4, 64])
+def test_dynamic_rotary_embedding_continues_after_a_heal(warmup_length):
+    llama = pytest.importorskip("transformers.models.llama.modeling_llama")
+    scaling = {"rope_type": "dynamic", "factor": 2.0, "rope_theta": 1e4}
+    config = llama.LlamaConfig(max_position_embeddings=8, rope_parameters=scaling)
+    source = llama.LlamaRotaryEmbedding(config)
+    learner, values = copy.deepcopy(source), {}
+
+    def compute_angles(model, length):
+        return model(torch.zeros(1), torch.arange(length)[None])[0]
+
+    def run_step(model, length):
+        attributes = ModuleAttributes(AttributeValues(model, []), 0)
+        attributes.begin_step(1, "", is_new_loop=True)
+        compute_angles(model, length)
+        update = {ATTRIBUTES_KEY: attributes.collect_changes(is_warmup=model is learner)}
+        store_attributes(update, values)
+        return attributes
+
+    attributes = run_step(learner, warmup_length)
+    run_step(source, 32)
+    attributes.begin_step(2, values[ATTRIBUTES_KEY], is_new_loop=False)
+    for length in (16, 4, 40):
+        assert compute_angles(learner, length).equal(compute_angles(source, length))
