@@ -2,7 +2,7 @@
 
 from itertools import islice
 
-from jobs.known_issues import check_promise, mark_known_issue
+from jobs.known_issues import check_promise
 from jobs.support import iter_free_ports, wait_for_result
 from launcher.commands import create_program_command, is_alive, wait_for_steps
 
@@ -21,7 +21,6 @@ def test_printed_data_directory_has_the_groups_of_all_launchers(workspace):
     check_promise(names == ["group-0", "group-1"], names)
 
 
-@mark_known_issue("a service with an empty log knows only its own --groups")
 def test_empty_launcher_of_a_grown_job_waits_for_the_recovery(workspace):
     """The job has grown from 3 groups to 4, and no group with its records has reported yet."""
     _, quorum = workspace.start_service(3)

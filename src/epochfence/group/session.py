@@ -22,6 +22,8 @@ from epochfence.protocol.schedule import BatchPosition
 from epochfence.protocol.service_messages import Refusal
 
 SERVICE_SILENCE_SECONDS = 2.0
+REPORT_TIMEOUT_SECONDS = 10.0
+"""A service that pings but answers no report, as on a link that drops large packets, has failed."""
 
 
 @dataclass(frozen=True)
@@ -58,6 +60,7 @@ class ServiceSession:
         self.welcome: messages.Welcome | None = None
         self._standby_reason: str | None = None
         self._is_working = True
+        self._answer_deadline: float | None = None
         self.was_member = False
         self._last_commit: tuple[int, float] | None = None
         self._left_run_number = context.progress.left_run_number
@@ -87,7 +90,7 @@ class ServiceSession:
         self.connection_failure = f"cannot sync the group's memory: {error}"
 
     def handle_info(self, info: ServiceInfo) -> None:
-        self._is_working = info.is_working
+        self._is_working, self._answer_deadline = info.is_working, None
         self._learn_standbys(info.addresses)
 
     @property
@@ -136,6 +139,7 @@ class ServiceSession:
         context.session, self.welcome, self._heard_at = session, welcome, self._now
         self._is_working, self._standby_reason = True, None
         if welcome.term != context.membership.term:
+            self._answer_deadline = None
             context.persist_record(replace(context.membership, term=welcome.term))
         self._retry_failed_sync()
 
@@ -178,7 +182,8 @@ class ServiceSession:
     ) -> None:
         self._learn_standbys(request.addresses)
         self._standby_reason = request.reason
-        has_service = self.is_responsive and self._is_working
+        is_unanswered = self._answer_deadline is not None and self._now > self._answer_deadline
+        has_service = self.is_responsive and self._is_working and not is_unanswered
         is_voter = not (has_service or self._are_records_dirty)
         vote = messages.Vote(report if is_voter else None)
         self._context.effects += [SendToService(session, vote), CloseSession(session)]
@@ -232,6 +237,7 @@ class ServiceSession:
         context = self._context
         if context.session is not None and self.welcome and not self._is_reported:
             self._is_reported = True
+            self._answer_deadline = self._answer_deadline or self._now + REPORT_TIMEOUT_SECONDS
             context.send_when_durable(self.create_report(self.welcome.known_epoch, role, is_broken))
         is_layout_due = context.is_synchronized and not self._is_layout_reported
         if is_layout_due and (layouts := self._ranks.get_gradient_layouts()):

@@ -113,6 +113,9 @@ def create_rank_environment(
         "LOCAL_RANK": local_rank if settings.position.local_index is None else local_index,
         "LOCAL_WORLD_SIZE": len(assignment.ranks),
     }
+    if settings.quorum and (settings.group_count or settings.groups):
+        highest_group = settings.group_count - 1 if settings.group_count else max(settings.groups)
+        variables["EPOCHFENCE_HIGHEST_GROUP"] = highest_group
     if master is not None:
         variables |= {"MASTER_ADDR": master.host, "MASTER_PORT": master.port}
         if master.host == LOOPBACK_HOST and "GLOO_SOCKET_IFNAME" not in settings.environment:

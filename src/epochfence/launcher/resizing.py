@@ -99,14 +99,14 @@ class GroupSelection:
         settings, count = self._settings, self._settings.group_count
         # A stored job may have grown, which a service without its log has yet to learn.
         is_new_job = not (status.has_epoch or self._watcher.credentials.find_job_id())
-        if count and count > status.waiting_group_limit and is_new_job:
+        is_alone = settings.position.count == 1 and not settings.groups
+        if count and count > status.waiting_group_limit and is_new_job and is_alone:
             raise _UnknownGroupError(
                 f"--groups={count}, but the quorum service has {status.group_count} groups"
             )
         if count not in (None, status.group_limit) and status.has_epoch and not settings.service:
             text = "--groups=%d, but job %s has %d groups; `epochfence resize` changes that"
             logger.warning(text, count, status.job_id, status.group_count)
-        is_alone = settings.position.count == 1 and not settings.groups
         if is_alone and (settings.service or (count or status.group_count) >= status.group_count):
             assign_ranks(settings, status.group_count)  # Validates the position.
             self.is_whole_job = True
@@ -125,9 +125,8 @@ class GroupSelection:
         )
         candidates = assign_ranks(settings, count)
         has_known_group = any(each.group < status.waiting_group_limit for each in candidates)
-        # The recovery may need the stored groups, and the members of the others wait for it.
-        has_stored_job = self._watcher.credentials.find_job_id() is not None
-        is_needed = has_known_group and has_stored_job and status.saved_step is None
+        # The recovery may need the known groups, and the members of the others wait for it.
+        is_needed = has_known_group and status.saved_step is None
         for assignment in candidates:
             group, marker_path = assignment.group, self._get_marker_path(assignment.group)
             if self._watcher.is_surplus(group) and exists(marker_path):

@@ -133,6 +133,7 @@ def load_settings(**keywords: Unpack[SettingKeywords]) -> MemberSettings:
         connect_timeout=read_setting("connect_timeout", _parse_positive) or math.inf,
         record_digests_path=read_setting("record_digests", Path),
         has_exclusive_service=read_setting("exclusive_quorum", parse_addresses) == quorum,
+        highest_group=read_setting("highest_group", _parse_index),
         run_file_path=read_setting("run_file", Path),
         program_file_path=read_setting("program_file", Path),
         gradient_compression=read_setting("gradient_compression", _parse_compression),

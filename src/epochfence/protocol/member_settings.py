@@ -50,6 +50,8 @@ class MemberSettings:
     """The launcher's memory file, in which the digests of rank 0's records outlive this process."""
     has_exclusive_service: bool = False
     """`quorum` is the service of a launcher that runs the whole job."""
+    highest_group: int | None = None
+    """The highest group index in the launcher's options."""
     run_file_path: Path | None = None
     """The launcher's memory file, which has the number of its run."""
     program_file_path: Path | None = None

@@ -18,9 +18,8 @@ def _has_lost_update(state: JobState) -> bool:
 
 def _can_lower_minimum(state: JobState) -> bool:
     """Too few groups are left to confirm a resize, but enough for this service's options."""
-    group_count = sum(map(state.is_responsive, state.configured_groups))
-    is_stored = state.is_recovered and state.epoch is not None and not state.history.rollback
-    return is_stored and state.options.min_replicas <= group_count < state.settings.min_replicas
+    epoch = state.epoch if state.is_recovered else None
+    return bool(epoch and recovery.find_forced_size(state, epoch.job, is_recovered=True))
 
 
 def _describe_risk(state: JobState) -> str:
@@ -42,8 +41,8 @@ def _describe_risk(state: JobState) -> str:
     if epoch is None:
         return f"A new job starts at step 0, and abandons any job on the disks of {holders}."
     position = f"saved step {commit.value.step}" if commit else "its initial state"
-    if _can_lower_minimum(state):
-        position += f" with min_replicas={state.options.min_replicas}"
+    if size := recovery.find_forced_size(state, epoch.job, is_recovered=state.is_recovered):
+        position += f" with min_replicas={size.min_replicas} and groups={size.group_count}"
     return (
         f"Job {epoch.job.full_id} continues from epoch {epoch.number} and {position}, and may "
         f"abandon any later saved step on the disks of {holders}. It gets a new id."
@@ -87,7 +86,7 @@ def handle_recover(state: JobState, command: Recover) -> CommandResult:
     state.add_incident("forced_recovery", risk, delays_step=False)
     state.add_notice(f"the operator forces the recovery. {risk}")
     if state.is_recovered:
-        recovery.start_generation(state, lowers_minimum=lowers_minimum)
+        recovery.start_generation(state, was_recovered=True)
     if has_lost_update:
         state.history.adopt_step(None)
         require_epoch_change(state, f"the operator dropped step {state.saved_step + 1}")

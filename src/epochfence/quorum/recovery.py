@@ -155,8 +155,9 @@ def _find_missing_proof(
         )
         if added:
             return (
-                f"no reporting group remembers a job, but their data directory has a job of "
-                f"{format_groups(added)}; waiting for {format_groups(absent)}{advice}"
+                "no reporting group remembers a job, but their launcher or data directory has a "
+                f"job of {format_groups(added)}; waiting for {format_groups(absent)}{advice}; a "
+                f"new job of that size needs a service with --groups {max(added) + 1}"
             )
         return (
             f"no reporting group remembers a job, and a new job starts only once every group "
@@ -319,16 +320,23 @@ def _assign_new_id(state: JobState, job: JobRecord) -> JobRecord:
     return replace(job, id_offset=max(job.id_offset, MIN_ID_OFFSET) + increment)
 
 
-def start_generation(state: JobState, *, lowers_minimum: bool = False) -> None:
+def find_forced_size(state: JobState, job: JobRecord, *, is_recovered: bool) -> JobRecord | None:
+    """Return `job` with the size of the options, if only their minimum lets it continue."""
+    options, count = state.options, sum(map(state.is_responsive, state.groups[: job.group_count]))
+    if state.history.rollback or not options.min_replicas <= count < job.min_replicas:
+        return None
+    if not job.resize_epoch:
+        return replace(job, group_count=options.group_count, min_replicas=options.min_replicas)
+    # After a resize, the options are usually stale.
+    return replace(job, min_replicas=options.min_replicas) if is_recovered else None
+
+
+def start_generation(state: JobState, *, was_recovered: bool = False) -> None:
     """Make the next epoch newer than any history that a forced recovery has not seen."""
     if state.epoch is None:
         return
     job = replace(state.epoch.job, generation=state.epoch.job.generation + 1)
-    if not job.resize_epoch:  # After a resize, the options are usually stale.
-        options = state.options
-        job = replace(job, group_count=options.group_count, min_replicas=options.min_replicas)
-    elif lowers_minimum:
-        job = replace(job, min_replicas=state.options.min_replicas)
+    job = find_forced_size(state, job, is_recovered=was_recovered) or job
     state.adopt_size(job)
     state.history.configure_job(_assign_new_id(state, job))
     state.change.drop_proposal()

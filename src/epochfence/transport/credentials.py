@@ -66,12 +66,15 @@ def find_run_id(given: str | None, environment: Mapping[str, str]) -> str:
 class _Label(NamedTuple):
     job_id: str
     run_id: str | None
+    is_member: bool
 
 
 def _parse_label(label: bytes) -> _Label:
-    job_id, has_run, run_id, _ = LABEL.unpack(label)
+    job_id, has_run, run_id, group = LABEL.unpack(label)
     return _Label(
-        job_id.decode(errors="replace"), run_id.decode(errors="replace") if has_run else None
+        job_id.decode(errors="replace"),
+        run_id.decode(errors="replace") if has_run else None,
+        group >= 0,
     )
 
 
@@ -83,9 +86,17 @@ def find_label_conflict(client_label: bytes, server_label: bytes) -> str | None:
             f"this process or its data directory belongs to job {client.job_id}, but the remote "
             f"side runs job {server.job_id}"
         )
-    if not client.job_id and server.run_id and client.run_id not in (None, server.run_id):
+    if not server.run_id or client.run_id in (None, server.run_id):
+        return None
+    if not client.job_id:
         return (
             f"this process has run id {client.run_id!r}, but the service has {server.run_id!r}; "
             "if it is meant to join that job, pass that value as --run-id or EPOCHFENCE_RUN_ID"
+        )
+    if not (server.job_id or server.is_member):
+        return (
+            f"this process has job {client.job_id} and run id {client.run_id!r}, but the service "
+            f"has no job and run id {server.run_id!r}; if it is meant to serve that job, give both "
+            "the same --run-id"
         )
     return None

@@ -130,6 +130,8 @@ class Operator(Process):
         log = job.service_disks[job.services.index(service)] if service.is_alive else []
         terms = {entry.term for entry in log if isinstance(entry, TermRecord)}
         wins_tie = running == groups and record.term in terms
+        if len(running) < record.job.min_replicas:
+            return True
         voter_count = len(intact) - may_have_old_disk
         has_majority = voter_count + len(intact) + wins_tie > len(groups)
         return not has_majority or len(groups) - voter_count >= record.job.min_replicas
@@ -140,6 +142,11 @@ class Operator(Process):
         if not (records := job.list_open_records()):
             return bool(self.destroyed_groups)
         running = {member.group for member in job.iter_members()}
+        commits = filter(None, (job.disks[group][0].progress.commit for group in running))
+        if all(commit.epoch < records[0].number for commit in commits):
+            # No running group knows that a resize has saved a step.
+            numbers = (each.number for each in records[0].predecessors)
+            records += filter(None, map(job.invariants.epochs.get, numbers))
         is_first_start = not job.invariants.saved and len(running) == len(job.members)
         return not is_first_start and any(self._may_hide_epoch(r, service) for r in records)
 
