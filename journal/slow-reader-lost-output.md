@@ -6,7 +6,7 @@
 
 **Cause.** The launcher exited while its copying threads were blocked.
 
-**Fix.** It waits for those whose pipes have no writer left, unless it was signalled.
+**Fix.** It waits for those of the standard output, unless it was signalled. A blocked stderr delays no exit.
 
 **Cost.** A reader that never reads keeps the launcher, as with other commands.
 

@@ -311,3 +311,21 @@ def test_connect_timeout_bounds_the_wait_for_a_next_run(workspace):
     assert [launcher.wait_for_exit() for launcher in launchers] == [0, 0]
     options = (f"--quorum={quorum}", "--group=0", "--data-dir=empty", "--connect-timeout=1")
     workspace.run_command("run", *options, *create_command([5]), exit_code=7)
+
+
+def test_group_that_is_drained_after_its_loop_opens_no_further_replica(workspace):
+    workspace.set_flag("hold-step-10-3")
+    launcher = workspace.start_command("run", "--groups=4", *create_command([10], [20]))
+    quorum = launcher.wait_for_address()
+    workspace.wait_for_event("loop_ended", group=3)
+    workspace.run_command("drain", 3, f"--quorum={quorum}")
+    remove_flag(workspace, "hold-step-10-3")
+    assert launcher.wait_for_exit() == 0 and get_saved_step(workspace) == 20
+    assert not workspace.get_events("opened", group=3, final_steps=[20])
+
+
+def test_repeated_command_of_a_finished_job_reports_the_end(workspace):
+    for _ in range(2):
+        launcher = workspace.run_command(*RUN, *create_command([5]))
+        assert "the job finished at saved step 5" in launcher.stderr
+    assert len(workspace.get_events("completed")) == 6

@@ -55,6 +55,28 @@ SCRIPTS = {
         start-run 1,2 10
         wait-finished 0 10
     """,
+    "repeated-stage-does-not-end-the-run-of-a-paused-group": """
+        job group_count=5 min_replicas=2 final_step=60
+        start A,0,1,2,3,4
+        wait A saved_step=8
+        pause 4
+        save-steps A 0,1,2,3
+        kill 0,1,2,3
+        start-run 0,1,2,3 5
+        sleep 10
+        start-run 0,1,2,3 60
+        wait A saved_step=40
+        resume 4
+        wait-finished 4 60
+    """,
+    "repeated-stage-starts-no-run": """
+        job group_count=3 min_replicas=2 final_step=5
+        start A,0,1,2
+        wait-finished 0,1,2 5
+        start-run 0,1,2 5
+        wait-finished 0,1,2 5
+        expect A is_finished=True run_number=0
+    """,
     "drains-do-not-end-a-run-after-a-lost-message": """
         job group_count=3 min_replicas=2
         start A,0,1,2

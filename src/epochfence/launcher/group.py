@@ -95,6 +95,8 @@ class GroupSupervisor:
         self._is_stopping = self._has_missed_end = False
         self._program_files = {rank: ProgramFile() for rank in ranks}
         self._has_successful_rank = False
+        self.is_outcome_pending = False
+        """Its ranks have exited, and their output or the job's status is still awaited."""
         self.has_raised = False
         """The last failure was an exception."""
 
@@ -172,7 +174,9 @@ class GroupSupervisor:
         if not self._is_finished:
             is_last_step = self.failures.saved_step == watcher.saved_step
             return (
-                is_repeated and is_last_step and self.count_left_runs() > watcher.run.needed_number
+                is_repeated
+                and is_last_step
+                and self.count_left_runs() > (watcher.run.run_number or 0)
             )
         # The closing groups wait for one restart. After a close, it would start another run.
         return (
@@ -219,12 +223,15 @@ class GroupSupervisor:
             self._log_event(logging.WARNING, "another launcher or process already runs this group")
         while not self._is_stopping:
             started_at = time.monotonic()
-            if (cause := await self._run_ranks() or await self._find_eviction()) is None:
+            cause = await self._run_ranks() or await self._find_eviction()
+            await self._record_repetition()
+            if cause is None:
                 await self._report_success()
                 return Outcome.SUCCEEDED
             if self._is_stopping:
                 break
             await self._record_failure_position()
+            self.is_outcome_pending = False
             backoff = self.failures.record_failure(
                 f"in group {self.group}, {cause}{self._describe_exception()}",
                 time.monotonic() - started_at,
@@ -235,6 +242,16 @@ class GroupSupervisor:
             self._log_event(logging.WARNING, f"{cause}; restarting in {backoff:g} s")
             await asyncio.sleep(backoff)
         return Outcome.STOPPED
+
+    async def _record_repetition(self) -> None:
+        run, count = self._watcher.run, self.count_left_runs()
+        if (
+            count
+            and not self._is_stopping
+            and (self.failures.total_count or run.run_number is None)
+        ):
+            await self._watcher.refresh_status()
+            run.record_repetition(count - 1)
 
     async def _report_success(self) -> None:
         if self._is_stopping:
@@ -323,7 +340,7 @@ class GroupSupervisor:
                 cause = str(error)  # The command and --port-range were valid at the first start.
             finally:
                 codes = {p.exited.result() for p in self._processes.values() if p.exited.done()}
-                self._has_successful_rank = 0 in codes
+                self._has_successful_rank, self.is_outcome_pending = 0 in codes, True
                 self._has_missed_end = MISSED_RUN_END_EXIT_CODE in codes and not any(
                     each.has_left for each in self._read_programs()
                 )

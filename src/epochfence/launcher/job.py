@@ -438,7 +438,7 @@ class Launcher:
         All others may evaluate or save a model for any length of time, or get a release.
         """
         now = time.monotonic()
-        if any(group.is_running and group.has_opened_replica for group in active):
+        if any(g.is_outcome_pending or (g.is_running and g.has_opened_replica) for g in active):
             self._busy_at = now
         is_waiting = not any(group.is_running for group in active)
         is_last = self._selection.is_whole_job or is_waiting
@@ -498,14 +498,14 @@ class Launcher:
         """Raise CommandError unless every group has completed, or was drained or removed."""
         watcher, failed = self._watcher, self._find_groups(Outcome.FAILED_AFTER_LEAVING)
         succeeded, incomplete = self._find_groups(Outcome.SUCCEEDED), []
+        drained = self._get_status().drained_groups
         if watcher.run.is_end_recorded:
-            incomplete = [group for group in self._groups if group not in succeeded]
+            incomplete = [g for g in self._groups if g not in succeeded and g.group not in drained]
         if failed := failed or [group for group in incomplete if group.has_failed_after_run]:
             message = f"the job finished, but {failed[0].failures.last_cause}"
             raise CommandError(message, ExitCode.MEMBERS_FAILED)
         stopped = self._find_groups(Outcome.STOPPED)
         left = {g.group for g in (*stopped, *succeeded) if not g.count_left_runs()}
-        left.update(self._get_status().drained_groups)
         for group in incomplete:
             if group.group not in left and not watcher.is_surplus(group.group):
                 cause = group.failures.last_cause or "it started too late"

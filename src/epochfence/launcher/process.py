@@ -23,7 +23,7 @@ EPOCHFENCE_COMMAND = (sys.executable, "-P", "-m", "epochfence")
 CLEANUP_TIMEOUT_SECONDS = 10.0
 POLL_SECONDS = 0.005
 _blocked_copiers: list[threading.Thread] = []
-"""Their processes have ended, but the reader of this process's output has not caught up."""
+"""Their processes have ended, but the reader of the standard output has not caught up."""
 
 
 class ChildProcess:
@@ -67,7 +67,7 @@ def _has_writer(pipe_descriptor: int) -> bool:
 
 
 async def _wait_for_cleanup(
-    reaper: subprocess.Popen[bytes], copiers: dict[threading.Thread, int]
+    reaper: subprocess.Popen[bytes], copiers: list[threading.Thread]
 ) -> None:
     """The timeout covers a process in uninterruptible sleep, and a blocked standard output."""
     deadline = time.monotonic() + CLEANUP_TIMEOUT_SECONDS
@@ -79,9 +79,6 @@ async def _wait_for_cleanup(
             await asyncio.sleep(POLL_SECONDS)
         except asyncio.CancelledError as error:
             cancellation = error
-    _blocked_copiers.extend(
-        c for c, pipe in copiers.items() if c.is_alive() and not _has_writer(pipe)
-    )
     if cancellation:
         raise cancellation
 
@@ -98,9 +95,7 @@ async def start_process(
     (stdout_reader, stdout_writer), (stderr_reader, stderr_writer) = os.pipe(), os.pipe()
     # Progress bars on stderr end their lines with a carriage return.
     streams = (stdout_reader, handle_stdout, b"\n"), (stderr_reader, handle_stderr, b"\n\r")
-    copiers = {
-        threading.Thread(target=copy_lines, args=each, daemon=True): each[0] for each in streams
-    }
+    copiers = [threading.Thread(target=copy_lines, args=stream, daemon=True) for stream in streams]
     for copier in copiers:
         copier.start()
     with (
@@ -130,3 +125,5 @@ async def start_process(
     finally:
         (writer or control).close()
         await _wait_for_cleanup(reaper, copiers)
+        if copiers[0].is_alive() and not _has_writer(stdout_reader):
+            _blocked_copiers.append(copiers[0])

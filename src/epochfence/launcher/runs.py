@@ -92,6 +92,12 @@ class RunTracker:
         """Ignore the end of the first `count` runs, unless a group enters an epoch again."""
         self._left_run_count = max(self._left_run_count, count)
 
+    def record_repetition(self, number: int) -> None:
+        """A program has exited after it only repeated run `number`, which starts no further run."""
+        self._left_run_count = min(self._left_run_count, number)
+        if self.run_number is None and self._first_number == number + 1:
+            self.run_number, self.is_end_recorded = number, True
+
     def _record_ended_runs(self, count: int) -> None:
         self.is_end_recorded |= self.run_number is not None and self.run_number < count
 

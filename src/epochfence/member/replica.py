@@ -143,17 +143,20 @@ class Replica:
         self._refused_gradients: Gradients | None = None
         self._is_wait_refused = self._is_iterator_new = False
         self._step_started_at = 0.0
-        self._has_joined = self._is_in_callback = False
+        self._has_joined = self._is_in_callback = self._has_requested_drain = False
         self._finished_step = NO_STEP
 
     def __enter__(self) -> Self:
         if self._runtime is not None:
             raise RuntimeError("the Replica is already open")
+        if (previous := self._program.read_state()).is_drained:
+            self._program.update_state(is_drained=False)
+            raise MemberReleased(f"group {self.settings.group} was drained in its previous Replica")
         self._finished_step, self._unsubmitted, self._refused_gradients = NO_STEP, None, None
         self._has_joined, self._opening_pid = False, os.getpid()
+        self._has_requested_drain = False
         with ExitStack() as resources:
             resources.callback(configure_member_logging(self._get_log_fields))
-            previous = self._program.read_state()
             standbys = map(parse_address, previous.standbys)
             quorum = tuple(dict.fromkeys((*self.settings.quorum, *standbys)))
             settings = replace(self.settings, quorum=quorum)
@@ -184,6 +187,10 @@ class Replica:
             is_clean = error is None or (isinstance(error, SystemExit) and not error.code)
             if is_clean and not runtime.executor.trainer.has_failed:
                 self._leave_job(runtime)
+                if error is None:
+                    release = runtime.executor.release
+                    is_drained = self._has_requested_drain or bool(release and release.is_drain)
+                    self._program.update_state(is_drained=is_drained)
 
     def _record_close(self, runtime: MemberRuntime) -> None:
         release, standbys = runtime.executor.release, runtime.executor.standbys
@@ -286,6 +293,7 @@ class Replica:
     def request_drain(self) -> None:
         """Leave the job at a step boundary. The iteration then raises MemberReleased."""
         self._get_runtime().send_reply(Leave(can_step=True))
+        self._has_requested_drain = True
 
     def request_stop(self) -> None:
         """End the iteration of every member of the job on one saved step. Keep iterating."""

@@ -501,6 +501,7 @@ class Release(Message, frozen=True):
     """The run that the group's program has ended. Its next Replica belongs to a later one."""
     has_missed_run_end: bool = False
     """The group cannot obtain the last step, so its code after the loop does not run."""
+    is_drain: bool = False
 
 
 # Operator commands. Each is the first message of its connection.

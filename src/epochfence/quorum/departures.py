@@ -14,7 +14,7 @@ from epochfence.protocol.service_messages import (
     Release,
 )
 from epochfence.protocol.status import DRAIN_CAUSE
-from epochfence.quorum import checkpoints, transfers
+from epochfence.quorum import checkpoints, runs, transfers
 from epochfence.quorum.removal import remove_member
 from epochfence.quorum.state import Group, JobState
 
@@ -125,7 +125,8 @@ def release_group(state: JobState, group: Group) -> None:
     has_left_run = group.run.has_closed or state.run_end.has_run_ended(group.run.number)
     number = min(group.run.number or 0, state.run_end.number) if has_left_run else None
     is_late = group.removal_cause == LATE_CAUSE and needs_last_step(state, group)
-    state.send_message([group], Release(text, commit, number, has_missed_run_end=is_late))
+    is_drain = group.departure.is_drain and group.id < state.group_limit
+    state.send_message([group], Release(text, commit, number, is_late, is_drain))
     if group.departure.drain_connections:
         group.run.confirm_drain()
     answer_drains(state, group, CommandResult(True, text))
@@ -201,6 +202,25 @@ def _has_last_step(state: JobState, group: Group) -> bool:
     return has_ended or group.is_member or state.is_at_head(group)
 
 
+def list_repeating_groups(state: JobState) -> list[Group]:
+    """Return the unreleased groups whose close does not count toward the end of their run."""
+    return [
+        group
+        for group in state.configured_groups
+        if group.departure.has_started
+        and group.has_reported
+        and group.run.number == state.run_end.number
+        and not (group.departure.has_ended or group.departure.is_drain or group.run.has_closed)
+    ]
+
+
+def _may_all_groups_close(state: JobState) -> bool:
+    """Return whether a resumed run that has no step left may end by the closes of all groups."""
+    groups = runs.list_open_groups(state)
+    is_active = runs.has_steps_left(state, groups) or any(group.is_member for group in groups)
+    return bool(groups) and not (is_active or state.run_end.stop.is_requested)
+
+
 def advance_departures(state: JobState) -> None:
     is_stalled = is_boundary_unreachable(state)
     draining = [group for group in state.groups if group.departure.is_drain]
@@ -219,11 +239,12 @@ def advance_departures(state: JobState) -> None:
     is_stored = can_continue or not any(map(state.is_at_head, leaving)) or store_head(state)
     is_serving = not can_continue and has_readers(state)
     expected_run = math.inf if can_continue else _find_first_expected_run(state)
+    waiting = {g.id for g in list_repeating_groups(state)} if _may_all_groups_close(state) else ()
     for group in leaving:
-        is_source = is_serving or (group.run.number or 0) >= expected_run
+        is_awaited = is_serving or group.id in waiting or (group.run.number or 0) >= expected_run
         timeout = LINGER_SECONDS if is_stored else LAST_CHECKPOINT_TIMEOUT_SECONDS
         is_needed = state.is_at_head(group) and (
-            not is_stored or (is_source and not group.departure.is_drain)
+            not is_stored or (is_awaited and not group.departure.is_drain)
         )
         if not is_needed or state.has_reached(group.departure.leaving_since + timeout):
             release_group(state, group)

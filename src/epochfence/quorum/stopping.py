@@ -18,26 +18,30 @@ def _request_stop(state: JobState, cause: str) -> None:
 
 
 def _is_repeating_earlier_run(state: JobState, group: Group, message: Leave) -> bool:
-    """Return whether a restarted program has closed a Replica that the job had already passed."""
-    final_step = group.session.final_step
-    return (
-        not message.was_member
-        and final_step <= state.saved_step
-        and any(other.session.final_step > final_step for other in runs.list_open_groups(state))
-    )
+    """Return whether a restarted program may have closed a Replica that the job had passed."""
+    end, final_step = state.run_end, group.session.final_step
+    if message.was_member or final_step > state.saved_step:
+        return False
+    if any(other.session.final_step > final_step for other in runs.list_open_groups(state)):
+        return True
+    # The programs with a higher final step may be unreachable, or not be in their loops yet.
+    return final_step >= 0 and not (end.stop.is_requested or end.completed_step == state.saved_step)
 
 
 def _record_close(state: JobState, group: Group, message: Leave) -> None:
-    end, is_complete = state.run_end, 0 <= group.session.final_step <= state.saved_step
-    if is_complete and end.has_ended and runs.is_in_later_run(state, group):
-        runs.start_next_run(state)  # It has no step to compute.
+    end, closing = state.run_end, [group]
     if group.run.number == end.number:
         if _is_repeating_earlier_run(state, group, message):
-            return
-        end.set_ended_groups(end.stop.ended_groups | {group.id})
-        if is_complete:
+            closing += departures.list_repeating_groups(state)
+            closed = end.stop.ended_groups.union(each.id for each in closing)
+            # Only then does the end of the run lower no group's final step.
+            if not all(each.id in closed for each in state.configured_groups):
+                return
+        end.set_ended_groups(end.stop.ended_groups.union(each.id for each in closing))
+        if 0 <= group.session.final_step <= state.saved_step:
             end.record_completion(state.saved_step)
-    group.run.record_close()
+    for each in closing:
+        each.run.record_close()
 
 
 def handle_leave(state: JobState, group: Group, message: Leave) -> None:

@@ -28,6 +28,8 @@ class ProgramState(msgspec.Struct, frozen=True):
     """The last run that any Replica has left, even before a restart."""
     awaited_run_number: int = 0
     """The first run to which the last Replica can belong, until its loop ends or it leaves."""
+    is_drained: bool = False
+    """The last Replica was drained after its loop, so it raised no MemberReleased."""
     standbys: tuple[str, ...] = ()
 
 
