@@ -1,5 +1,6 @@
 """Known issues in which a job, a process or a command makes no progress."""
 
+import pytest
 from jobs.known_issues import check_promise, parametrize_trigger
 from scenarios.runner import ScenarioRunner
 from scenarios.scripted_job import (
@@ -38,7 +39,7 @@ def test_sibling_of_a_rank_that_left_alone_is_released(delay_seconds):
     check_promise(job.get_messages(messages.Release, 2))
 
 
-@parametrize_trigger("remaining_count", 3, 2, "a resize needs a sync on three disks")
+@pytest.mark.parametrize("remaining_count", [3, 2])
 def test_job_that_was_forced_to_resume_on_fewer_groups_shrinks(remaining_count):
     epoch = create_epoch(4, remaining_count + 1)
     job = ScriptedJob(4, remaining_count, [epoch, COMMIT])

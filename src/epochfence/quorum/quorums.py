@@ -192,6 +192,9 @@ def _find_missing_sync(
         return None
     absent = format_groups(set(range(old.group_count)) - synced)
     copy_count = min(STRIPE_COPY_COUNT, old.group_count) if is_resize and is_current else 0
+    # Every later step of such a shrink is on disks that have synced it, as in the current epoch.
+    if synced >= set(previous.groups) == set(range(job.group_count)):
+        copy_count = min(copy_count, job.group_count)
     if len(synced) < (required_count := max(old.min_replicas, copy_count)):
         # In the current configuration, this is a slow sync or a resize that is dropped.
         advice = "" if is_current else f", or for {FORCE_COMMAND}"
