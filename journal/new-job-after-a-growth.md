@@ -11,3 +11,12 @@ see each other's directories. A false start then needs three lost disks, or a co
 **Cost.** One restart of the service before a job of one or two groups grows.
 
 **Tests.** `growth-needs-three-groups-in-the-options` and `test_launcher_of_the_whole_job_follows_resizes`.
+
+## The service's original `--groups`
+
+An empty launcher with the current `--groups` exited with 2, since it took the smaller service for a mistake. It now starts its groups, which
+report its highest group, and the service creates no job without that one. A mistyped new job therefore waits with that reason,
+unless the launcher has all groups. `tests/launcher/test_outdated_group_count.py` shows both.
+
+**Open.** If no command was updated, the service and at least three empty groups have exactly the inputs of the job's first start.
+Only a command for creating a job could separate them, which would stall every documented first start.

@@ -18,5 +18,22 @@ launcher holds digests of the leader's last records in a memory file, which no b
 per step, which were not measured. Sequence numbers would not do, since they restart on a wiped disk.
 `test_bare_majority_continues_after_a_crash_under_its_launcher` shows it on real processes.
 
-**Open.** Two old disks can still hide a history whose holders stay away for 30 s (`test_two_old_disks_lose_no_step`). The
-conflict is in the service's memory and on its holder's disk, so a service that restarts without that group continues.
+## Visibly old disks, and the forgotten conflict
+
+With all groups present, a disk counted although another report showed a step that it had acknowledged and lacked. Such a disk now counts as lost
+(`old-and-empty-disk-are-no-proof`). A conflict was only in the service's memory; its term record now has it (`conflict-outlasts-the-service`).
+A service with another log still learns of it only from the holder.
+
+## What no rule on reports can fix
+
+An old copy is a state that its disk really had. If no reachable record is newer, the reports are those of a job that stopped at that instant.
+
+| Loss | The same reports follow from |
+|---|---|
+| Several old disks, or several copied machines that return, and absent holders | A power loss or partition, after which P5 promises progress with `min_replicas` groups |
+| One old disk beside `min_replicas` − 1 empty ones | A power loss with the service's disk and those disks lost, which is P7's case for three to five groups |
+| A snapshot with memory | A pause of that machine |
+
+Discounting a restarted group also when all are present would stall three groups after one lost machine and a restart, and
+`scenarios/power-loss-lost-disks.toml`. A job with `min_replicas` 1 could never resume. `tests/scenarios/test_known_losses.py` and
+`test_two_old_disks_lose_no_step` are the expected failures.

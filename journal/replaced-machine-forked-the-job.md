@@ -13,9 +13,20 @@ of other groups has synced that epoch, so every proof contains it. Fewer than `m
 
 **Cost.** Four groups stall with one absent group and one empty disk, until the absent one starts, on any disk. Records have a new field with a default.
 
-**Remainder.** If each side replaces enough of the other's machines, `min_replicas` or more in total, the job still forks. One side then sees what it would see
-after lost disks, so a fix would make two groups need `recover --force` after one lost disk, and four groups after two.
-Replacements from before version 0.5.0 are not recorded.
-
 **Tests.** `replaced-machine-is-no-proof` and `half-with-a-replacement-is-no-quorum` in `tests/scenarios/recovery/`.
-`tests/scenarios/test_replaced_partitions.py` is the expected failure of the remainder.
+
+## Both sides replace the other's machines
+
+**Cause.** With all groups present, fewer than `min_replicas` empty disks were a quorum. Two of four original disks satisfy that on each side.
+
+**Fix.** The remaining disks must also be a majority. Exactly half suffices only for the service whose log proposed the epoch
+(`JobRecord.log_id`). One launcher of the whole job is exempt, since it has no second service.
+
+**Cost.** `recover --force` is needed after the loss of most disks, or of half and that log, as when a job of two machines loses the
+service's. Each side sees exactly such a loss, so every fix stalls one of them. Epochs from before 0.5.0 name no log and no replacements.
+
+**Model.** Random walks of 1.6 million transitions each, with two to five groups, resizes and a second machine for every group, found
+no fork and no reused epoch number. They found one without this rule, and one without the strict majority beside an absent group.
+The walks are not exhaustive, and the model has neither exclusive services nor the rule for visibly old disks.
+
+**Tests.** `replaced-halves-do-not-fork`, `minority-with-replacements-is-no-quorum` and the simulator's `check_replacement`.

@@ -11,7 +11,9 @@ had entered it: it is the same disk, and has forgotten no later promise.
 
 **Rejected.** Waiving a started epoch's quorum in the same way hides its successors from a recovery that knows an earlier commit of that size.
 
-**Remainder.** A power loss before the added groups sync a started epoch's proposal, or a second crash in the next proposal, still needs the force.
+**Two more causes.** The next proposal replaced the started one on the added groups' disks, so a second crash made them empty. They now keep it until
+they enter an epoch (`two-service-crashes-in-a-growth`). With a minority as its minimum, the epoch could start before they had synced it, and
+now waits for them (`power-loss-before-added-groups-sync`).
 
 **Tests.** `service-crash-after-a-growth-proposal`, `service-crash-before-a-growth-is-announced`, `member-refutes-a-started-growth` and
 `proposed-proof` in `tests/scenarios/resize/`.

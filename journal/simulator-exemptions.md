@@ -41,3 +41,11 @@ added. The survivor fails the scripted `test_step_is_not_saved_by_a_majority_bes
 
 Version 0.5.0 exempts no history loss. The simulated operator still reads an epoch's claims to recognize a corrupt
 acknowledgement, or a step that only one restarted group refutes.
+
+## Bounds on the operator
+
+Any destroyed disks beyond P7 permitted any forced recovery, any number of times, and an added group counted as a lost disk. Each kind of
+stall now needs its own cause, an admitted disk is lost only by an injected fault, and a second force without a restart fails the seed. A superseded term's
+refusal was never checked; it now fails once that term saves a step, which would end the process.
+
+Seed 700180 was a documented stall: no running group knew that a resize had saved a step, so the previous configuration's quorum applied.

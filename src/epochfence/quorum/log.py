@@ -26,7 +26,7 @@ from epochfence.system.directories import create_directory, sync_directory
 from epochfence.system.directory_lock import DirectoryLock, DirectoryLockedError
 
 logger = logging.getLogger(__name__)
-FORMAT_VERSION = 4
+FORMAT_VERSION = 7
 """Every version has an odd number of set bits (1, 2, 4, 7), so a flipped bit yields no version."""
 LOG_FILE_NAME = "quorum.sqlite3"
 RETAINED_RECORD_COUNT = 100_000

@@ -1,0 +1,9 @@
+# A forced recovery shrank a job
+
+The model tester `history-check` resumed three groups without `--groups`, lost two disks and forced the recovery. The job continued with one group.
+
+**Cause.** A force always copied the size from the service's options, even from their defaults.
+
+**Fix.** It does so only if fewer groups than the recorded minimum respond, and enough for that of the options. The text that the operator confirms then names the size.
+
+**Test.** `tests/scenarios/test_forced_size.py`.
