@@ -52,8 +52,10 @@ def test_reset_connection_between_ranks_removes_no_group():
     check_promise(status.counters["removals"] == 0, status.recent_epochs)
 
 
-@parametrize_trigger(
-    "fault", "", "power-off A\nstart A", "a new term lacks the removed group's last commit"
+@pytest.mark.parametrize(
+    "fault",
+    ["", "power-off A\nstart A", "change-epoch A\nsave-steps A 0,1\nlose-disk A\nstart A"],
+    ids=["no restart", "restart", "lost log"],
 )
 def test_partitioned_member_gets_on_saved_for_its_last_step(received_steps, fault):
     runner = start_scenario(script="hold A 2 Directive\nwait-held A")
@@ -72,7 +74,6 @@ def test_partitioned_member_gets_on_saved_for_its_last_step(received_steps, faul
     check_promise(step in received_steps[SaveState, 2, 0], (step, received_steps[SaveState, 2, 0]))
 
 
-@mark_known_issue("a new leader passes on no commit of its predecessor's step")
 def test_rank_that_outlives_its_leader_gets_on_saved(received_steps):
     runner = start_scenario("group_size=2", "hold A 2 Directive\nwait-held A")
     step = get_status(runner).saved_step

@@ -30,6 +30,7 @@ from epochfence.protocol.inputs import Declaration, InputsAccepted, ReplacementN
 from epochfence.protocol.records import (
     LAST_CHECKPOINT_TIMEOUT_SECONDS,
     NO_STEP,
+    EpochEnd,
     EpochRecord,
     HardState,
     ProgressRecord,
@@ -338,12 +339,42 @@ class GroupMachine:
             self.role = StepDriver(context, epoch, directive.addresses or {}, directive)
         self._synchronize_session()  # The group may have missed this start, and reported again.
 
+    def _announce_missed_commit(self, message: messages.Exclude) -> bool:
+        """Pass on a commit of an earlier term or leader. Return whether a rank waited for it."""
+        context = self.context
+        epoch, last = context.membership.epoch, context.progress.acknowledgement
+        if (
+            epoch
+            and last
+            and EpochEnd(epoch.term, last.epoch, last.value.step) in message.epoch_ends
+        ):
+            command = ranks.CommitStep(last.value, last.epoch)
+        elif message.commit and self.role is None:
+            command = ranks.CommitStep(message.commit.value, message.commit.epoch)
+        else:
+            return False
+        key = (command.epoch, command.value.step)
+        waiting: tuple[int, ...] = ()
+        if self.role is None:
+            waiting = tuple(
+                join.rank
+                for join in self.ranks.get_joins()
+                if (join.description.epoch_number, join.description.applied_step) == key
+            )
+        elif isinstance(self.role, StepDriver) and self.role.attempt_order[:2] == key:
+            waiting = context.joined_ranks
+        for rank in waiting:
+            context.send_command(rank, command)
+        return bool(waiting)
+
     def _handle_exclusion(self, message: messages.Exclude) -> None:
         saved_step = NO_STEP
         if isinstance(self.role, StepDriver):
             self.role.commit_step(message.commit)
             if not self._is_broken:
                 saved_step = self.role.step - 1
+        if self._announce_missed_commit(message):
+            saved_step = NO_STEP
         is_restoring = message.restores_initial_state
         if self._is_broken or is_restoring or not isinstance(self.role, HealDriver):
             if message.is_hung:

@@ -202,6 +202,8 @@ class RankDescription(Record, frozen=True):
     epoch_number: int = 0
     """The last epoch that the process has entered."""
     knows_saved_step: bool = False
+    applied_step: int | None = None
+    """A step that the rank has applied, and neither saved nor undone."""
 
 
 class LinkPosition(Record, frozen=True):

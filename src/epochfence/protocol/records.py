@@ -315,6 +315,14 @@ class Configuration(Record, frozen=True):
     groups: tuple[int, ...]
 
 
+class EpochEnd(Record, frozen=True, array_like=True):
+    """`step` is the last one that was saved in that epoch, so all its members have applied it."""
+
+    term: Term
+    epoch: int
+    step: int
+
+
 class EpochRecord(Message, frozen=True):
     job: JobRecord
     number: int
@@ -334,6 +342,8 @@ class EpochRecord(Message, frozen=True):
     the terms of the steps up to it are unknown."""
     predecessors: tuple[Configuration, ...] = ()
     """The last epoch of each earlier size, if no step was saved since the resize that ended it."""
+    epoch_ends: tuple[EpochEnd, ...] = ()
+    """Of the last epochs that a group has left, which may have missed their last commit."""
 
     @property
     def order(self) -> tuple[int, Term, int]:

@@ -14,6 +14,7 @@ from epochfence.protocol.records import (
     Checksums,
     CommitRecord,
     Directory,
+    EpochEnd,
     EpochRecord,
     HardState,
     HealProgress,
@@ -402,6 +403,7 @@ class Exclude(Message, frozen=True):
     saved_step: int | None = None
     """The service's saved step. After a recovery it may be one below an earlier term's."""
     id_number: int = 0
+    epoch_ends: tuple[EpochEnd, ...] = ()
 
 
 class Warmup(Message, frozen=True):

@@ -7,12 +7,13 @@ attribute it to the same term.
 from msgspec.structs import replace
 
 from epochfence.protocol.adoption import has_same_update
-from epochfence.protocol.records import NO_STEP, CommitRecord, Conflict, EpochRecord, Term
+from epochfence.protocol.records import NO_STEP, CommitRecord, Conflict, EpochEnd, EpochRecord, Term
 from epochfence.protocol.service_messages import Report
 from epochfence.quorum.quorums import FORCE_COMMAND
 from epochfence.quorum.state import Counter, JobState, format_groups
 
 MAX_TERM_ENDS = 64
+MAX_EPOCH_ENDS = 64
 
 
 def list_term_ends(state: JobState) -> tuple[tuple[Term, int], ...]:
@@ -27,6 +28,17 @@ def list_term_ends(state: JobState) -> tuple[tuple[Term, int], ...]:
     for term, step in ends:
         terms.setdefault(min(step, head.value.step), term)
     return tuple((term, step) for step, term in terms.items())[-MAX_TERM_ENDS:]
+
+
+def list_epoch_ends(state: JobState, group_ids: tuple[int, ...]) -> tuple[EpochEnd, ...]:
+    """Return `epoch_ends` for the next epoch, whose members are `group_ids`."""
+    previous, commit = state.epoch, state.history.logged_commit
+    if previous is None:
+        return ()
+    ends = previous.epoch_ends if len(previous.groups) < previous.job.group_count else ()
+    if commit and commit.epoch == previous.number and set(previous.groups) - set(group_ids):
+        ends += (EpochEnd(previous.term, previous.number, commit.value.step),)
+    return ends[-MAX_EPOCH_ENDS:]
 
 
 def _find_term(epoch: EpochRecord, step: int) -> Term | None:

@@ -203,6 +203,7 @@ def _create_record(state: JobState, groups: list[Group], resize: Resize | None) 
         tuple(point for point in points if point.step <= state.saved_step),
         ancestry.list_term_ends(state),
         list_next_predecessors(state, job),
+        epoch_ends=ancestry.list_epoch_ends(state, group_ids),
     )
 
 

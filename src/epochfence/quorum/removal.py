@@ -26,7 +26,12 @@ def send_exclusion(state: JobState, group: Group) -> None:
     commit = group.last_commit or state.history.logged_commit
     id_number = state.job.id_number if state.job else 0
     message = Exclude(
-        cause, commit, group.is_hung, saved_step=state.saved_step, id_number=id_number
+        cause,
+        commit,
+        group.is_hung,
+        saved_step=state.saved_step,
+        id_number=id_number,
+        epoch_ends=state.epoch.epoch_ends if state.epoch else (),
     )
     state.send_message([group], message)
 

@@ -141,6 +141,7 @@ class RankExecutor:
             gradient_layout=self._machine.computed_layout or "",
             epoch_number=self._machine.epoch.epoch if self._machine.epoch else 0,
             knows_saved_step=self._machine.knows_saved_step,
+            applied_step=self._machine.applied_step,
         )
 
     def find_implicit_data(self) -> ImplicitData | None:

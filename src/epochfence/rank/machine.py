@@ -66,6 +66,10 @@ class RankMachine:
         """Running work that can hang: writes and the program's `compute_summand`."""
         self._withheld_position: ranks.RankPosition | None = None
 
+    @property
+    def applied_step(self) -> int | None:
+        return self.head.step + 1 if self.head and self._applied else None
+
     def take_effects(self) -> list[RankEffect]:
         effects, self._effects = self._effects, []
         return effects

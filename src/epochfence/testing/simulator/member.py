@@ -90,6 +90,7 @@ class MemberProcess(Process):
             gradient_layout=self.machine.computed_layout or "",
             epoch_number=self.epoch.epoch if self.epoch else 0,
             knows_saved_step=self.machine.knows_saved_step,
+            applied_step=self.machine.applied_step,
         )
         identity = (self.group, self.rank, job.group_size, self.process_id)
         return ranks.Join(*identity, self.address, description)
