@@ -61,13 +61,12 @@ def test_abandoned_steps_lower_the_goodput():
     assert 0.1 < summary.goodput < 0.3
 
 
-@mark_known_issue("a heartbeat does not name the busy rank")
 def test_hang_is_charged_to_its_rank():
     scenario = TrackedScenario("group_size=2")
     scenario.runner.job.members[2][1].is_hung = True
     (incident,) = scenario.observe_script("", 6).recent
     assert (incident.kind, incident.group) == ("fault", 2)
-    check_promise(incident.rank == 1, incident)
+    assert incident.rank == 1
 
 
 def test_killed_group_is_not_shown_as_finished():

@@ -3,12 +3,12 @@
 from collections import defaultdict
 
 import pytest
-from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
+from jobs.known_issues import check_promise, mark_known_issue
 from scenarios.runner import ScenarioRunner
 from scenarios.test_runs import ProgramRunner
 
 from epochfence.protocol.rank_messages import Compute
-from epochfence.protocol.records import TransferRecord
+from epochfence.protocol.records import TransferFence, TransferRecord
 from epochfence.rank.effects import SaveState
 from epochfence.testing.simulator.member import MemberProcess
 
@@ -84,7 +84,7 @@ def test_rank_that_outlives_its_leader_gets_on_saved(received_steps):
     check_promise(step in received_steps[SaveState, 2, 1], (step, received_steps[SaveState, 2, 1]))
 
 
-@parametrize_trigger("fault", "power-off", "lose-disk", "no remaining disk names the transfer")
+@pytest.mark.parametrize("fault", ["power-off", "lose-disk"])
 def test_transfer_of_a_learner_that_fails_with_the_service_has_a_logged_end(fault):
     runner = start_scenario(script="lose-disk 2\nsave-steps A 0,1\nstart 2")
     runner.run_script("wait A transfers.group=2")
@@ -95,7 +95,11 @@ def test_transfer_of_a_learner_that_fails_with_the_service_has_a_logged_end(faul
         for record in runner.job.service_disks[0]
         if isinstance(record, TransferRecord) and record.transfer_id == transfer.transfer_id
     ]
-    check_promise("aborted" in states, states)
+    if fault == "power-off":
+        assert states == ["open", "aborted"]
+    else:
+        log, state = runner.job.service_disks[0], runner.job.services[0].machine.state
+        assert log.index(TransferFence(state.term)) < log.index(state.epoch)
 
 
 @mark_known_issue("no group has received the start of epoch 2")

@@ -520,6 +520,7 @@ class GroupMachine:
             summary.is_receiving,
             warning=summary.warning,
             has_finished_iteration=context.is_finished,
+            busy_rank=summary.busy_rank,
         )
 
     def _send_heartbeat(self) -> None:

@@ -46,6 +46,7 @@ class HeartbeatSummary:
     is_gil_held: bool
     is_receiving: bool
     warning: str
+    busy_rank: int | None
 
 
 def _merge_progress(parts: list[HealProgress]) -> HealProgress:
@@ -162,6 +163,7 @@ class RankTable:
         idle_at = min((entry.idle_at for entry in heard), default=now)
         # Ranks wait for each other, so the extension of one covers all.
         busy_since = max(idle_at, *(e.extended_until for e in entries))
+        busy_ranks = [entry.join.rank for entry in heard if entry.idle_at < (idle_at + now) / 2]
         receiving = {entry.heartbeat.is_receiving for entry in heard} - {None}
         return HeartbeatSummary(
             all(heartbeat.is_blocked for heartbeat in heartbeats),
@@ -173,4 +175,5 @@ class RankTable:
             any(entry.is_gil_held for entry in entries),
             receiving == {True},
             max((heartbeat.warning for heartbeat in heartbeats), default=""),
+            busy_ranks[0] if len(busy_ranks) == 1 else None,
         )

@@ -149,6 +149,8 @@ class Heartbeat(Message, frozen=True):
     """A text of the program for the status."""
     has_finished_iteration: bool = False
     """The ranks hold the final step, so the program may work for any time without a step."""
+    busy_rank: int | None = None
+    """The rank of `busy_seconds`. None if others are busy too, as in a collective with it."""
 
 
 class KeepAlive(Message, frozen=True):

@@ -121,7 +121,8 @@ def _remove_busy_group(state: JobState, group: Group, seconds: float, role: Role
     else:
         _extend_start_limit(state, group)
     is_excused = role is Role.HUNG and record_fault(state, group, "hung")
-    remove_member(state, group, cause, is_excused=is_excused, role=role)
+    rank = group.session.heartbeat.busy_rank
+    remove_member(state, group, cause, is_excused=is_excused, role=role, rank=rank)
 
 
 def _extend_start_limit(state: JobState, group: Group) -> None:
