@@ -10,4 +10,5 @@ group's rate.
 A model tester found two remaining cases. The hold covered the replay of an update but not its fetch, and a hold above
 `--progress-timeout` was omitted. The service now measures the intervals between the learner's advances, and shortens a
 longer hold to that timeout. A learner that needs the whole timeout per update is not waited for, since it would be hung
-as a member. Tests: `tests/scenarios/test_slow_admission.py`.
+as a member. On a real link of 4 s per update, eight concurrent fetches also delayed every replay until the transfer's
+lease expired, so slow fetches now run two at a time. Tests: `tests/scenarios/test_slow_admission.py`.

@@ -1,6 +1,7 @@
 """A learner fetches the update of an unsaved step from the sources' running all-reduce."""
 
 import threading
+import time
 
 import numpy as np
 import pytest
@@ -214,3 +215,20 @@ def test_last_requests_are_overdue_once_they_leave_the_link_idle(
     now = 2.5 * link.median_seconds
     tail._last_chunk_time = now - idle_seconds
     assert tail._find_overdue(now) == (tail._exchanges if is_duplicated else [])
+
+
+def test_slow_fetches_run_two_at_a_time(job, monkeypatch):
+    monkeypatch.setattr(feed, "SLOW_FETCH_SECONDS", -1.0)
+    fetch_update, pending_counts = feed.UpdateFeed._fetch_update, []
+
+    def fetch_slowly(update_feed, step):
+        time.sleep(0.05)
+        pending_counts.append(len(update_feed._pending - {update_feed._replay_step}))
+        fetch_update(update_feed, step)
+
+    monkeypatch.setattr(feed.UpdateFeed, "_fetch_update", fetch_slowly)
+    job.run_steps(8)
+    learner = job.add_member(9)
+    learner.healer.start_heal(job.create_command())
+    learner.wait_for_step(job.value)
+    assert max(pending_counts) <= 2

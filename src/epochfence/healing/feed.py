@@ -15,6 +15,8 @@ from epochfence.state.saved_copy import Staging
 
 FETCH_THREAD_COUNT = 8
 """An update takes two round trips. The spool's budget allows fewer fetches of large ones."""
+SLOW_FETCH_SECONDS, MAX_SLOW_FETCH_COUNT = 3.0, 2
+"""More fetches on a slow link would delay the next replay until the transfer's lease expires."""
 MIN_PREFETCH_SECONDS, MIN_PREFETCH_BYTES = 0.1, 1 << 20
 """A faster or smaller update is fetched after its commit, which spares the sources the probes."""
 COPY_PRIORITY_SECONDS = 1.0
@@ -70,6 +72,8 @@ class UpdateFeed:
         # The spool drops an update that does not fit, or whose disk copy is corrupt.
         if not is_obtained(self._replay_step):
             step = self._replay_step
+        elif self.fetch_seconds > SLOW_FETCH_SECONDS and len(self._pending) >= MAX_SLOW_FETCH_COUNT:
+            return None
         else:
             self._fetch_step = max(self._fetch_step, self._replay_step)
             while is_obtained(self._fetch_step):
