@@ -111,8 +111,11 @@ def test_added_groups_restore_a_job_whose_original_groups_are_blank(workspace):
     launcher, quorum = start_job(workspace, 1, "--group=0")
     launcher.wait_for_matches("has a job of group 1")
     workspace.start_command("run", f"--quorum={quorum}", "--group=1", "--data-dir=data", *PROGRAM)
+    # The first machine of group 0 could be training with the first service.
+    launcher.wait_for_matches("cannot start: .*disks of group 0.*recover --force")
+    workspace.run_command("recover", "--force", f"--quorum={quorum}")
     after = wait_for_steps(quorum, 0, 1)
-    assert after.job_id == before.job_id and after.saved_step > before.saved_step
+    assert after.job_id.startswith(f"{before.job_id}-r") and after.saved_step > before.saved_step
 
 
 def test_stopped_job_resumes_on_more_and_then_on_fewer_machines(workspace, address):

@@ -101,10 +101,10 @@ class Operator(Process):
             records = self._job.list_open_configurations()
             records += [epoch.job] if epoch else []  # A forced recovery may precede the last step.
             if epoch and refusal.saved_progress and not refusal.is_retryable:
-                # A superseded term cannot know of a growth. Its next step would end the process.
+                # Another term cannot know of a growth. Its next step would end the process.
                 term, step = refusal.saved_progress
                 has_advanced = step > self._first_refused_steps.setdefault((group, term), step)
-                refusal = replace(refusal, is_retryable=term < epoch.term and not has_advanced)
+                refusal = replace(refusal, is_retryable=term != epoch.term and not has_advanced)
             if all(group < record.group_count for record in records):
                 self._job.invariants.check_refusal(f"group {group}", refusal)
 
@@ -114,8 +114,12 @@ class Operator(Process):
         is_emptied = group in job.emptied_groups and not membership.has_participated
         if is_emptied or group in job.restored_groups:
             return False
-        is_admitted = (epoch := job.invariants.last_epoch) is not None and group in epoch.groups
-        return is_admitted or membership.has_participated_in(record.job, group)
+        if (epoch := job.invariants.last_epoch) and group in epoch.groups:
+            # Only a resize waits for the syncs of its new members.
+            is_resize = epoch.number == epoch.job.resize_epoch
+            if is_resize or epoch in (membership.epoch, *membership.proposals):
+                return True
+        return membership.has_participated_in(record.job, group)
 
     def _may_hide_epoch(self, record: EpochRecord, service: ServiceProcess) -> bool:
         """Return whether the absent groups, the lost disks and one old disk could be a quorum."""
