@@ -1,8 +1,5 @@
 """An aborted step in a group of which only rank 0 calls `use_saved_state`."""
 
-import time
-
-from jobs.known_issues import check_promise, mark_known_issue
 from jobs.trainer import Trainer
 
 
@@ -15,17 +12,18 @@ class EvaluatingTrainer(Trainer):
                     pass
 
 
-@mark_known_issue("only a rank that has waited for the abort knows that its next step is discarded")
 def test_ranks_get_the_same_warmups_after_an_abort(start_job):
     options = {"heartbeat_timeout": 30, "link_timeout": 30}
     job = start_job(EvaluatingTrainer, group_count=2, group_size=2, service_options=options)
-    start_time, node = time.time(), job.get_members(1)[0]
+    node = job.get_members(1)[0]
     step_index = job.block_trainer("apply", node)
     job.wait_for_event("compute", group=0, rank=1, index=step_index + 1)
     job.fail_comparison(node)
     job.wait_for_more_steps()
-    leader_count, follower_count = (
-        len(job.get_events("compute", start_time, group=0, rank=rank, is_warmup=True))
+    leader_steps, follower_steps = (
+        [(e.index, e.is_warmup) for e in job.get_events("compute", group=0, rank=rank)]
         for rank in range(2)
     )
-    check_promise(leader_count == follower_count, (leader_count, follower_count))
+    step_count = min(len(leader_steps), len(follower_steps))
+    assert leader_steps[:step_count] == follower_steps[:step_count]
+    assert leader_steps[:step_count].count((step_index + 1, False)) > 1

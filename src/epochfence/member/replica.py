@@ -343,9 +343,15 @@ class Replica:
         self._step_started_at, self._weight, self._has_parts = time.monotonic(), None, False
         return self._create_step(self._unsubmitted)
 
+    @property
+    def _is_step_discarded(self) -> bool:
+        """This rank has undone the update that the unsubmitted step was to follow."""
+        command = self._unsubmitted
+        return command is not None and self._executor.trainer.queue.is_discarded(command)
+
     def _create_step(self, command: Compute) -> Step:
-        executor = self._executor
-        is_discarded = executor.trainer.queue.is_discarded(command)
+        # Other ranks may have started this step before the abort, and all need equal fields.
+        is_discarded = self._is_step_discarded and self.settings.group_size == 1
         return Step(
             command.step - is_discarded,  # The state is the restored step.
             command.batch_index,

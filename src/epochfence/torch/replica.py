@@ -365,13 +365,14 @@ class Replica:
             self._record_expected_values()
         else:
             self._is_step_unsubmitted = True
-            if not (step.is_warmup or is_continued):
+            is_discarded = step.is_warmup or self._core._is_step_discarded
+            if not (is_discarded or is_continued):
                 self._constructor_values.assign_overrides(step.index)
             self._loaders.current_batch_index = step.batch_index
             is_inside_loop = self._ended_final_step + 1 < step.index <= final_step
             record = self._find_saved_batch_record() if is_inside_loop and not is_continued else ""
             self._verifier.begin_step(step.batch_index, record)
-            self._step_index = 0 if step.is_warmup else step.index
+            self._step_index = 0 if is_discarded else step.index
             self._seed_step(step)
         return step
 
