@@ -56,12 +56,14 @@ def directory(tmp_path):
     return tmp_path / "exports"
 
 
-@pytest.mark.parametrize("fault", ["moved file", "changed job id"])
+@pytest.mark.parametrize("fault", ["moved file", "truncated file", "changed job id"])
 def test_damaged_export_is_neither_an_error_nor_deleted(create_job, directory, fault):
     write_export(directory, 0)
     path = get_rank_path(get_export_path(directory, 0), 0)
     if fault == "moved file":
         path.unlink()
+    elif fault == "truncated file":
+        path.write_bytes(path.read_bytes()[:-1])
     else:
         path.write_bytes(
             path.read_bytes().replace(f'"{JOB_ID}"'.encode(), f'"?{JOB_ID[1:]}"'.encode())

@@ -71,3 +71,11 @@ def test_format_1_is_read_and_then_replaced(tmp_path):
     file.path.write_bytes(b"".join(b"\n%08x %b" % (zlib.crc32(line), line) for line in lines))
     assert file.read_records() == [TrainingClock((1, 7), 3.5)]
     assert file.needs_rewrite
+
+
+def test_file_that_a_backup_links_is_replaced(tmp_path):
+    file = IncidentFile(tmp_path)
+    file.replace_records([create_entry(0)])
+    (tmp_path / "backup").hardlink_to(file.path)
+    assert file.read_records() == [create_entry(0)]
+    assert file.needs_rewrite

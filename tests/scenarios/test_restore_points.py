@@ -1,8 +1,11 @@
 """Only the job's retention, or a disk that stays full, deletes a restore point."""
 
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 from scenarios.scripted_job import COMMIT, ScriptedJob, create_epoch, create_report, create_value
+from scenarios.test_known_omissions import get_status, start_scenario
 
 from epochfence.protocol import service_messages as messages
 from epochfence.protocol.records import (
@@ -331,3 +334,55 @@ def test_no_machine_holds_all_copies_with_round_robin_numbering(group_count, hos
     for holders in (epoch.holders, job.get_messages(messages.WriteCheckpoint)[-1].holders):
         hosts = [group % host_count for group in holders * 2]
         assert all(len(set(hosts[index : index + 3])) > 1 for index in range(group_count))
+
+
+def test_recovered_disks_hold_stripes_again_if_one_machine_has_all_copies():
+    job = RetainingJob(6, 4)
+    for group in range(6):
+        address = Address(f"host-{group // 3}", group)
+        job.connect_group(group, create_report(job.epoch, addresses=(address,)))
+    job.wait_for_epoch()
+    for group in (3, 4, 5):
+        job.send_message(group, messages.StorageFailed("EIO"))
+    assert set(job.wait_for_epoch().holders) == {0, 1, 2}
+    for _ in range(round(STORAGE_RETRY_SECONDS) - 5):
+        job.save_step()
+        job.run_for(1)
+    job.run_for(6)
+    job.save_step()
+    assert len(job.wait_for_epoch().holders) == 6
+
+
+def test_full_disks_delete_no_older_point_of_other_disks():
+    job = RetainingJob(3, 3)
+    record = create_points(job.epoch, [2, 4])
+    points = replace(record.points[0], holders=(1, 2)), replace(record.points[1], holders=(0,))
+    for group in range(3):
+        job.report_points(group, replace(record, points=points))
+    job.wait_until(lambda: job.get_messages(messages.WriteCheckpoint))
+    for _ in range(2):
+        job.send_message(0, messages.StorageFailed("full", True, True))
+        job.wait_for_epoch()
+    assert job.list_steps() == [2, 4]
+    assert [each.is_incomplete for each in job.get_status().retained_checkpoints] == [False, True]
+
+
+def test_single_retained_checkpoint_lasts_for_the_retention_interval():
+    runner = start_scenario()
+    state = runner.job.services[0].machine.state
+    state.options = dataclasses.replace(
+        state.options, retained_checkpoints=1, retention_interval=60
+    )
+    state.settings = state.options
+    runner.run_script("sleep 35")
+    status = get_status(runner)
+    assert status.checkpoint_step > 0 == status.retained_checkpoints[0].step
+
+
+def test_status_has_the_batches_of_its_saved_step_during_a_rollback():
+    job = start_job(2, 2)
+    job.finish_checkpoint()
+    job.send_message(101, messages.RollBackJob("job", 4))
+    job.wait_until(lambda: job.get_messages(messages.Exclude))
+    job.run_tick()
+    assert (job.get_status().saved_step, job.get_status().batch_count) == (10, 20)

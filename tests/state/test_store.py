@@ -258,3 +258,12 @@ def test_queued_retention_deletes_no_checkpoint_that_is_written_after_it(store, 
     may_delete.set()
     retention.result()
     assert [entry.step for entry in store.list_stripe_files()] == [62]
+
+
+def test_reserve_that_a_backup_links_is_replaced(store, tmp_path_factory):
+    path, backup = store.directory / "updates.reserve", tmp_path_factory.mktemp("backup") / "link"
+    path.touch()
+    backup.hardlink_to(path)
+    store.reserve_space(1000, 1000)
+    store.retain_objects((), -1).result()
+    assert path.stat().st_size > 0 == backup.stat().st_size

@@ -84,6 +84,6 @@ def resize_job(
         quorum, token_file, status.job_id, Resize(groups, min_replicas), timeout
     )
     is_repeated = (groups, min_replicas) == (status.group_count, status.min_replicas)
-    if groups < status.group_count or is_repeated:
+    if groups < status.group_count or is_repeated or status.is_surplus_needed:
         _wait_for_copies(quorum, token_file, status.job_id or "", deadline)
     print(result)

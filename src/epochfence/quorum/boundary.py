@@ -128,6 +128,13 @@ def _plan_learner_hold(state: JobState, group: Group, members: list[Group]) -> f
     return max(min_seconds, factor * (MIN_HOLD_SECONDS + 2 * seconds))
 
 
+def _has_chunk_on_one_host(state: JobState, holders: tuple[int, ...]) -> bool:
+    sessions = (state.groups[group].session for group in holders)
+    hosts = [session.addresses[0].host for session in sessions if session.addresses]
+    cycle = hosts + hosts[: STRIPE_COPY_COUNT - 1]
+    return any(len(set(cycle[i : i + STRIPE_COPY_COUNT])) == 1 for i in range(len(hosts)))
+
+
 def _needs_other_holders(state: JobState, members: list[Group]) -> bool:
     assert state.epoch is not None
     current = state.epoch.holders
@@ -135,7 +142,13 @@ def _needs_other_holders(state: JobState, members: list[Group]) -> bool:
         return False
     holders = select_holders(state, members)
     is_growing = len(current) < min(len(holders), STRIPE_COPY_COUNT)
-    return is_growing or not set(holders).issuperset(current)
+    if is_growing or not set(holders).issuperset(current):
+        return True
+    return (
+        len(holders) > len(current)
+        and _has_chunk_on_one_host(state, current)
+        and not _has_chunk_on_one_host(state, holders)
+    )
 
 
 def plan_hold(state: JobState) -> Hold | None:

@@ -90,6 +90,8 @@ def describe_head(state: JobState, holders: tuple[int, ...]) -> RestorePoint | N
     commit, now = state.commit, state.now + state.clock_offset
     if points := state.restore_points.points[-2:]:
         gap_seconds = min(state.settings.retention_interval, 2 * (points[-1].time - points[0].time))
+        if state.settings.retained_checkpoints == 1:
+            gap_seconds = state.settings.retention_interval
         if commit.value.step <= points[-1].step or abs(now - points[-1].time) < gap_seconds:
             return None
     return RestorePoint(
@@ -124,6 +126,9 @@ def evict_stripes(
     evicted = table.evicted_holders[point.step].intersection(point.holders)
     if len(evicted) < min(STRIPE_COPY_COUNT, len(point.holders)):
         subject = f"its stripe of {subject}"
+    elif point.step > table.points[0].step:  # A deletion would include the older points.
+        subject = f"its stripe of {subject}"
+        _replace_point(state, replace(point, is_incomplete=True))
     else:
         publish_points(state, (each for each in table.points if each.step > point.step), point.step)
     state.add_notice(f"its disk is full, so {subject} is deleted", group, is_warning=True)

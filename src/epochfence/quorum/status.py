@@ -113,6 +113,16 @@ def _get_known_saved_step(state: JobState) -> int | None:
     return commit.value.step if commit and state.is_recovered and not is_uncertain else None
 
 
+def _count_saved_batches(state: JobState) -> int:
+    """While the groups load a rollback's checkpoint, the parent's steps are still saved."""
+    source, commit = state.history.revision or state.epoch, state.history.logged_commit
+    return (
+        count_batches_before(source.schedule, commit.value.step + 1 if commit else 1)
+        if source
+        else 0
+    )
+
+
 def _is_past_final_step(state: JobState, group: Group) -> bool:
     return state.is_responsive(group) and 0 <= group.session.final_step <= state.saved_step
 
@@ -276,7 +286,7 @@ def create_status(state: JobState) -> Status:
         group_size=len(job.layouts) if job else 0,
         min_replicas=state.settings.min_replicas,
         contributor_count=count_contributors(state.schedule, next_step) if epoch else 0,
-        batch_count=count_batches_before(state.schedule, next_step) if epoch else 0,
+        batch_count=_count_saved_batches(state),
         checkpoint_step=state.checkpoints.complete.step if state.checkpoints.complete else None,
         step_seconds=step_seconds,
         uptime_seconds=state.now - state.started_at,

@@ -62,6 +62,8 @@ class SpaceReserve:
                 return
             try:
                 for path, byte_count in sizes.items():
+                    if path.exists() and path.stat().st_nlink > 1:
+                        path.unlink()  # A hard link, as in a backup, would keep its space in use.
                     with files.open_descriptor(path, os.O_RDWR | os.O_CREAT) as descriptor:
                         os.posix_fallocate(descriptor, 0, byte_count)
             except OSError as error:

@@ -10,6 +10,7 @@ from transformers.utils import GENERATION_CONFIG_NAME
 from transformers.utils.hub import cached_file
 
 from epochfence.errors import ConfigurationError
+from epochfence.frameworks.work_directory import sync_parents, sync_tree
 from epochfence.healing.export.file import ExportInfo, read_metadata
 from epochfence.torch.export import load_export
 from epochfence.torch.layout_inputs import ModelLayout
@@ -76,5 +77,7 @@ def convert_export(
     output_directory.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(dir=output_directory.parent) as partial_directory:
         model.save_pretrained(Path(partial_directory, "model"))
+        sync_tree(Path(partial_directory))
         Path(partial_directory, "model").rename(output_directory)
+    sync_parents(output_directory)
     return info

@@ -401,7 +401,10 @@ def export_periodically(
             # A parent's exports, and those of later steps, may be the only copies of their states.
             exports, prefix = _list_exports(output_directory), _get_name_prefix(info)
             paths = [path for path, stored in exports.items() if stored.step <= info.step]
-            for path in [p for p in paths if p.name.rpartition("-")[0] == prefix][:-keep_count]:
+            paths = [path for path in paths if path.name.rpartition("-")[0] == prefix]
+            for path in [p for p in paths if not list_incomplete_ranks(p, exports[p])][
+                :-keep_count
+            ]:
                 _delete_atomically(path)
         except (OSError, StorageError) as error:
             if interval_steps and isinstance(error, _NoGrantError):

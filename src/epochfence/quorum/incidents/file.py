@@ -44,6 +44,7 @@ class IncidentFile:
     def read_records(self) -> list[IncidentRecord]:
         try:
             lines = list(filter(None, self.path.read_bytes().split(b"\n")))
+            is_linked = self.path.stat().st_nlink > 1  # An append would change that backup.
         except FileNotFoundError:
             return []
         except OSError as error:
@@ -51,7 +52,7 @@ class IncidentFile:
         payloads = [line[9:] for line in lines if line == _format_line(line[9:])]
         if corrupt_count := len(lines) - len(payloads):
             logger.warning("%s has %d corrupt lines, which are dropped", self.path, corrupt_count)
-        self._line_count = 0 if corrupt_count else len(lines)
+        self._line_count = 0 if corrupt_count or is_linked else len(lines)
         records = []
         for value in map(_decoder.decode, payloads):
             if not isinstance(value, int):
