@@ -24,6 +24,9 @@ With all groups present, a disk counted although another report showed a step th
 (`old-and-empty-disk-are-no-proof`). A conflict was only in the service's memory; its term record now has it (`conflict-outlasts-the-service`).
 A service with another log still learns of it only from the holder.
 
+In simulator seed 920224, one backup from before a growth of a single group was a whole proof. A cold start of a job of one or two groups now also
+waits 30 s for the other groups of the service's `--groups` (`tests/scenarios/test_backup_before_growth.py`).
+
 ## What no rule on reports can fix
 
 An old copy is a state that its disk really had. If no reachable record is newer, the reports are those of a job that stopped at that instant.

@@ -359,9 +359,14 @@ def _delay_cold_start(state: JobState, epoch: EpochRecord | None, reporters: set
     A proof tolerates one old disk. A rerun on the machines of an earlier run has many.
     """
     recovery = state.recovery
-    if epoch is None or epoch.job.min_replicas == epoch.job.group_count:
+    if epoch is None:
+        return False
+    group_count = epoch.job.group_count
+    if group_count < STRIPE_COPY_COUNT and not (epoch.job.resize_epoch or recovery.is_exclusive):
+        group_count = max(group_count, state.options.group_count)  # Its growth needs this option.
+    if epoch.job.min_replicas == group_count:
         return False  # No epoch starts without them.
-    absent = set(range(epoch.job.group_count)) - reporters
+    absent = set(range(group_count)) - reporters
     if not absent or any(recovery.reports[group].has_current_disk for group in reporters):
         return False
     deadline = recovery.cold_start_deadline or state.now + COLD_START_SECONDS
