@@ -11,7 +11,8 @@ error of an `int2` sum of two equal normal gradients grows from 52% to 58%, and 
 82%.
 
 A first criterion, the share of the largest value, missed units with five or more equal values. Dense units of
-equal magnitudes remain biased: a value of 0.1 beside 40 values of 1 counts 2.5 times with `int4`. Stochastic
-rounding of all units would remove that, but add noise to every job.
+few magnitudes were biased too: a value of 0.1 beside 62 values of 1 counted 3 times with `int4`. They are found by their
+moments, or by pairs of equal magnitudes. Their error grows from 11% to 16% with `int4`, and from 40% to 80% with `int2`.
+Stochastic rounding of all units would add that noise to every job.
 
 Test: `tests/state/test_quantization_bias.py`.

@@ -28,20 +28,10 @@ def test_int2_counts_a_small_contribution_once(ratio):
 
 
 @pytest.mark.parametrize(
-    "large_count",
-    [
-        8,
-        20,
-        pytest.param(
-            40,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a dense unit takes the nearest levels"
-            ),
-        ),
-    ],
+    "large", [[1] * 8, [1] * 20, [1] * 40, [1, 1, 2] * 18, [*np.linspace(0.98, 1.02, 62)]], ids=len
 )
-def test_small_element_beside_equal_magnitudes_keeps_its_sum(large_count):
-    unit = np.float32([1] * large_count + [0.1] + [0] * (63 - large_count))
+def test_small_element_beside_equal_magnitudes_keeps_its_sum(large):
+    unit = np.float32(large + [0.1] + [0] * (63 - len(large)))
     values = np.random.default_rng(0).permuted(np.tile(unit, (1000, 1)), axis=1).ravel()
     steps = [decode_values("int4", encode_values("int4", values, s), values, s) for s in range(50)]
-    assert np.mean(steps, 0)[values == unit[large_count]].mean() == pytest.approx(0.1, rel=0.02)
+    assert np.mean(steps, 0)[values == unit[len(large)]].mean() == pytest.approx(0.1, rel=0.02)

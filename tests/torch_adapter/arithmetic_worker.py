@@ -53,12 +53,21 @@ def find_replica_error(mesh, gradient):
 
 def run_tensor_parallel_cases(mesh):
     model = parallelize_module(nn.Linear(2, 128), mesh, ColwiseParallel())
-    with Replica(model, torch.optim.SGD(model.parameters())) as replica:
+    optimizer, noise = torch.optim.SGD(model.parameters()), {}
+
+    def draw_noise(*_):
+        noise["distributed"] = torch.randn_like(model.bias).to_local().tolist()
+        noise["local"] = torch.randn_like(model.bias.to_local()).tolist()
+        noise["replicated"] = torch.randn(4).tolist()
+
+    optimizer.register_step_post_hook(draw_noise)
+    with Replica(model, optimizer) as replica:
         for _ in replica.iter_steps(1):
             outputs = nn.functional.dropout(model(torch.ones(1, 2)))
             outputs.sum().backward()
             replica.submit_gradients()
     return {
+        "noise": noise,
         "dropout_mask": outputs.bool().tolist(),
         "norm": compute_sharded_norm(mesh),
         "collective_counts": [count_collectives(mesh, value) for value in (1.0, math.inf)],

@@ -100,3 +100,9 @@ def test_loader_continues_after_a_worker_error():
 def test_invalid_arguments_are_refused(dataset, options, message):
     with pytest.raises(ConfigurationError, match=message):
         create_loader(dataset, 1, **options)
+
+
+def test_sample_count_of_a_batch_sampler_is_refused():
+    loader = create_loader(range(3), batch_sampler=[[0, 1], [2]])
+    with pytest.raises(ConfigurationError, match="batch_sampler"):
+        loader.count_consumed_samples(Step(3, 2, False, 1, 2))

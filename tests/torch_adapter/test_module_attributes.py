@@ -154,27 +154,63 @@ def test_counters_follow_the_step_through_a_kill_and_a_rollback(tmp_path, worksp
     assert all(len(set(counts)) == 1 for *_, counts in read_records())
 
 
+class Process:
+    def __init__(self, model):
+        self.model, self.saved_values = model, {}
+        self.attributes = ModuleAttributes(AttributeValues(model, []), 0)
+
+    def run_step(self, step_index, compute, source=None, is_warmup=False):
+        entry = source.saved_values.get(ATTRIBUTES_KEY, "") if source else ""
+        is_new_loop = self.attributes._first_step_index is None
+        self.attributes.begin_step(step_index, entry, is_new_loop=is_new_loop)
+        result = compute(self.model)
+        update = {ATTRIBUTES_KEY: self.attributes.collect_changes(is_warmup=is_warmup)}
+        store_attributes(update, self.saved_values)
+        return result
+
+
 @pytest.mark.parametrize("warmup_length", [4, 64])
 def test_dynamic_rotary_embedding_continues_after_a_heal(warmup_length):
     llama = pytest.importorskip("transformers.models.llama.modeling_llama")
     scaling = {"rope_type": "dynamic", "factor": 2.0, "rope_theta": 1e4}
     config = llama.LlamaConfig(max_position_embeddings=8, rope_parameters=scaling)
     source = llama.LlamaRotaryEmbedding(config)
-    learner, values = copy.deepcopy(source), {}
+    source, learner = Process(source), Process(copy.deepcopy(source))
 
-    def compute_angles(model, length):
-        return model(torch.zeros(1), torch.arange(length)[None])[0]
+    def compute_angles(length):
+        return lambda model: model(torch.zeros(1), torch.arange(length)[None])[0]
 
-    def run_step(model, length):
-        attributes = ModuleAttributes(AttributeValues(model, []), 0)
-        attributes.begin_step(1, "", is_new_loop=True)
-        compute_angles(model, length)
-        update = {ATTRIBUTES_KEY: attributes.collect_changes(is_warmup=model is learner)}
-        store_attributes(update, values)
-        return attributes
+    source.run_step(1, compute_angles(4))
+    learner.run_step(2, compute_angles(warmup_length), source, is_warmup=True)
+    source.run_step(2, compute_angles(32))
+    for index, length in enumerate((16, 4, 40), 3):
+        actual = learner.run_step(index, compute_angles(length), source)
+        assert actual.equal(source.run_step(index, compute_angles(length)))
 
-    attributes = run_step(learner, warmup_length)
-    run_step(source, 32)
-    attributes.begin_step(2, values[ATTRIBUTES_KEY], is_new_loop=False)
-    for length in (16, 4, 40):
-        assert compute_angles(learner, length).equal(compute_angles(source, length))
+
+@pytest.mark.parametrize("step_index", [1, 4], ids=["rollback", "admission"])
+def test_process_keeps_the_setup_of_its_first_step(step_index):
+    def run_setup(group):
+        return lambda model: vars(model).update(group=group, count=0)
+
+    def count_step(model):
+        model.count += 1
+
+    source, learner = Process(nn.Identity()), Process(nn.Identity())
+    source.run_step(1, run_setup(0))
+    source.run_step(2, count_step)
+    learner.run_step(3, run_setup(1), source, is_warmup=True)
+    source.run_step(3, count_step)
+    learner.run_step(step_index, count_step, source if step_index > 1 else None)
+    assert (learner.model.group, learner.model.count) == (1, 3 if step_index > 1 else 1)
+
+
+def test_flag_of_a_registered_hook_is_not_healed():
+    def register_hook_once(model):
+        if not hasattr(model, "has_hook"):
+            model.has_hook = model[0].weight.register_hook(torch.neg) is not None
+
+    source, learner = (Process(nn.Sequential(nn.Linear(1, 1))) for _ in range(2))
+    source.run_step(1, register_hook_once)
+    learner.run_step(2, register_hook_once, source)
+    assert learner.model[0].weight._backward_hooks

@@ -5,6 +5,7 @@ import sys
 
 import pytest
 from torch_adapter import arithmetic_worker
+from torch_adapter.test_differential import Program
 
 from epochfence.testing.cluster import Cluster
 
@@ -47,3 +48,18 @@ def test_weight_of_two_stages_counts_once_in_the_norm(tmp_path):
     assert run_group(tmp_path, "stages")[0]["norm"] == pytest.approx(
         (5**2 + 1**2 + 2**2 + 2 * 7**2) ** 0.5
     )
+
+
+@pytest.mark.parametrize("kind", ["distributed", "local", "replicated"])
+def test_noise_of_a_step_hook_differs_only_between_shards(results, kind):
+    assert (results[0]["noise"][kind] == results[1]["noise"][kind]) == (kind == "replicated")
+
+
+class NoisyHook(Program):
+    def configure_objects(self):
+        self.optimizer.register_step_post_hook(lambda *_: self.model.offset.normal_())
+
+
+def test_noise_of_a_step_hook_depends_on_the_seed(tmp_path):
+    first, second = (NoisyHook().run_job(tmp_path / str(seed), 1, seed=seed) for seed in (1, 2))
+    assert not first["offset"].equal(second["offset"])

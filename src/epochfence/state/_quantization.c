@@ -16,6 +16,11 @@
 #define MIN_MAGNITUDE 0x1p-112f
 /* Of the squared ratio of the 1-norm to the 2-norm, which is about 41 for normal values. */
 #define MIN_DENSE_VALUE_COUNT 24.0f
+/* Of sum |x| * sum |x|^3 / (sum x^2)^2, which is 1 if all nonzero values have one magnitude, 1.125
+ * for uniform values and 1.27 for normal ones. */
+#define MIN_MAGNITUDE_SPREAD 1.04f
+/* Of 128 pairs of values. Normal bfloat16 values have fewer than one with equal magnitudes. */
+#define MAX_EQUAL_PAIR_COUNT 5
 
 INLINE Py_ssize_t get_unit_bytes(int bits) { return 2 + UNIT_LENGTH * bits / 8; }
 
@@ -74,14 +79,23 @@ INLINE float create_noise(float value, uint32_t seed) {
     return (float)(int32_t)(mix_bits(get_bits(value) + seed) >> 18) * 0x1p-14f;
 }
 
-/* Returns whether most of the unrotated `values` are near zero. The rotation then gives few distinct
- * magnitudes, so the nearest level would have the same error in each step. */
-INLINE bool is_mostly_zero(const float *values) {
+/* Returns whether most of the unrotated `values` are near zero or share a magnitude. The rotation
+ * then gives few distinct magnitudes, so the nearest level would have the same error in each step. */
+INLINE bool has_few_magnitudes(const float *values) {
     float magnitude = get_float((uint32_t)find_magnitude_bits(values));
     float reciprocal = 1.0f / Py_MAX(magnitude, MIN_MAGNITUDE), ratios[UNIT_LENGTH], ones[UNIT_LENGTH];
     FOR_EACH_VALUE ratios[i] = fabsf(values[i]) * reciprocal, ones[i] = 1.0f;
     float total = compute_dot_product(ratios, ones);
-    return total * total < MIN_DENSE_VALUE_COUNT * compute_dot_product(ratios, ratios);
+    float squares[UNIT_LENGTH], squared_norm = compute_dot_product(ratios, ratios);
+    FOR_EACH_VALUE squares[i] = ratios[i] * ratios[i];
+    int equal_pair_count = 0;
+    for (int distance = 8; distance <= 32; distance += 8)
+        for (int i = 0; i < 32; i++)
+            equal_pair_count += (ratios[i] == ratios[i + distance]) & (ratios[i] > 0.0f);
+    return total * total < MIN_DENSE_VALUE_COUNT * squared_norm
+           || equal_pair_count > MAX_EQUAL_PAIR_COUNT
+           || total * compute_dot_product(ratios, squares)
+                  < MIN_MAGNITUDE_SPREAD * squared_norm * squared_norm;
 }
 
 /* Overwrites the finite `values`. With 8 bits, the rounding is always stochastic. */
@@ -165,7 +179,7 @@ VECTORIZED static float encode_array(const char *source, int format, Py_ssize_t 
         else FOR_EACH_VALUE values[i] = widen_float16(halves[i]);
         int32_t magnitude = find_magnitude_bits(values);
         largest = Py_MAX(largest, magnitude);
-        bool is_stochastic = bits < 8 && is_mostly_zero(values);
+        bool is_stochastic = bits < 8 && has_few_magnitudes(values);
         if (bits < 8) {
             FOR_EACH_VALUE values[i] *= signs[i] / UNIT_LENGTH;
             transform_unit(values);

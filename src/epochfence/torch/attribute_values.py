@@ -1,7 +1,8 @@
 """Reads and writes the attributes and non-persistent buffers of a model's modules."""
 
-from collections.abc import Iterable, Sized
+from collections.abc import Collection, Iterable
 from enum import Enum
+from itertools import islice
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -69,13 +70,22 @@ def _is_plain_tensor(tensor: Tensor) -> bool:
     )
 
 
+def _is_program_class(cls: Any) -> bool:
+    return any(is_program_module(base.__module__) for base in cls.__mro__)
+
+
+def _describe_structure(module: nn.Module) -> Unsaved:
+    """A flag may record that this process has registered a hook or a submodule."""
+    hooks = [module._forward_hooks, module._forward_pre_hooks, module._backward_hooks]
+    counts = [len(p._backward_hooks or ()) for p in module._parameters.values() if p is not None]
+    return Unsaved((sum(map(len, hooks), sum(counts)), *map(id, module._modules.values())))
+
+
 class AttributeValues:
     def __init__(self, model: nn.Module, saved_tensors: Iterable[Tensor]) -> None:
         self.modules = {strip_wrappers(name): module for name, module in model.named_modules()}
         self._library_names = {
-            name
-            for name, module in self.modules.items()
-            if not any(is_program_module(base.__module__) for base in type(module).__mro__)
+            name for name, module in self.modules.items() if not _is_program_class(type(module))
         }
         self._saved_addresses = set(map(get_storage_address, saved_tensors))
         self._originals = {
@@ -106,8 +116,12 @@ class AttributeValues:
         is_short_tuple = type(value) is tuple and len(value) <= MAX_TUPLE_LENGTH
         if is_short_tuple and _SCALAR_TYPES.issuperset(map(type, value)):
             return value
-        container: Sized = value if isinstance(value, list | dict | set) else ()
-        return Unsaved((id(value), len(container)))
+        items: Collection[object] = ()
+        if isinstance(value, list | dict | set):
+            items = value.values() if isinstance(value, dict) else value
+        elif _is_program_class(type(value)):
+            items = getattr(value, "__dict__", {}).values()
+        return Unsaved((id(value), len(items), *map(id, islice(items, MAX_TUPLE_LENGTH))))
 
     def read_values(self) -> dict[AttributeKey, object]:
         values: dict[AttributeKey, object] = {}
@@ -121,8 +135,7 @@ class AttributeValues:
                 # Those of a library describe this process, as DDP's `_has_rebuilt_buckets` does.
                 is_private = name[:1] == "_" and prefix in self._library_names
                 values[prefix, name] = Unsaved(value) if is_private else value
-            if hook_count := len(module._forward_hooks) + len(module._forward_pre_hooks):
-                values[prefix, "_forward_hooks"] = Unsaved(hook_count)
+            values[prefix, "_modules"] = _describe_structure(module)
             is_inherited = module.training == self._get_parent(prefix).training
             values[prefix, MODE_NAME] = None if is_inherited else module.training
         return values

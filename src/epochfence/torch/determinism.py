@@ -103,9 +103,8 @@ def limit_threads(*, is_single_threaded: bool) -> Iterator[None]:
 
 
 @contextmanager
-def isolate_update(step_index: int, *, runs_user_code: bool) -> Iterator[None]:
+def isolate_update(seed: int, *, runs_user_code: bool) -> Iterator[None]:
     """Make an update independent of the caller's generators and autocast."""
-    seed = derive_seed("update", step_index)
     with ExitStack() as restorations, torch.no_grad(), torch.autocast("cpu", enabled=False):
         restorations.callback(torch.set_rng_state, torch.get_rng_state())
         if runs_user_code:

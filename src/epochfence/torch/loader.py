@@ -45,7 +45,7 @@ class _BatchDataset(Dataset[Any]):
         is_batched: bool,
     ) -> None:
         self._dataset, self._order, self._collate = dataset, order, collate
-        self._has_batch_sampler, self._is_batched = has_batch_sampler, is_batched
+        self.has_batch_sampler, self._is_batched = has_batch_sampler, is_batched
         self.source = None
         if source is not None:
             self.source = SequentialSource(
@@ -65,7 +65,7 @@ class _BatchDataset(Dataset[Any]):
     def read_part(self, part_index: int) -> list[Any]:
         """Return the samples of a stream, or else their indexes."""
         items: list[Any] = (self.source or self._order).read_part(part_index)
-        return list(items[0]) if self._has_batch_sampler else items
+        return list(items[0]) if self.has_batch_sampler else items
 
     def _load_part(self, part_index: int) -> Any:
         order, items = self._order, self.read_part(part_index)
@@ -182,6 +182,11 @@ class BatchLoader:
 
     def count_consumed_samples(self, step: Step) -> int:
         """Return the samples of all groups and ranks in the steps before `step`."""
+        if self._batches.has_batch_sampler:
+            raise ConfigurationError(
+                "count_consumed_samples does not know the sizes of a batch_sampler's batches; "
+                "multiply step.consumed_batch_count by their size, or submit it as a metric"
+            )
         order = self.order
         batch_count = order.first_batch_index + step.consumed_batch_count
         return (

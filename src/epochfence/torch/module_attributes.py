@@ -26,7 +26,7 @@ from epochfence.torch.attribute_values import (
 )
 from epochfence.torch.json_values import format_json
 
-ATTRIBUTES_KEY = "module_attributes.1"
+ATTRIBUTES_KEY = "module_attributes.2"
 CAPACITY_BYTES = 4096
 _HEADER = struct.Struct(">II")
 """The attribute count and the inverted group index. The all-reduce keeps the largest string."""
@@ -39,12 +39,10 @@ def store_attributes(update: Mapping[str, Any], program_values: dict[str, Any]) 
         program_values[ATTRIBUTES_KEY] = base64.b64encode(data[_HEADER.size :]).decode()
 
 
-def _decode_entry(entry: str) -> _Values:
-    if not entry:
-        return {}
-    # numpy strips a byte string's trailing zeros.
-    text = zlib.decompressobj().decompress(base64.b64decode(entry).ljust(CAPACITY_BYTES, b"\0"))
-    return {(prefix, name): decode_attribute(value) for prefix, name, value in json.loads(text)}
+def _decode_entry(entry: str) -> list[Any]:
+    """Return rows of the module's name, the attribute's, its setup flag and its encoded value."""
+    data = base64.b64decode(entry).ljust(CAPACITY_BYTES, b"\0")  # numpy strips trailing zeros.
+    return list(json.loads(zlib.decompressobj().decompress(data))) if entry else []
 
 
 def _get_unit(key: AttributeKey) -> tuple[str, bool]:
@@ -59,6 +57,10 @@ class ModuleAttributes:
         """As last read or written."""
         self._initial_values: _Values = {}
         """Of the attributes that a loop has changed."""
+        self._setup_keys: set[AttributeKey] = set()
+        """Changed only in a process's first step, as by a hook that it does not run again."""
+        self._first_step_index: int | None = None
+        self._has_submitted = False
         self._unsaved_units: set[tuple[str, bool]] = set()
         self._values_by_step: dict[int, _Values] = {}
         """At the start of the steps that an abort may repeat."""
@@ -72,10 +74,14 @@ class ModuleAttributes:
 
     def _record_changes(self, *, is_between_steps: bool) -> None:
         previous, self._values = self._values, self._attributes.read_values()
-        for key in previous | self._values if previous != self._values else ():
+        for key in previous | self._values if previous and previous != self._values else ():
             old, new = previous.get(key, Marker.ABSENT), self._values.get(key, Marker.ABSENT)
             if old is new or old == new:
                 continue
+            if self._has_submitted:
+                self._setup_keys.discard(key)
+            elif key not in self._initial_values:
+                self._setup_keys.add(key)
             initial = self._initial_values.setdefault(key, old)
             if Unsaved in (type(old), type(new)):
                 self._exclude_module(key[0])
@@ -97,30 +103,56 @@ class ModuleAttributes:
             self._values = self._attributes.read_values()
         else:
             self._record_changes(is_between_steps=True)
-        is_changed = step_index != self._step_index and self._restore_values(
-            self._values_by_step.get(step_index) or _decode_entry(saved_entry),
-            is_saved=step_index not in self._values_by_step,
-        )
+        live = self._values
+        if step_index != self._step_index:
+            self.write_values(self._find_step_values(step_index, saved_entry))
+        self._first_step_index = self._first_step_index or step_index
         previous = {i: v for i, v in self._values_by_step.items() if i == step_index - 1}
         self._step_index, self._values_by_step = step_index, previous | {step_index: self._values}
-        return is_changed
+        return self._values is not live and self._values != live
 
-    def _restore_values(self, values: _Values, *, is_saved: bool) -> bool:
-        previous = self._values
-        if is_saved:
-            for key in (key for key in values if key[0] in self._attributes.modules):
-                self._initial_values.setdefault(key, previous.get(key, Marker.ABSENT))
-            values = self._initial_values | values
-        for key, value in self._select_saved(values).items():
+    def _load_entry(self, entry: str) -> _Values:
+        values: _Values = {}
+        for prefix, name, is_setup, encoded in _decode_entry(entry):
+            if prefix in self._attributes.modules:
+                values[key := (prefix, name)] = decode_attribute(encoded)
+                if not is_setup:
+                    self._setup_keys.discard(key)
+                elif key not in self._initial_values:
+                    self._setup_keys.add(key)
+                self._initial_values.setdefault(key, self._values.get(key, Marker.ABSENT))
+        return self._initial_values | values
+
+    def _find_step_values(self, step_index: int, saved_entry: str) -> _Values:
+        own_setup_keys = set(self._setup_keys)
+        values = self._values_by_step.get(step_index) or self._load_entry(saved_entry)
+        own_setup_keys &= self._setup_keys
+        precedes_setup = step_index in (1, self._first_step_index)
+        return {
+            key: value
+            for key, value in self._select_saved(values).items()
+            if key not in own_setup_keys
+            and not (precedes_setup and key[1] != MODE_NAME and value in (None, Marker.ABSENT))
+        }
+
+    def copy_values(self) -> _Values:
+        """Return the current values of the saved attributes, for `write_values`."""
+        self._record_changes(is_between_steps=False)
+        return self._select_saved(self._values)
+
+    def write_values(self, values: _Values) -> None:
+        self._record_changes(is_between_steps=False)
+        for key, value in values.items():
             # Writing a mode also changes those of the descendants, which follow in this order.
-            is_different = key[1] == MODE_NAME or value != previous.get(key, Marker.ABSENT)
-            if is_different and type(value) is not Unsaved:
+            is_different = key[1] == MODE_NAME or value != self._values.get(key, Marker.ABSENT)
+            is_saved = type(value) is not Unsaved and _get_unit(key) not in self._unsaved_units
+            if is_different and is_saved:
                 self._attributes.write_value(key, value)
         self._values = self._attributes.read_values()
-        return self._values != previous
 
     def collect_changes(self, *, is_warmup: bool) -> Array:
         self._record_changes(is_between_steps=False)
+        self._has_submitted = True
         self._step_index = None if is_warmup or not self._step_index else self._step_index + 1
         while len(data := self._pack_values()) > CAPACITY_BYTES:
             values = self._select_saved(self._values)
@@ -135,6 +167,8 @@ class ModuleAttributes:
                 self._exclude_module(key[0])
         if not (values := self._select_saved(self._values)):
             return b""
-        text = format_json([(*key, encode_attribute(value)) for key, value in values.items()])
+        text = format_json(
+            [(*k, k in self._setup_keys, encode_attribute(v)) for k, v in values.items()]
+        )
         header = _HEADER.pack(len(values), MAX_GROUP_COUNT - self._group)
         return header + zlib.compress(text.encode())

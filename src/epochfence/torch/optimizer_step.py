@@ -2,12 +2,14 @@
 
 from collections.abc import Mapping
 from contextlib import nullcontext
+from typing import Any
 
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from epochfence.state.memory import Array
 from epochfence.torch.determinism import (
+    derive_seed,
     has_original_step,
     is_elementwise,
     is_thread_invariant,
@@ -15,11 +17,16 @@ from epochfence.torch.determinism import (
     limit_threads,
     use_exact_square_roots,
 )
+from epochfence.torch.hyperparameters import PROPOSAL_KEY
 from epochfence.torch.optimizer_probe import validate_optimizer
 from epochfence.torch.optimizer_state import OptimizerState
 from epochfence.torch.parameters import MODEL_PREFIX
+from epochfence.torch.requires_grad import REQUIRES_GRAD_KEY
+from epochfence.torch.shard_generators import ShardGenerators, find_shard_addresses
 from epochfence.torch.sparse_support import SparseSupport
 from epochfence.torch.unsaved_state import UnsavedStateGuard
+
+SEED_KEY = "job_seed"
 
 
 class OptimizerStep:
@@ -27,7 +34,7 @@ class OptimizerStep:
         self, model: nn.Module, optimizer: Optimizer, parameters: dict[str, Tensor], index: int
     ) -> None:
         validate_optimizer(optimizer)
-        self._optimizer = optimizer
+        self._optimizer, self._index = optimizer, index
         self._trainable = trainable = {n: p for n, p in parameters.items() if p.requires_grad}
         self.sparse = SparseSupport(model, optimizer, trainable)
         self.state = OptimizerState(optimizer, trainable, self.sparse.list_sparse_inputs(), index)
@@ -50,12 +57,19 @@ class OptimizerStep:
         """A program may register hooks between the Replica's creation and the loop."""
         return not (is_elementwise(self._optimizer) and has_original_step(self._optimizer))
 
-    def run_step(self, step_index: int, *, is_current_format: bool, uses_native_adam: bool) -> None:
-        square_roots = use_exact_square_roots(self._optimizer, uses_native_adam=uses_native_adam)
+    def run_step(self, update: Mapping[str, Any], step_index: int) -> None:
+        """The keys of `update` select the arithmetic of the version that has logged it."""
+        optimizer, is_current_format = self._optimizer, REQUIRES_GRAD_KEY in update
+        square_roots = use_exact_square_roots(optimizer, uses_native_adam=PROPOSAL_KEY in update)
+        seed, shards = derive_seed("update", step_index), {}
+        if SEED_KEY in update:
+            seed = derive_seed(seed, update[SEED_KEY].item().decode(), self._index)
+            shards = find_shard_addresses(optimizer) if self.runs_user_code() else {}
         with (
             limit_threads(is_single_threaded=self._is_single_threaded),
-            isolate_update(step_index, runs_user_code=self.runs_user_code()),
+            isolate_update(seed, runs_user_code=self.runs_user_code()),
+            ShardGenerators(shards, seed) if shards else nullcontext(),
             square_roots if is_current_format else nullcontext(),
             self._unsaved_state.check_step() if is_current_format else nullcontext(),
         ):
-            self._optimizer.step()
+            optimizer.step()

@@ -9,6 +9,7 @@ from functools import partial
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Self, SupportsFloat, Unpack
 
+import numpy as np
 import torch
 from torch import nn
 from torch.optim.lr_scheduler import LRScheduler
@@ -41,6 +42,7 @@ from epochfence.torch.loader_inputs import LoaderInputs
 from epochfence.torch.loader_options import find_sequential_source, is_stream, read_data_loader
 from epochfence.torch.loss_scaling import OVERFLOW_KEY
 from epochfence.torch.module_attributes import ATTRIBUTES_KEY, ModuleAttributes
+from epochfence.torch.optimizer_step import SEED_KEY
 from epochfence.torch.optimizers import OptimizerArgument
 from epochfence.torch.parallelism import (
     RankAgreement,
@@ -523,6 +525,7 @@ class Replica:
 
     def _collect_contribution(self, *, is_warmup: bool) -> dict[str, Array]:
         arrays = {BATCH_DIGESTS_KEY: self._verifier.collect_records()}
+        arrays[SEED_KEY] = np.array([b"%08x" % derive_seed(self._seed)])
         if self._clipped_stages is not None:
             parameters = self._state.gradients.dense_parameters
             arrays[DUPLICATES_KEY] = find_duplicate_weights(parameters, self._clipped_stages)

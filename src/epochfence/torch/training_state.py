@@ -24,7 +24,7 @@ from epochfence.torch.determinism import (
 )
 from epochfence.torch.extra_state import ExtraState, compute_value_digest
 from epochfence.torch.gradients import FORMAT_KEY, GradientBuckets
-from epochfence.torch.hyperparameters import PROPOSAL_KEY, Hyperparameters
+from epochfence.torch.hyperparameters import Hyperparameters
 from epochfence.torch.loaded_values import ExportedFlag
 from epochfence.torch.loss_scaling import OVERFLOW_KEY, OVERFLOW_SUMMAND, LossScaling
 from epochfence.torch.module_attributes import store_attributes
@@ -273,11 +273,7 @@ class TrainingState:
         self.is_updating = True
         try:
             for step in self._steps:
-                step.run_step(
-                    step_index,
-                    is_current_format=REQUIRES_GRAD_KEY in update,
-                    uses_native_adam=PROPOSAL_KEY in update,
-                )
+                step.run_step(update, step_index)
         finally:
             self.is_updating = False
             self.clear_gradients()

@@ -26,7 +26,7 @@ _ADVICE = (
 )
 
 
-def _list_storages(value: object) -> dict[int, Tensor]:
+def list_storages(value: object) -> dict[int, Tensor]:
     """Return the tensors in a nested `value`, by the addresses of their storages."""
     tensors = (get_local_tensor(leaf) for leaf in tree_leaves(value) if isinstance(leaf, Tensor))
     return {
@@ -80,7 +80,7 @@ class _AccessTracker(TorchDispatchMode):  # type: ignore[no-untyped-call]
         is_overwriting = func.overloadpacket.__name__.endswith(_OVERWRITING_OPERATORS)
         for index, argument in enumerate(func._schema.arguments):
             value = args[index] if index < len(args) else kwargs.get(argument.name)
-            inputs.update(storages := _list_storages(value))
+            inputs.update(storages := list_storages(value))
             if is_written := argument.alias_info is not None and argument.alias_info.is_write:
                 written |= storages
             if not (func.is_view or (is_written and (is_overwriting or argument.is_out))):
@@ -94,7 +94,7 @@ class _AccessTracker(TorchDispatchMode):  # type: ignore[no-untyped-call]
         result = func(*args, **kwargs)
         if func is ops.aten.lift_fresh.default:  # torch.tensor() passes its new tensor to this.
             inputs.clear()
-        created = _list_storages(result).keys() - inputs
+        created = list_storages(result).keys() - inputs
         self._read_addresses -= created
         self._saved_write_count += len(self._saved_addresses.intersection(written))
         self._defined_addresses.update(created, written)
@@ -166,7 +166,7 @@ class UnsavedStateGuard:
         if hooks:
             gradients = [parameter.grad for parameter in self._model.parameters()]
             tracker = _AccessTracker(
-                set(_list_storages([list_saved_tensors(self._model, optimizer), gradients]))
+                set(list_storages([list_saved_tensors(self._model, optimizer), gradients]))
             )
             for registry, key, hook in hooks:
                 registry[key] = partial(tracker.call_hook, hook)
