@@ -20,13 +20,19 @@ def record_saved_step(saved):
     record_event("saved", index=saved.index)
 
 
+def apply_scaled_update(state, gradients, step_index):
+    state["weights"] -= 0.5 * gradients["weights"]
+
+
 def train_stages(stages):
     state = {"weights": np.zeros(16, np.float32)}
     record_event("started", stages=stages)
     for final_steps in stages:
         wait_for_flag_removal(f"hold-open-{final_steps[-1]}")
         wait_for_flag_removal(f"hold-rank-{os.environ['EPOCHFENCE_RANK']}-open")
-        with Replica(state, apply_update, on_saved=record_saved_step) as replica:
+        is_changed = final_steps is not stages[0] and os.path.exists("change-update")
+        update = apply_scaled_update if is_changed else apply_update
+        with Replica(state, update, on_saved=record_saved_step) as replica:
             record_event("opened", final_steps=final_steps)
             for final_step in final_steps:
                 wait_for_flag_removal(f"hold-loop-{final_step}")

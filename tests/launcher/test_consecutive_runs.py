@@ -9,8 +9,15 @@ from contextlib import closing
 import pytest
 from jobs.support import wait_for_result
 from launcher.commands import is_alive, wait_for_steps
-from launcher.test_job_end import get_saved_step
-from launcher.test_run_end import ENDLESS, RUN, create_command, start_machine, wait_for_events
+from launcher.test_job_end import find_process_tree, get_saved_step
+from launcher.test_run_end import (
+    ENDLESS,
+    RUN,
+    create_command,
+    send_signal,
+    start_machine,
+    wait_for_events,
+)
 from member.test_orphans import RERUN_SECONDS, SERVICE_PROGRAM
 
 from epochfence.launcher.job import LATE_GROUP_SECONDS
@@ -329,3 +336,20 @@ def test_repeated_command_of_a_finished_job_reports_the_end(workspace):
         launcher = workspace.run_command(*RUN, *create_command([5]))
         assert "the job finished at saved step 5" in launcher.stderr
     assert len(workspace.get_events("completed")) == 6
+
+
+def test_second_replica_with_another_update_is_resumed(workspace):
+    workspace.set_flag("change-update")
+    command = (*RUN, "--group-size=2", *create_command([3, 5], ENDLESS))
+    launcher = workspace.start_command(*command)
+    workspace.wait_for_event("saved", index=12)
+    pids = find_process_tree(launcher.process.pid)
+    send_signal(pids, signal.SIGSTOP)
+    send_signal(reversed(pids), signal.SIGKILL)
+    wait_for_result(lambda: not any(map(is_alive, pids)), "the end of all processes")
+    launcher = workspace.start_command(*command)
+    wait_for_steps(launcher.wait_for_address(), 0, 1, 2)
+    workspace.set_flag("stop-1")
+    assert launcher.wait_for_exit() == 0 and "ReplayMismatchError" not in launcher.stderr
+    ends = workspace.get_events("loop_ended", final_step=ENDLESS[0])
+    assert [event.index for event in ends] == [get_saved_step(workspace)] * 6

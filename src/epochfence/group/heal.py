@@ -19,6 +19,8 @@ class HealDriver:
         self._context = context
         self._opening: OpenTransfer | None = None
         self._id_number = self._min_final_step = 0
+        self._has_replay_mismatch = False
+        self._snapshot_target: StepValue | None = None
         self._warmup_request: Warmup | None = None
         """The service's request that came with the newest target."""
         self._warmup: Gather[ranks.Computed] | None = None
@@ -84,6 +86,8 @@ class HealDriver:
                 is_current = reply.request_id in (None, self._rollback.request_id)
                 if is_current and rank in self._rollback.replies:
                     self._positions[rank] = reply
+                    if reply.has_replay_mismatch:
+                        self._restart_at_snapshot()
             case ranks.Computed() if self._warmup:
                 if self._warmup.add_reply(rank, reply.request_id, reply):
                     self._context.record_computation(self._warmup.get_replies())
@@ -92,8 +96,20 @@ class HealDriver:
                 if reply.transfer_id == self.transfer.transfer_id:
                     self._context.send_message(reply)
 
+    def _restart_at_snapshot(self) -> None:
+        """A snapshot below the target is saved, so the iteration may end on it."""
+        self._has_replay_mismatch = True
+        newest = self._newest_target, self._is_target_saved
+        self._stop_ranks(restores_initial_state=False)
+        self._newest_target, self._is_target_saved = newest
+
     def _start_heal(self, opening: OpenTransfer, target: StepValue) -> None:
-        context = self._context
+        context, snapshot = self._context, opening.transfer.snapshot
+        if self._has_replay_mismatch and context.final_step <= snapshot.step < target.step:
+            no_updates = ("",) * len(snapshot.checksums)
+            target = self._snapshot_target = StepValue(
+                snapshot.step, snapshot.checksums, no_updates
+            )
         self._is_started, self._target, self._target_warmup = True, target, self._warmup_request
         for rank in context.joined_ranks:
             command = ranks.Heal(
@@ -150,7 +166,10 @@ class HealDriver:
         context, newest = self._context, self._newest_target
         if not self._rollback.is_complete:
             return
-        final_step = max(context.final_step, self._min_final_step)
+        min_final_step = (
+            0 if self._target and self._target is self._snapshot_target else self._min_final_step
+        )
+        final_step = max(context.final_step, min_final_step)
         if self._opening and newest and not context.is_finished:
             if not self._is_started:
                 self._start_heal(self._opening, newest)
@@ -165,7 +184,7 @@ class HealDriver:
             self._target
             and self._is_target_saved
             and is_at_target
-            and self._target.step >= self._min_final_step
+            and self._target.step >= min_final_step
         ):
             context.finish_at(self._target.step)
         self._report_position(checksums)

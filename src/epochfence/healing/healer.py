@@ -43,6 +43,7 @@ class Healer:
         run_on_trainer: Callable[[Callable[[], Any]], Future[Any]],
         reply: Callable[[RankReply], None],
         fail: Callable[[BaseException], None],
+        get_final_step: Callable[[], int] = lambda: NO_STEP,
     ) -> None:
         self._server = server
         self._learner = Learner(
@@ -57,6 +58,7 @@ class Healer:
             run_on_trainer,
             reply,
             fail,
+            get_final_step,
         )
         self._session: HealSession | None = None
         self._fetched: Callable[[], Staging | None] = lambda: None

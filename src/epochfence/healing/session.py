@@ -52,6 +52,7 @@ class Learner:
     run_on_trainer: Callable[[Callable[[], Any]], Future[Any]]
     reply: Callable[[RankReply], None]
     fail: Callable[[BaseException], None]
+    get_final_step: Callable[[], int]
     state_lock: threading.Lock = field(default_factory=threading.Lock)
     """Held while a closure changes the live state, also one of a heal that was stopped."""
     gradient_layouts: dict[str, ChunkSet] = field(default_factory=dict)
@@ -219,7 +220,23 @@ class HealSession:
             self._fetcher.close()
             self._spool.discard_through(math.inf)
 
+    def _request_snapshot_target(self) -> bool:
+        """Return False unless the iteration can end without a replay.
+
+        A restarted program repeats its earlier Replicas, which may have another `apply_update`.
+        """
+        with self._changed:
+            command, final_step = self._command, self._learner.get_final_step()
+            if not 0 <= final_step <= command.snapshot.step < self._history.target.step:
+                return False
+            if not self._stopped.is_set():
+                self._learner.reply(RankPosition(*self._shard.position, has_replay_mismatch=True))
+            self._changed.wait_for(lambda: self._stopped.is_set() or self._command is not command)
+            return True
+
     def _count_mismatch(self, error: ChecksumMismatchError) -> None:
+        if self._request_snapshot_target():
+            return
         self._mismatch_count += 1
         self._report_position(self._shard.position)
         if self._mismatch_count == MAX_MISMATCH_COUNT and self._command.is_job_running:

@@ -300,6 +300,8 @@ class RankPosition(Message, frozen=True):
     """The time to fetch, apply and checksum one update."""
     is_copied: bool = False
     """In the answer to a Rollback: the state is no longer this process's initial state."""
+    has_replay_mismatch: bool = False
+    """The heal waits, since its snapshot suffices for the iteration."""
 
 
 RankCommand = (

@@ -35,7 +35,8 @@ def _record_close(state: JobState, group: Group, message: Leave) -> None:
             closing += departures.list_repeating_groups(state)
             closed = end.stop.ended_groups.union(each.id for each in closing)
             # Only then does the end of the run lower no group's final step.
-            if not all(each.id in closed for each in state.configured_groups):
+            have_all_closed = all(each.id in closed for each in state.configured_groups)
+            if not (have_all_closed and any(map(state.is_at_head, closing))):
                 return
         end.set_ended_groups(end.stop.ended_groups.union(each.id for each in closing))
         if 0 <= group.session.final_step <= state.saved_step:

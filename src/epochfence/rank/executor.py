@@ -112,6 +112,7 @@ class RankExecutor:
                 run_on_trainer=self.threads.run_on_trainer,
                 reply=self._send_reply,
                 fail=self.trainer.fail,
+                get_final_step=lambda: self.final_step,
             )
             resources.callback(self._healer.close)
             self._updates = UpdateWorker(
