@@ -1,7 +1,9 @@
 """An Accelerate script decides and writes as a plain one does. Each step adds its learning rate."""
 
 import atexit
+import os
 import shutil
+import signal
 import sys
 import time
 from pathlib import Path
@@ -10,6 +12,7 @@ import accelerate
 import pytest
 import torch
 from frameworks.script_job import ScriptJob, wait_for_file
+from jobs.known_issues import check_promise, parametrize_trigger
 from safetensors.torch import load_file
 from torch.utils.data import DataLoader
 from tqdm import tqdm
@@ -372,8 +375,17 @@ def test_groups_enter_main_process_first_in_turn(tmp_path):
     assert ScriptJob(tmp_path, prepare_file, 2).run_groups() == ["complete"] * 2
 
 
-def break_with_spare(script):
+def wait_for_spare(script):
     """One contributor leaves, and the other stays until the spare has replaced it."""
+    Path(f"reached-{script.group}").touch()
+    try:
+        Path("first").touch(exist_ok=False)
+    except FileExistsError:
+        for group in range(3):
+            wait_for_file(f"reached-{group}")
+
+
+def break_with_spare(script):
     training = Training(script)
     for _ in training.iter_epochs(2):
         for batch in training.loader:
@@ -383,12 +395,7 @@ def break_with_spare(script):
             if training.weight >= 5:
                 break
         if training.weight >= 5:
-            Path(f"reached-{script.group}").touch()
-            try:
-                Path("first").touch(exist_ok=False)
-            except FileExistsError:
-                for group in range(3):
-                    wait_for_file(f"reached-{group}")
+            wait_for_spare(script)
             break
     return training.weight
 
@@ -419,3 +426,151 @@ def gather_after_evaluation(script):
 
 def test_objects_of_an_evaluation_inside_an_epoch_are_gathered(tmp_path):
     assert ScriptJob(tmp_path, gather_after_evaluation).run_groups() == [[["0", "1"]] * 2]
+
+
+def use_loaders(script):
+    training = Training(script, step_count=2)
+    accelerator, loader = training.accelerator, training.loader
+    second = accelerator.prepare(DataLoader(torch.ones(8, 1)))
+    validation = iter(second)
+    for epoch in training.iter_epochs(2):
+        if epoch == 0:
+            training.run_epoch(torch.no_grad()(lambda: next(validation)))
+            continue
+        for batch in loader:
+            batches = iter(second)
+            with pytest.raises(ConfigurationError, match="second prepared DataLoader"):
+                accelerator.backward(training.model(batch + next(batches)).sum())
+            del batches
+            accelerator.backward(training.model(batch).sum())
+            training.optimizers[0].step()
+    assert sum(len(batch) for batch in loader) == 4
+    with pytest.raises(ConfigurationError, match=r"is 2, but .* all 4 batches"):
+        len(loader)
+    return loader.total_batch_size, second.total_batch_size, len([*second]), len(second)
+
+
+def test_loader_is_refused_where_its_batches_differ_from_those_under_ddp(tmp_path):
+    assert ScriptJob(tmp_path, use_loaders, 2).run_groups() == [[2, 1, 8, 8]] * 2
+
+
+def log_losses(script, reads_mean_first):
+    class Tracker(accelerate.tracking.GeneralTracker):
+        name, requires_logging_directory, tracker = "entries", False, None
+
+        def log(self, values, step):
+            entries.extend((name, step, value) for name, value in values.items())
+
+    training, entries = Training(script, step_count=6, log_with=Tracker()), []
+    accelerator = training.accelerator
+    accelerator.init_trackers("test")
+    for _ in training.iter_epochs(1):
+        for batch in training.loader:
+            accelerator.backward(loss := -training.model(batch).mean())
+            training.optimizers[0].step()
+            if reads_mean_first:
+                print(accelerator.mean_loss)
+            accelerator.log({"own": loss.item()}, accelerator.completed_steps)
+            accelerator.log({"mean": accelerator.mean_loss}, accelerator.completed_steps)
+    return entries
+
+
+@parametrize_trigger("reads_mean_first", False, True, "log() cannot tell a value's origin")
+def test_loss_of_a_dry_run_is_not_logged(tmp_path, reads_mean_first):
+    expected = [[name, step, 1 - step] for step in (4, 5, 6) for name in ("own", "mean")]
+    job = ScriptJob(tmp_path, log_losses)
+    (entries,) = job.run_groups(kill_steps=(4,), reads_mean_first=reads_mean_first)
+    check_promise(entries == expected[1:], entries)
+
+
+def wait_for_start(script):
+    Path(f"started-{script.group}").touch()
+    for group in range(3):
+        wait_for_file(f"started-{group}")
+
+
+def count_steps_with_spare(script, last_step):
+    """The spare jumps from its warm-up to `last_step`, once a contributor has left there."""
+    training, saved = Training(script, step_count=4), SavedValues(step_count=0)
+    accelerator = training.accelerator
+    accelerator.register_for_checkpointing(saved)
+    for _ in training.iter_epochs(3):
+        wait_for_start(script)
+        for batch in training.loader:
+            accelerator.backward(-training.model(batch).mean())
+            training.optimizers[0].step()
+            saved.step_count += accelerator.sync_gradients
+            if accelerator.completed_steps >= last_step:
+                break
+        if accelerator.completed_steps >= last_step:
+            wait_for_spare(script)
+            break
+    return saved.step_count
+
+
+@pytest.mark.parametrize("last_step", [3, 6])
+def test_group_that_jumps_to_the_last_step_runs_its_epilogue(tmp_path, last_step):
+    job = ScriptJob(tmp_path, count_steps_with_spare, 3, min_replicas=2, contributors=2)
+    assert job.run_groups(last_step=last_step) == [last_step] * 3
+
+
+def read_output_of_main_process(script):
+    training, results = Training(script, step_count=2), []
+    accelerator = training.accelerator
+
+    @accelerator.on_main_process
+    def write_output():
+        time.sleep(0.3)
+        with Path("output").open("a") as file:
+            file.write(str(script.group))
+
+    def exchange_output():
+        write_output()
+        accelerator.wait_for_everyone()
+        results.append(Path("output").read_text())
+        accelerator.wait_for_everyone()
+
+    for _ in training.iter_epochs(2):
+        training.run_epoch()
+        exchange_output()
+        if script.group:  # Calls without a partner end once the other group goes on.
+            assert not accelerator.is_main_process
+            accelerator.wait_for_everyone()
+    exchange_output()
+    return results
+
+
+def test_wait_for_everyone_follows_the_write_of_the_main_process(tmp_path):
+    job = ScriptJob(tmp_path, read_output_of_main_process, 2)
+    assert job.run_groups() == [["0", "00", "000"]] * 2
+
+
+def pause_main_process(script, has_checked):
+    """Group 0 is paused from the end of step 2 until group 1 has written step 4."""
+    training = Training(script, step_count=2)
+    accelerator = training.accelerator
+    Path(f"pid-{script.group}").write_text(str(os.getpid()))
+    wait_for_start(script)
+    for _ in training.iter_epochs(3):
+        training.run_epoch()
+        if Path("continued").exists():
+            continue
+        position, is_main = (script.group, training.weight), False
+        accelerator.wait_for_everyone()
+        if position == (0, 2):
+            is_main = has_checked and accelerator.is_main_process
+            os.kill(os.getpid(), signal.SIGSTOP)
+        if is_main or accelerator.is_main_process:
+            Path(f"step-{training.weight:g}-group-{script.group}").touch()
+        if position == (0, 2):
+            Path("continued").touch()
+        if position == (1, 4):
+            os.kill(int(Path("pid-0").read_text()), signal.SIGCONT)
+            wait_for_file("continued")
+
+
+@parametrize_trigger("has_checked", False, True, "nothing fences a script's own write")
+def test_paused_main_process_is_replaced(tmp_path, has_checked):
+    ScriptJob(tmp_path, pause_main_process, 3, min_replicas=2).run_groups(has_checked=has_checked)
+    names = {path.name for path in tmp_path.glob("step-[24]-group-[01]")}
+    check_promise(names == {"step-2-group-1", "step-4-group-1"}, names)

@@ -85,15 +85,17 @@ def test_value_of_a_batch_that_is_logged_after_its_step_survives_a_kill(tmp_path
     assert ScriptJob(tmp_path, log_after_step).run_groups(kill_steps=(4,)) == [4.5]
 
 
-def exit_in_loop(script, uses_break):
+def exit_in_loop(script, statement):
     training = Training(script)
     with suppress(SystemExit):
         for _ in training.iter_epochs(2):
             training.run_epoch()
             training.accelerator.wait_for_everyone()
-            if uses_break:
+            if statement == "break":
                 break
-            sys.exit(0)
+            if statement == "raise":
+                raise SystemExit(0)
+            sys.exit(0 if statement == "exit" else 1)
     atexit._run_exitfuncs()
 
 
@@ -106,17 +108,19 @@ UNKNOWN_EXIT_CODE = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("uses_break", [True, pytest.param(False, marks=UNKNOWN_EXIT_CODE)])
-def test_exit_with_code_zero_ends_the_run(tmp_path, uses_break):
-    ScriptJob(tmp_path, exit_in_loop).run_groups(uses_break=uses_break)
-    assert ScriptJob(tmp_path, count_ended_runs).run_groups() == [1]
+@pytest.mark.parametrize(
+    "statement", ["break", "exit", "failure", pytest.param("raise", marks=UNKNOWN_EXIT_CODE)]
+)
+def test_exit_with_code_zero_ends_the_run(tmp_path, statement):
+    ScriptJob(tmp_path, exit_in_loop).run_groups(statement=statement)
+    assert ScriptJob(tmp_path, count_ended_runs).run_groups() == [int(statement != "failure")]
 
 
-def count_applied_steps(script):
-    """The first attempt of the second epoch's first step is aborted."""
+def count_applied_steps(script, aborted_step):
+    """The first attempt of `aborted_step` is aborted."""
 
     def corrupt_gradient(gradient):
-        return gradient * (factors.pop() if factors and training.weight == 10 else 1)
+        return gradient * (factors.pop() if factors and training.weight == aborted_step - 1 else 1)
 
     def count_step(_):
         counts[-1] += training.accelerator.sync_gradients
@@ -129,7 +133,12 @@ def count_applied_steps(script):
     return counts
 
 
-@pytest.mark.xfail(strict=True, reason="a jump to another epoch must end the inner loop")
-def test_each_epoch_has_an_applied_step(tmp_path):
-    (counts,) = ScriptJob(tmp_path, count_applied_steps).run_groups()
+NO_EPILOGUE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="step 0 has no epilogue to repeat"
+)
+
+
+@pytest.mark.parametrize("aborted_step", [11, pytest.param(1, marks=NO_EPILOGUE)])
+def test_each_epoch_has_an_applied_step(tmp_path, aborted_step):
+    (counts,) = ScriptJob(tmp_path, count_applied_steps).run_groups(aborted_step=aborted_step)
     assert 0 not in counts

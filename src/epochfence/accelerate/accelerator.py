@@ -3,7 +3,7 @@
 import atexit
 import math
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from functools import partial, wraps
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NoReturn
@@ -47,10 +47,14 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         self._driver: EpochDriver | None = None
         self._training_loader: PreparedLoader | None = None
         self._gradient_norm = torch.tensor(math.nan)
+        self._lock_depth = 0
         self._is_writing = False
         """The one group that writes a checkpoint is the main process for its hooks."""
         self._has_evaluated = False
         """Whether the script's latest values cover all samples of a prepared loader."""
+        self._open_iterations: dict[object, list[bool] | None] = {}
+        """For each unfinished iteration over a whole loader, the models' modes when it last yielded
+        a batch in the loop, or None if gradients were disabled then."""
         super().__init__(*arguments, **keywords)
         # Each group writes what its machine lacks. With this option, only LOCAL_RANK 0 would.
         self.project_configuration.save_on_each_node = False
@@ -76,27 +80,47 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
     def is_last_process(self) -> bool:
         return self.is_main_process
 
-    def main_process_first(self) -> AbstractContextManager[None]:
-        return self._options.lock_preparation()
+    @contextmanager
+    def main_process_first(self) -> Iterator[None]:
+        self._lock_depth += 1
+        try:
+            with self._options.lock_preparation():
+                yield
+        finally:
+            self._lock_depth -= 1
 
     local_main_process_first = main_process_first
+
+    def on_main_process(self, function: Callable[..., Any]) -> Callable[..., Any]:
+        @wraps(function)
+        def call_on_main_process(*arguments: Any, **keywords: Any) -> Any:
+            return function(*arguments, **keywords) if self.is_main_process else None
+
+        return call_on_main_process
+
+    on_last_process = on_main_process
 
     @property
     def completed_steps(self) -> int:
         """The job's optimizer steps so far. A script's own counter misses those of a heal."""
-        return self._driver.loop.completed_index if self._driver else 0
+        return self._driver.completed_index if self._driver else 0
 
     @property
     def mean_loss(self) -> float:
         """The last step's loss, averaged over its micro-batches and contributors."""
-        return self._get_driver("mean_loss").loop.replica.metrics.get("loss", math.nan)
+        driver = self._get_driver("mean_loss")
+        driver.has_dry_run_values = False
+        return driver.loop.replica.metrics.get("loss", math.nan)
 
     @property
     def is_main_process(self) -> bool:
         """True for all groups before the loop, and then for a saved step's lowest contributor."""
         if (driver := self._driver) is None or self._is_writing:
             return True
-        return driver.confirm_step() and driver.loop.is_main_group()
+        # Another group may wait for the lock of `main_process_first`, so its holder cannot wait.
+        return (
+            driver.confirm_step() and (driver.loop if self._lock_depth else driver).is_main_group()
+        )
 
     @property
     def is_local_main_process(self) -> bool:
@@ -131,7 +155,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         whole = prepare_data_loader(data_loader, num_processes=1, process_index=0)
         loader = PreparedLoader(data_loader, whole, self._iter_loader, self._count_batches)
         if self._training_loader is None:
-            self._training_loader = loader
+            self._training_loader, loader.process_count = loader, self.num_processes
         return loader
 
     def _count_batches(self, loader: PreparedLoader) -> int:
@@ -154,14 +178,26 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
                 yield batch
             return
         context: AbstractContextManager[object] = nullcontext()
-        if driver and driver.confirm_step() and not any(each.training for each in self._models):
+        if driver and driver.confirm_step() and not any(self._list_modes()):
             context = driver.loop.use_saved_model()
         elif driver:  # In training mode, the loader's batches may be a part of the step.
             context = driver.loop.extend_deadline()
+        key = object()
         with context:
-            for batch in loader.whole:
-                self._has_evaluated = True
-                yield batch
+            try:
+                for batch in loader.whole:
+                    self._has_evaluated = True
+                    if self._driver:
+                        self._driver.has_dry_run_values &= self._driver.is_computing
+                        modes = self._list_modes() if torch.is_grad_enabled() else None
+                        self._open_iterations[key] = modes
+                    yield batch
+            finally:
+                self._open_iterations.pop(key, None)
+        loader.record_evaluation()
+
+    def _list_modes(self) -> list[bool]:
+        return [model.training for model in self._models]
 
     def prepare_optimizer(self, optimizer: Any, device_placement: Any = None) -> Any:
         self._check_before_loop("prepare() of an optimizer")
@@ -228,7 +264,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
                 "call iter_epochs once, after prepare() of a model, an optimizer and a DataLoader"
             )
         try:
-            epoch_step_count = len(loader) // micro_batch_count
+            epoch_step_count = self._count_batches(loader) // micro_batch_count
         except TypeError:
             if max_steps is None:
                 _refuse_call("counting the epochs of data without a length", "pass max_steps")
@@ -248,6 +284,12 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
     def backward(self, loss: Tensor, **keywords: Any) -> None:
         driver = self._get_driver("backward()")
         driver.check_before_step("backward()")
+        if self._list_modes() in self._open_iterations.values():
+            _refuse_call(
+                "training on a second prepared DataLoader, whose batches are equal on all groups,",
+                "combine the datasets in the first one, as torch.utils.data.StackDataset does. "
+                "For an evaluation, take its batches under torch.no_grad() or in eval mode",
+            )
         is_last = len(self._optimizers) == 1 and not keywords
         driver.run_backward(loss / self.gradient_accumulation_steps, is_last=is_last, **keywords)
 
@@ -325,7 +367,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
     def log(self, *arguments: Any, **keywords: Any) -> None:
         driver = self._driver
         is_repeated = driver and driver.phase is BodyPhase.EPILOGUE and driver.loop.is_repeated
-        if not driver or (driver.confirm_step() and not is_repeated):
+        if not driver or (driver.confirm_step() and not (is_repeated or driver.has_dry_run_values)):
             super().log(*arguments, **keywords)
 
     def _write_output(self, write: Callable[[OutputWriter], None]) -> None:
@@ -368,8 +410,8 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         _refuse_call("skip_first_batches()", _RESUMPTION)
 
     def wait_for_everyone(self) -> None:
-        if self._driver:
-            self._driver.confirm_step()
+        if self._driver and not (self._is_writing or self._lock_depth):
+            self._driver.wait_for_groups()
 
     def end_training(self) -> None:
         if self._driver:

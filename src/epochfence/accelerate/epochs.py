@@ -1,6 +1,5 @@
 """A script's nested loops over epochs and batches, on the job's steps."""
 
-import dis
 import inspect
 import logging
 import os
@@ -8,15 +7,18 @@ import sys
 from collections.abc import Iterator
 from contextlib import ExitStack
 from enum import Enum, auto
-from types import FrameType
 from typing import Any, NoReturn
 
 from torch import Tensor
 from torch.optim import Optimizer
 
+from epochfence.accelerate.barrier import ScriptBarrier
+from epochfence.accelerate.exits import is_leaving_loop, observe_exit_calls
 from epochfence.accelerate.pending_steps import PendingSteps
 from epochfence.errors import ConfigurationError
 from epochfence.frameworks.loop import FrameworkLoop, StepUndoneError
+from epochfence.member.replica import MAX_STEP
+from epochfence.protocol.script_positions import ScriptPosition
 
 logger = logging.getLogger(__name__)
 
@@ -34,17 +36,6 @@ class BodyPhase(Enum):
     ABANDONED = auto()
     """The script has left the loop, by `break` or by an exception."""
     FINISHED = auto()
-
-
-def _is_leaving_loop(frame: FrameType | None) -> bool:
-    """Return whether `frame` closes a generator by `break` or `return`, and not by an exception.
-
-    Both raise GeneratorExit, but only the former pop the iterator in an instruction of their own.
-    """
-    while frame and frame.f_code.co_flags & inspect.CO_GENERATOR:  # A wrapper, such as tqdm.
-        frame = frame.f_back
-    instruction = frame and dis.opname[frame.f_code.co_code[frame.f_lasti]]
-    return instruction in ("POP_TOP", "POP_ITER")
 
 
 def _exit_for_restart() -> NoReturn:
@@ -69,6 +60,59 @@ class EpochDriver:
         self._is_epoch_complete = self._is_exit_undone = False
         self._trigger_step: int | None = None
         self._outer_exception = sys.exception()
+        self._is_exit_clean = False
+        """Whether the script has called `sys.exit` with code 0 since its last batch."""
+        self._is_epoch_stale = False
+        """The job is in another epoch than the script, so even an epilogue has no effect."""
+        self._index_before_jump: int | None = None
+        self.has_dry_run_values = False
+        """Whether the script's latest values are of a batch that belongs to no saved step."""
+        self._position: ScriptPosition = (loop.completed_index, 0, 0)
+        self._barrier = ScriptBarrier(loop.replica, self._get_position)
+
+    def _get_position(self) -> ScriptPosition:
+        """Groups may leave on different steps, so their later positions follow all steps."""
+        if self.loop.step is None and not self.loop.is_interrupted:
+            return max(self._position, (MAX_STEP + (self.phase is BodyPhase.FINISHED), 0, 0))
+        return self._position
+
+    def wait_for_groups(self) -> None:
+        """A script that handles an exception does not wait, since the others may need its exit."""
+        if not self.confirm_step() or self.phase is BodyPhase.ABANDONED or self.loop.is_interrupted:
+            return
+        step_index, barrier_count, _ = self._get_position()
+        self._position = step_index, barrier_count + 1, 0
+        with self.loop.extend_deadline():
+            if self.loop.step is None:
+                self._barrier.wait_for_processes(self.loop.list_contributors())
+            else:
+                self._barrier.wait_for_contributors(set)
+
+    def is_main_group(self) -> bool:
+        """Wait until the main group has the same answer, so that the next one replaces a lost one.
+
+        Call after `confirm_step`.
+        """
+        loop = self.loop
+        if loop.step is None or self.phase is BodyPhase.ABANDONED:
+            return loop.is_main_group()
+
+        def select_main(groups: set[int]) -> list[int]:
+            return sorted(groups.intersection(loop.list_contributors()) or groups)[:1]
+
+        step_index, barrier_count, check_count = self._position
+        self._position = step_index, barrier_count, check_count + 1
+        with loop.extend_deadline():
+            return loop.replica.settings.group in self._barrier.wait_for_contributors(select_main)
+
+    @property
+    def completed_index(self) -> int:
+        """An undone iteration sees no later step, on which it could `break` before the epilogue."""
+        index, previous = self.loop.completed_index, self._index_before_jump
+        return index if previous is None else min(index, previous)
+
+    def _record_exit(self, code: object) -> None:
+        self._is_exit_clean = code in (None, 0)
 
     def _get_next_epoch(self) -> int | None:
         loop = self.loop
@@ -85,17 +129,19 @@ class EpochDriver:
                 break
             except StepUndoneError:
                 continue
-        self._mark_undone()
+        self._is_epoch_stale = False
+        self._mark_undone(None)
 
     def _enter_position(self) -> None:
         self._pause.close()
-        self.phase = BodyPhase.DRY_RUN if self.loop.has_epilogue else BodyPhase.EPILOGUE
-        if self.loop.has_epilogue:
+        self.phase, self._position = BodyPhase.EPILOGUE, (self.loop.completed_index, 0, 0)
+        if self.loop.has_epilogue or self._is_epoch_stale:
+            self.phase = BodyPhase.DRY_RUN
             self._dry_run.enter_context(self.loop.undo_changes())
 
     def iter_epochs(self) -> Iterator[int]:
         self.loop.record_state()
-        has_left_by_break = False
+        is_clean = False
         try:
             while True:
                 if self.phase is BodyPhase.UNDONE:
@@ -104,36 +150,44 @@ class EpochDriver:
                 if (epoch := self._get_next_epoch()) is None:
                     return
                 self._epoch, self._is_epoch_complete = epoch, False
-                yield epoch
+                with observe_exit_calls(self._record_exit):
+                    yield epoch
                 if not self._is_epoch_complete and self.loop.step is not None:
                     raise ConfigurationError(
                         f"epoch {epoch} did not iterate over the whole training loader; to end "
                         "the job early, pass max_steps to iter_epochs, or break out of both loops"
                     )
         except GeneratorExit:
-            has_left_by_break = _is_leaving_loop(inspect.currentframe())
+            is_clean = self._is_exit_clean or is_leaving_loop(inspect.currentframe())
             raise
         except BaseException as error:
             self.loop.leave_job(error)
             raise
         finally:
             self._dry_run.close()
-            self._is_exit_undone = self.phase is BodyPhase.UNDONE or self.loop.is_warmup
+            self._is_exit_undone = self._is_undone
+            self._is_epoch_stale = self.has_dry_run_values = False
+            self._index_before_jump = None
             self.phase = BodyPhase.FINISHED if self.loop.step is None else BodyPhase.ABANDONED
-            if self.phase is BodyPhase.ABANDONED and has_left_by_break:
+            if self.phase is BodyPhase.ABANDONED and is_clean:
                 self._finish_job()
 
     def _begin_step(self) -> bool:
         """Return False if the script's epoch has no further step."""
+        if self._is_epoch_stale:
+            self.phase = BodyPhase.UNDONE
+            return False
         if self._get_next_epoch() != self._epoch:
             self.confirm_step()
         if self.phase is BodyPhase.UNDONE:
             self._wait_for_position()
             # No saved step has the assignments at the start of epoch 0, so that code runs again.
-            if self._get_next_epoch() != self._epoch or self.loop.completed_index == 0:
+            if self.loop.completed_index == 0:
                 return False
+            # The code after the inner loop expects a step and its epilogue, also in a stale epoch.
+            self._is_epoch_stale = self._get_next_epoch() != self._epoch
             self._enter_position()
-        return self._get_next_epoch() == self._epoch
+        return self._is_epoch_stale or self._get_next_epoch() == self._epoch
 
     def iter_batches(self, dataset_epoch: int | None) -> Iterator[Any]:
         self.loop.begin_epoch(self._epoch if dataset_epoch is None else dataset_epoch)
@@ -145,7 +199,9 @@ class EpochDriver:
             batches = batches[-1:] if self.phase is BodyPhase.DRY_RUN else batches
             for index, batch in enumerate(batches, 1):
                 self.is_last_micro_batch = index == len(batches)
+                self.has_dry_run_values = self.phase is BodyPhase.DRY_RUN
                 yield batch
+                self.has_dry_run_values = self._is_exit_clean = False
                 if self.phase is BodyPhase.UNDONE:
                     break
             if self.is_computing:
@@ -191,20 +247,26 @@ class EpochDriver:
         pending, self.pending_steps = self.pending_steps, PendingSteps()
         pending.restore_inputs()
         phase, self.phase = self.phase, BodyPhase.EPILOGUE
+        index = self.loop.completed_index
         try:
             if phase is BodyPhase.DRY_RUN:
                 self._dry_run.close()
+                self.loop.record_state()  # A stale epoch also reverts the epilogue.
             else:
+                self._position = index, MAX_STEP, 0
+                self._barrier.has_moved.set()
                 self.loop.submit_step({"loss": self._loss})
+                self._position = index + 1, 0, 0
         except StepUndoneError:
-            self._mark_undone()
+            self._mark_undone(index)
         except BaseException as error:
             self.loop.leave_job(error)
             raise
         for call in pending.deferred_calls:
             call()
 
-    def _mark_undone(self) -> None:
+    def _mark_undone(self, index_before_jump: int | None) -> None:
+        self._index_before_jump = index_before_jump
         self.phase, self.pending_steps = BodyPhase.UNDONE, PendingSteps()
         self.loop.record_state()
         if self._trigger_step is not None and self._trigger_step > self.loop.completed_index:
@@ -222,18 +284,23 @@ class EpochDriver:
         return True
 
     @property
+    def _is_undone(self) -> bool:
+        return self.phase is BodyPhase.UNDONE or self._is_epoch_stale or self.loop.is_warmup
+
+    @property
     def _is_discarded(self) -> bool:
-        return self.phase in (BodyPhase.DRY_RUN, BodyPhase.UNDONE) or self.loop.is_warmup
+        return self.phase is BodyPhase.DRY_RUN or self._is_undone
 
     def confirm_step(self) -> bool:
         """Return whether the model equals a saved step that may be logged or written."""
         self.finish_if_abandoned()
         if self._is_discarded:
             return False
+        index = self.loop.completed_index
         try:
             self.loop.wait_until_saved()
         except StepUndoneError:
-            self._mark_undone()
+            self._mark_undone(index)
             return False
         return True
 

@@ -28,6 +28,7 @@ from epochfence.protocol.records import (
     TransferRecord,
 )
 from epochfence.protocol.schedule import BatchPosition
+from epochfence.protocol.script_positions import ReportScriptPosition, ScriptPeers
 from epochfence.protocol.status import LauncherStatus, Status, Subscribe
 
 COMPRESSION_KEY = "gradient_compression"
@@ -617,7 +618,7 @@ class SnapshotGrant(Message, frozen=True):
 
 
 ToService = (
-    Vote | GetServiceInfo | GetIncidents
+    Vote | GetServiceInfo | GetIncidents | ReportScriptPosition
     | Hello | Report | Heartbeat | KeepAlive | ProposalSynced | Acknowledge | ReduceFailed
     | GradientRejected | StorageFailed | CheckpointWritten | TensorDigests | Position
     | GradientLayouts | TransferFailed | Leave | GroupBroken | Superseded | GetStatus
@@ -629,7 +630,7 @@ ToService = (
     | Stop
 )  # fmt: skip
 FromService = (
-    RequestVote | ServiceInfo | IncidentChanges | InputsAccepted | ReplacementNotice
+    RequestVote | ServiceInfo | IncidentChanges | InputsAccepted | ReplacementNotice | ScriptPeers
     | Welcome | Redirect | Refusal | Ping | Propose | Directive | Exclude | OpenTransfer | Follow
     | AbortTransfers | WriteCheckpoint | Retain | DescribeState | Release | Status | LauncherStatus
     | ConfirmReport | CommandResult | SnapshotGrant | PrepareSource | ProbeLinks | LogWarning

@@ -16,6 +16,7 @@ from epochfence.errors import EpochfenceError, ProtocolError, RefusedError
 from epochfence.monitoring.history import HistoryWriter
 from epochfence.protocol.incidents import GetIncidents
 from epochfence.protocol.records import NO_STEP, Address
+from epochfence.protocol.script_positions import ReportScriptPosition
 from epochfence.protocol.service_messages import (
     Drain,
     FromService,
@@ -40,6 +41,7 @@ from epochfence.quorum.effects import (
 from epochfence.quorum.incidents.recorder import IncidentRecorder
 from epochfence.quorum.log import ServiceLog
 from epochfence.quorum.relay import Relay
+from epochfence.quorum.script_positions import ScriptPositions
 from epochfence.quorum.service import ServiceMachine, StandbySettings
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.quorum.subscriptions import CHECK_SECONDS, Subscriptions
@@ -54,7 +56,7 @@ from epochfence.transport.sockets import raise_file_limit
 
 logger = logging.getLogger(__name__)
 TIMER_RESOLUTION_SECONDS = 0.001
-_QUERY_TYPES = frozenset({Subscribe, GetStatus, GetIncidents})
+_QUERY_TYPES = frozenset({Subscribe, GetStatus, GetIncidents, ReportScriptPosition})
 
 
 class QuorumServer:
@@ -96,6 +98,7 @@ class QuorumServer:
         self.channel_handlers: dict[int, Callable[[socket.socket], Awaitable[None]]] = {}
         """Handlers of further channels on the service's port."""
         self._subscriptions = Subscriptions()
+        self._positions = ScriptPositions()
         self._relay = Relay(self._token)
         self._connection_ids = itertools.count()
         self._refusal_log = PeerLog(logger)
@@ -115,6 +118,11 @@ class QuorumServer:
     def _answer_query(self, connection_id: int, query: ToService) -> FromService:
         if isinstance(query, GetIncidents):
             return self._incidents.list_changes(query)
+        if isinstance(query, ReportScriptPosition):
+            info, state = self._machine.create_info(), self._machine.state
+            if state is None:
+                return info  # The client of a standby reconnects.
+            return self._positions.handle_report(connection_id, query, state, info.addresses)
         status, now = self._machine.get_status(), time.monotonic()
         if isinstance(query, Subscribe):
             self._subscriptions.record_report(connection_id, query.programs)
@@ -213,6 +221,7 @@ class QuorumServer:
         def handle_close() -> None:
             del self._connections[connection_id]
             self._subscriptions.remove_subscription(connection_id)
+            self._positions.remove_report(connection_id)
             self._machine.handle_disconnect(connection_id, time.monotonic())
             self._execute_effects()
 

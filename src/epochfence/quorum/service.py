@@ -118,7 +118,7 @@ class ServiceMachine:
         if isinstance(self._role, QuorumMachine):
             self._role.count_refusal()
 
-    def _create_info(self) -> ServiceInfo:
+    def create_info(self) -> ServiceInfo:
         state = self.state
         referrals = () if state else self._peers.get_working_addresses()
         return ServiceInfo(
@@ -205,7 +205,7 @@ class ServiceMachine:
         elif state.recovery.is_automatic and not (state.is_recovered or self._is_working):
             self._become_standby(f"the takeover cannot recover: {obstacle}")
             return
-        if (info := self._create_info()) != self._announced:
+        if (info := self.create_info()) != self._announced:
             self._announced = info
             state.send_message(state.groups, info)
 
@@ -256,7 +256,7 @@ class ServiceMachine:
         if type(message) is GetServiceInfo:
             if message.address and not self._is_foreign(message.job_id):
                 self._peers.record_query(message.address, now)
-            self._send_reply(connection, self._create_info(), is_last=False)
+            self._send_reply(connection, self.create_info(), is_last=False)
         elif isinstance(self._role, Election):
             self._handle_standby_message(self._role, connection, message)
         else:
@@ -281,14 +281,14 @@ class ServiceMachine:
             # A working service knows which of two processes with one identity is the leader.
             case Hello() if not self._peers.has_working_peer:
                 redirect = election.find_leader(message.group, self._now)
-                self._send_reply(connection, redirect or self._create_info())
+                self._send_reply(connection, redirect or self.create_info())
             case messages.Vote():
                 election.record_vote(connection, message.report, self._now)
                 self._effects.append(Close(connection))
             case messages.Recover():
                 self._send_reply(connection, self._handle_recover(election, message))
             case _:
-                self._send_reply(connection, self._create_info())
+                self._send_reply(connection, self.create_info())
 
     def _handle_recover(self, election: Election, command: messages.Recover) -> CommandResult:
         if not command.take_over:
