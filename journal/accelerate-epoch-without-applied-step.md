@@ -6,6 +6,10 @@
 
 **Cause.** A jump to another epoch must end the inner loop, also after its first batch.
 
-**Fix.** None. The script's code after that loop cannot be skipped.
+**Fix.** The code after that loop cannot be skipped, so the old epoch first runs a dry run and its epilogue, whose changes are undone.
 
-**Test.** `test_each_epoch_has_an_applied_step`, an expected failure.
+**Cost.** One more batch in each jump.
+
+**Open.** A return to step 0, which has no epilogue: a script would see a step with `completed_steps` 0 and no `mean_loss`.
+
+**Test.** `test_each_epoch_has_an_applied_step`, an expected failure for step 1.

@@ -1,0 +1,17 @@
+# A removed Accelerate group was still the main process
+
+**Found by.** The model tester `client-programs`.
+
+**Symptom.** After a pause, it wrote step 5's weights over the best model of step 20.
+
+**Cause.** `is_main_process` answered from the last step that the process had seen.
+
+**Fix.** In the loop it asks the service. A removed group is not the main process. The others wait until the main process has asked too, so the next one
+replaces it. A check of the status alone would have left that step with no writer.
+
+**Cost.** One request per read, and a wait for the main process.
+
+**Open.** A pause or a loss after the read. The script's own write passes through no call that could check it, and the end of its `if` block is not
+observable. Holding the other groups at the read until the main process's next call would serialize their computations.
+
+**Test.** `test_paused_main_process_is_replaced`. Its trigger and `test_output_of_the_main_process_survives_its_loss` are expected failures.
