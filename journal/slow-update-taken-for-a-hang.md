@@ -12,4 +12,7 @@ computation time that does not.
 ended in the current one. A first computation and the work between two `iter_steps` calls do not count. As after a
 slow computation, one slow update lengthens the limits for 64 steps.
 
+**Failed attempt.** Counting the running busy time at an acknowledgement let a hang in the next computation, which can
+delay that message, extend its own limit.
+
 **Tests.** The tests with `update` in their names in `tests/scenarios/test_busy_times.py`.

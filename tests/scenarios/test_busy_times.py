@@ -21,7 +21,6 @@ from epochfence.protocol.rank_messages import Join, RankDescription, RankHeartbe
 from epochfence.protocol.schedule import (
     get_batch_index,
 )
-from epochfence.quorum.hangs import JOB_HANG_SECONDS
 
 COMPUTE_SECONDS = 0.3
 
@@ -85,18 +84,6 @@ def test_retry_of_a_hung_batch_may_take_the_usual_update_time(update_seconds):
     assert count_removals(job) == 1
 
 
-@parametrize_trigger("is_gil_held", False, True, "each GIL hold is subtracted from busy_seconds")
-def test_loop_of_calls_reaches_the_limit_of_a_job_wide_hang(is_gil_held):
-    table = RankTable(0, 1)
-    table.add_rank(Join(0, 0, 1, 7, ADDRESS, RankDescription(None, "layout", 1, 10, True)), 0.0)
-    for now in range(1, 101):
-        if is_gil_held:
-            table.reset_silence_timers(now)  # The leader treats its own GIL hold as a pause.
-        table.record_message(0, RankHeartbeat(), now)
-    busy_seconds = table.summarize_heartbeats(100, 0.5).busy_seconds
-    check_promise(busy_seconds > JOB_HANG_SECONDS, busy_seconds)
-
-
 @pytest.mark.parametrize("update_seconds", [1.5, 3.5])
 def test_group_that_ends_a_usual_update_last_is_not_removed(update_seconds):
     job = start_training_job(5, 3)
@@ -156,7 +143,8 @@ def test_usual_update_extends_the_limit_of_a_job_wide_hang():
         report_busy_groups(job, range(2), 0.2)
     report_busy_groups(job, range(2), 55)
     assert count_removals(job) == 0
-    report_busy_groups(job, range(2), 62)
+    job.heartbeat_fields[0]["busy_seconds"] = 62
+    job.run_tick()
     assert count_removals(job) > 0
 
 
@@ -218,3 +206,53 @@ def test_first_computation_may_be_far_slower_than_all_earlier_ones(first_seconds
     restart_group(job, 1)
     report_busy_groups(job, [1], first_seconds)
     check_promise(count_removals(job) == 1, job.get_status().group_details)
+
+
+def interrupt_rank(job, seconds, *, is_leader, is_paused=False, is_blocked=False):
+    """Let the rank of group 0 send one heartbeat per second, as between GIL holds or pauses."""
+    table, keep_alive = create_rank_table(), messages.KeepAlive(0, 0, 7)
+    table.record_message(0, RankHeartbeat(is_blocked=True), job.now)
+    for tick in range(1, 20 * seconds):
+        if is_running := tick % 20 == 0:
+            if is_leader:
+                table.reset_silence_timers(job.now)
+            table.record_message(0, RankHeartbeat(is_blocked), job.now)
+        elif not is_leader:
+            table.record_message(0, keep_alive, job.now)
+        elif not is_paused:
+            job.send_message(OTHER_CONNECTION, replace(keep_alive, process_id=0))
+        summary = table.summarize_heartbeats(job.now, 0.5)
+        names = ("busy_seconds", "interrupted_seconds", "is_gil_held")
+        job.heartbeat_fields[0] = {"waiting_step": None} | {n: getattr(summary, n) for n in names}
+        job.responsive = job.responsive - {0} | ({0} if is_running or not is_leader else set())
+        job.run_tick()
+
+
+@pytest.mark.parametrize("is_leader", [True, False])
+@pytest.mark.parametrize(("seconds", "is_removed"), [(38, False), (45, True)])
+def test_loop_of_gil_holds_reaches_the_limit_of_a_job_wide_hang(is_leader, seconds, is_removed):
+    job = start_training_job(1, 1)
+    interrupt_rank(job, seconds, is_leader=is_leader)
+    assert bool(count_removals(job)) == is_removed
+
+
+@pytest.mark.parametrize("condition", ["is_paused", "is_blocked"])
+def test_pauses_and_gil_holds_beside_a_waiting_training_thread_are_no_hang(condition):
+    job = start_training_job(1, 1)
+    interrupt_rank(job, 60, is_leader=True, **{condition: True})
+    assert count_removals(job) == 0
+
+
+def test_gil_holds_make_no_group_late():
+    job = start_training_job(3, 2)
+    interrupt_rank(job, 20, is_leader=True)
+    assert count_removals(job) == 0
+
+
+def test_hang_that_delays_an_acknowledgement_does_not_extend_its_own_limit():
+    job = start_training_job(2, 2)
+    report_busy_groups(job, range(2), 12)
+    save_step(job)
+    job.heartbeat_fields[0]["busy_seconds"] = 41
+    job.run_for(3)
+    assert count_removals(job) > 0

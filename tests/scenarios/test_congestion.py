@@ -3,6 +3,7 @@
 import pytest
 from jobs.known_issues import check_promise, parametrize_trigger
 from msgspec.structs import replace
+from scenarios.runner import ScenarioRunner
 from scenarios.scripted_job import COMMIT, ScriptedJob, create_epoch, create_report, recover_job
 
 from epochfence.protocol import service_messages as messages
@@ -58,3 +59,22 @@ def test_connection_in_its_retransmission_backoff_removes_no_group(backoff_secon
     job.heartbeat_fields[2].clear()
     job.run_for(1)
     check_promise(job.get_status().counters["removals"] == 0, job.epoch.cause)
+
+
+@parametrize_trigger("compute_seconds", 1, 30, "the next step starts only after the copy")
+def test_step_follows_a_copy_of_40_seconds_within_the_limit_of_p5(compute_seconds):
+    runner = ScenarioRunner(seed=0)
+    runner.run_script("""
+        job group_count=3 min_replicas=3 has_distinct_states=true
+        start A,0,1,2
+        save-steps A 0,1,2
+        lose-disk 2
+        sleep 2
+    """)
+    get_status = runner.job.services[0].machine.get_status
+    next_step = get_status().saved_step + 2  # The others may have applied one more step.
+    runner.job.copy_speed, runner.job.compute_seconds = 1 / 40, compute_seconds
+    runner.run_script("start 2\nsleep 39")
+    assert get_status().transfers
+    runner.run_script("sleep 21")
+    check_promise(get_status().saved_step >= next_step, get_status().stall_reason)

@@ -519,6 +519,7 @@ class GroupMachine:
             summary.is_gil_held,
             summary.is_receiving,
             warning=summary.warning,
+            interrupted_seconds=summary.interrupted_seconds,
             has_finished_iteration=context.is_finished,
             busy_rank=summary.busy_rank,
         )

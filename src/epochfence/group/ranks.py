@@ -26,13 +26,20 @@ class _Rank:
     idle_at: float
     """When it last was not in the program's code, or finished a piece of it."""
     heartbeat_at: float
+    interrupted_seconds: float = 0.0
+    """The pauses and GIL holds by which `idle_at` has been moved."""
     heartbeat: RankHeartbeat = field(default_factory=RankHeartbeat)
     extended_until: float = 0.0
     is_gil_held: bool = False
 
+    def mark_idle(self, now: float) -> None:
+        self.idle_at, self.interrupted_seconds = now, 0.0
+
     def subtract_interruption(self, now: float) -> None:
         """The time since the last heartbeat was a pause or a GIL hold, which is no progress."""
-        self.idle_at, self.heartbeat_at = min(now, self.idle_at + now - self.heartbeat_at), now
+        seconds = now - max(self.idle_at, self.heartbeat_at)
+        self.idle_at, self.heartbeat_at = self.idle_at + seconds, now
+        self.interrupted_seconds += seconds
 
 
 @dataclass(frozen=True, slots=True)
@@ -46,6 +53,7 @@ class HeartbeatSummary:
     is_gil_held: bool
     is_receiving: bool
     warning: str
+    interrupted_seconds: float
     busy_rank: int | None
 
 
@@ -140,19 +148,21 @@ class RankTable:
             if message.extension_seconds or entry.extended_until > now:
                 entry.extended_until = now + message.extension_seconds
             if message.is_blocked:
-                entry.idle_at = now
+                entry.mark_idle(now)
             elif entry.is_gil_held:
                 entry.subtract_interruption(now)
             entry.heartbeat_at, entry.is_gil_held = now, False
         elif type(message) is KeepAlive:
             entry.is_gil_held = True
         elif type(message) is Computed:
-            entry.gradient_layout, entry.idle_at = message.gradient_layout, now
+            entry.gradient_layout = message.gradient_layout
+            entry.mark_idle(now)
         elif type(message) is Reduced or type(message) is RankPosition:
-            entry.idle_at = now
+            entry.mark_idle(now)
         elif type(message) is SetFinalStep and message.final_step != entry.final_step:
             # The work before or between `iter_steps` calls is no part of the next step.
-            entry.final_step, entry.idle_at = message.final_step, now
+            entry.final_step = message.final_step
+            entry.mark_idle(now)
 
     def summarize_heartbeats(self, now: float, silence_seconds: float) -> HeartbeatSummary:
         entries = self._ranks.values()
@@ -162,7 +172,9 @@ class RankTable:
         heard = [entry for entry in entries if now - entry.heard_at <= silence_seconds]
         idle_at = min((entry.idle_at for entry in heard), default=now)
         # Ranks wait for each other, so the extension of one covers all.
-        busy_since = max(idle_at, *(e.extended_until for e in entries))
+        extended_until = max((entry.extended_until for entry in entries), default=0.0)
+        busy_since = max(idle_at, extended_until)
+        started_at = min((e.idle_at - e.interrupted_seconds for e in heard), default=now)
         busy_ranks = [entry.join.rank for entry in heard if entry.idle_at < (idle_at + now) / 2]
         receiving = {entry.heartbeat.is_receiving for entry in heard} - {None}
         return HeartbeatSummary(
@@ -175,5 +187,6 @@ class RankTable:
             any(entry.is_gil_held for entry in entries),
             receiving == {True},
             max((heartbeat.warning for heartbeat in heartbeats), default=""),
+            busy_since - max(started_at, extended_until),
             busy_ranks[0] if len(busy_ranks) == 1 else None,
         )

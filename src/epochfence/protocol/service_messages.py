@@ -150,6 +150,8 @@ class Heartbeat(Message, frozen=True):
     """A text of the program for the status."""
     has_finished_iteration: bool = False
     """The ranks hold the final step, so the program may work for any time without a step."""
+    interrupted_seconds: float = 0.0
+    """The pauses and GIL holds that `busy_seconds` omits. Only a watchdog tells them apart."""
     busy_rank: int | None = None
     """The rank of `busy_seconds`. None if others are busy too, as in a collective with it."""
 

@@ -39,7 +39,7 @@ SLOW_SYNC_STEPS = 5
 
 def handle_acknowledge(state: JobState, group: Group, message: Acknowledge) -> None:
     assert state.epoch is not None
-    group.session.record_acknowledgement(state.now)
+    group.session.record_acknowledgement(message.apply_seconds, state.now)
     acknowledgement = message.acknowledgement
     step = acknowledgement.value.step
     expected_batch = get_batch_index(state.schedule, step, group.id)

@@ -23,19 +23,11 @@ FIRST_COMPUTATION_SECONDS = 1800.0
 FIRST_COMPUTATION_TIMEOUT_COUNT = 3
 
 
-def _get_busy_seconds(state: JobState, group: Group) -> float:
-    session = group.session
-    # While rank 0 holds the GIL, only its watchdog is heard.
-    watched_seconds = state.suspicion.get_watched_seconds(group.id, session.heartbeat_at)
-    extra_seconds = max(0.0, watched_seconds - session.heartbeat.extension_seconds)
-    return session.heartbeat.busy_seconds + extra_seconds
-
-
 def _get_finished_seconds(group: Group) -> float:
     """Return the longest recent time in the program's code that has ended, as in an update."""
-    session, heartbeat = group.session, group.session.heartbeat
-    ended_seconds = session.longest_busy_seconds - heartbeat.busy_seconds
-    return max(heartbeat.last_compute_seconds, session.acknowledged_busy_seconds, ended_seconds)
+    session = group.session
+    busy_seconds = max(session.acknowledged_busy_seconds, session.ended_busy_seconds)
+    return max(session.heartbeat.last_compute_seconds, busy_seconds)
 
 
 def _get_slowest_computation(state: JobState) -> float:
@@ -93,7 +85,7 @@ def _remove_repeated_hangs(state: JobState, waiting: set[int], hung_batches: set
         if index not in hung_batches or group_id in excluded or not group.is_member:
             continue
         if not state.is_extended(group) and _is_late(state, group, _get_slowest_computation(state)):
-            _remove_busy_group(state, group, _get_busy_seconds(state, group), Role.HUNG)
+            _remove_busy_group(state, group, group.session.get_busy_seconds(), Role.HUNG)
 
 
 def _remove_blocking_groups(state: JobState, members: list[Group], waiting: set[int]) -> None:
@@ -109,7 +101,7 @@ def _remove_blocking_groups(state: JobState, members: list[Group], waiting: set[
         if seconds > timeout and not _is_within_start_limit(state, group):
             _remove_busy_group(state, group, seconds, Role.HUNG)
         elif can_continue and (seconds > timeout or _is_late(state, group, slowest_seconds)):
-            _remove_busy_group(state, group, _get_busy_seconds(state, group), Role.LATE)
+            _remove_busy_group(state, group, group.session.get_busy_seconds(), Role.LATE)
 
 
 def _remove_busy_group(state: JobState, group: Group, seconds: float, role: Role) -> None:
@@ -160,7 +152,7 @@ def _get_start_limit(state: JobState, group: Group, job_hang_limit: float) -> fl
 
 def _is_within_start_limit(state: JobState, group: Group) -> bool:
     """Return whether a first computation, not a disk, delays `group`, and may still finish."""
-    seconds = _get_busy_seconds(state, group)
+    seconds = group.session.get_busy_seconds()
     if group.session.gradient_layouts or seconds < state.settings.progress_timeout / 2:
         return False
     return seconds <= _get_start_limit(state, group, _get_job_hang_limit(state))
@@ -181,7 +173,7 @@ def _remove_hung_majority(state: JobState, members: list[Group]) -> None:
     """With few groups that wait, only a much longer time tells a hang from a slow job."""
     limit = _get_job_hang_limit(state)
     shares = {
-        group: _get_busy_seconds(state, group)
+        group: group.session.get_busy_seconds()
         / (
             limit * state.suspicion.job_hang_factor
             if group.session.gradient_layouts
@@ -195,7 +187,7 @@ def _remove_hung_majority(state: JobState, members: list[Group]) -> None:
         if any(group.session.gradient_layouts for group in hung):
             state.suspicion.record_job_hang()
         for group in hung:
-            _remove_busy_group(state, group, _get_busy_seconds(state, group), Role.HUNG)
+            _remove_busy_group(state, group, group.session.get_busy_seconds(), Role.HUNG)
 
 
 def _is_hung_outside_epoch(state: JobState, group: Group) -> bool:
@@ -207,7 +199,7 @@ def _is_hung_outside_epoch(state: JobState, group: Group) -> bool:
     is_learner = group.is_learner and not state.run_end.has_run_ended(group.run.number)
     if not (is_iterating and (is_learner or is_drained)):
         return False
-    seconds = min(_get_busy_seconds(state, group), state.now - group.heal.marker_changed_at)
+    seconds = min(group.session.get_busy_seconds(), state.now - group.heal.marker_changed_at)
     replay_seconds = group.position.replay_seconds if group.position else 0.0
     if seconds <= max(timeout, JOB_HANG_COMPUTATION_COUNT * replay_seconds):
         return False
@@ -221,7 +213,7 @@ def _mark_hung_learner(state: JobState, group: Group) -> None:
     session = group.session
     group.mark_hung()
     _extend_start_limit(state, group)
-    cause = f"made no progress outside the epoch for {_get_busy_seconds(state, group):.0f} s"
+    cause = f"made no progress outside the epoch for {group.session.get_busy_seconds():.0f} s"
     state.add_notice(cause, group)
     has_computed = session.gradient_layouts or (session.report and session.report.was_member)
     is_in_step = has_computed and group.is_learner and not (group.position or group.heal.transfer)
@@ -232,7 +224,7 @@ def _mark_hung_learner(state: JobState, group: Group) -> None:
 def _is_late_group_hung(state: JobState, group: Group, hung_batches: set[int]) -> bool:
     if state.suspicion.get_late_batch(group.id) in hung_batches:
         return True
-    is_overdue = _get_busy_seconds(state, group) > state.settings.progress_timeout
+    is_overdue = group.session.get_busy_seconds() > state.settings.progress_timeout
     return is_overdue and not _is_within_start_limit(state, group)
 
 

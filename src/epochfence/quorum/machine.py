@@ -429,9 +429,7 @@ class QuorumMachine:
                     and not is_awaited
                 ):
                     group.session.record_liveness(state.now)
-                    state.suspicion.record_keep_alive(
-                        group.id, group.session.heartbeat_at, state.now
-                    )
+                    group.session.record_keep_alive(state.now)
             case messages.ProcessExited() if 0 <= message.group < len(state.groups):
                 group = state.groups[message.group]
                 if group.session.hello and group.session.hello.process_id == message.process_id:

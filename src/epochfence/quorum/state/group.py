@@ -16,6 +16,8 @@ FAILURES_WITHOUT_BACKOFF = 2
 MAX_BACKOFF_SECONDS = 600.0
 STORAGE_RETRY_SECONDS = 30.0
 MAX_STORAGE_RETRY_SECONDS = 3600.0
+MAX_KEEP_ALIVE_GAP_SECONDS = 1.0
+"""A longer gap is a partition or a pause, during which nothing is known of the group."""
 
 
 def get_backoff(base_seconds: float, exponent: int, limit_seconds: float) -> float:
@@ -35,14 +37,23 @@ class Session:
         self.heartbeat_at = self.heard_at = self.reported_at = -math.inf
         self.longest_busy_seconds = 0.0
         """In the heartbeats since the last acknowledgement."""
+        self.ended_busy_seconds = 0.0
+        """The longest busy time that has ended since then. A running one may be a hang."""
         self.acknowledged_busy_seconds = 0.0
-        """`longest_busy_seconds` at the last acknowledgement. It includes the update."""
+        """The same of the last acknowledged step, or the duration of its update."""
+        self._elapsed_seconds = self._running_busy_seconds = 0.0
+        """The last heartbeat's busy time, with and without pauses."""
+        self._keep_alive_at = -math.inf
+        self._watched_seconds = 0.0
+        """For how long only the leader's watchdog has been heard since the last heartbeat."""
+        self._gil_seconds = 0.0
+        """The GIL holds that watchdogs have confirmed in the last heartbeat's busy time."""
         self.final_step = NO_STEP
         self.gradient_layouts: tuple[str, ...] = ()
 
     def open(self, connection: int, hello: Hello, epoch: EpochRecord | None, now: float) -> None:
         self.connection, self.hello, self.welcomed_epoch = connection, hello, epoch
-        self.heartbeat_at = now
+        self.heartbeat_at, self._watched_seconds = now, 0.0
 
     def close(self) -> None:
         self.connection = self.report = None
@@ -56,11 +67,38 @@ class Session:
     def record_liveness(self, heard_at: float) -> None:
         self.heard_at = max(self.heard_at, heard_at)
 
+    def record_keep_alive(self, now: float) -> None:
+        gap_seconds = now - max(self._keep_alive_at, self.heartbeat_at)
+        self._watched_seconds += min(gap_seconds, MAX_KEEP_ALIVE_GAP_SECONDS)
+        self._keep_alive_at = now
+
+    def get_busy_seconds(self) -> float:
+        """Return for how long the group has been in the program's code, including GIL holds."""
+        heartbeat = self.heartbeat
+        running_seconds = max(0.0, self._watched_seconds - heartbeat.extension_seconds)
+        ended_seconds = min(self._gil_seconds, heartbeat.interrupted_seconds)
+        return heartbeat.busy_seconds + ended_seconds + running_seconds
+
+    def _record_gil_holds(self, heartbeat: Heartbeat, now: float) -> None:
+        seconds, self._watched_seconds = self._gil_seconds + self._watched_seconds, 0.0
+        if heartbeat.is_gil_held and heartbeat.silent_rank is None:
+            self._gil_seconds = seconds + min(now - self.heartbeat_at, MAX_KEEP_ALIVE_GAP_SECONDS)
+        else:
+            self._gil_seconds = min(seconds, heartbeat.interrupted_seconds)
+
+    def _record_busy_time(self) -> None:
+        elapsed_seconds = self.heartbeat.busy_seconds + self.heartbeat.interrupted_seconds
+        if elapsed_seconds < self._elapsed_seconds / 2:
+            self.ended_busy_seconds = max(self.ended_busy_seconds, self._running_busy_seconds)
+        self._elapsed_seconds, self._running_busy_seconds = elapsed_seconds, self.get_busy_seconds()
+
     def record_heartbeat(self, heartbeat: Heartbeat, now: float, timeout: float) -> bool:
         """Return whether the heartbeat comes from a group that has reported and hears us."""
+        self._record_gil_holds(heartbeat, now)
         self.heartbeat, self.heartbeat_at = heartbeat, now
-        if not heartbeat.has_finished_iteration:
-            self.longest_busy_seconds = max(self.longest_busy_seconds, heartbeat.busy_seconds)
+        self.longest_busy_seconds = max(self.longest_busy_seconds, heartbeat.busy_seconds)
+        if heartbeat.silent_rank is None and not heartbeat.has_finished_iteration:
+            self._record_busy_time()
         if self.report is None or heartbeat.is_service_silent:
             return False
         if heartbeat.silent_rank is None:
@@ -70,11 +108,16 @@ class Session:
             self.heard_at = min(self.heard_at, now - timeout / 2)
         return True
 
-    def record_acknowledgement(self, now: float) -> None:
+    def record_acknowledgement(self, apply_seconds: float, now: float) -> None:
         self.record_liveness(now)
-        self.acknowledged_busy_seconds, self.longest_busy_seconds = self.longest_busy_seconds, 0.0
-        if self.heartbeat.busy_seconds > 1:  # Heartbeats are sparse while steps are saved.
-            self.heartbeat = replace(self.heartbeat, busy_seconds=0.0)
+        self.acknowledged_busy_seconds = max(self.ended_busy_seconds, apply_seconds)
+        self.longest_busy_seconds = self.ended_busy_seconds = 0.0
+        if self.get_busy_seconds() > 1:  # Heartbeats are sparse while steps are saved.
+            self._mark_idle()
+
+    def _mark_idle(self) -> None:
+        self.heartbeat = replace(self.heartbeat, busy_seconds=0.0, interrupted_seconds=0.0)
+        self._gil_seconds, self._watched_seconds = self._gil_seconds + self._watched_seconds, 0.0
 
     def set_final_step(self, final_step: int) -> None:
         self.final_step = final_step
@@ -85,8 +128,9 @@ class Session:
         self.reset_busy_times()
 
     def reset_busy_times(self) -> None:
-        self.acknowledged_busy_seconds = self.longest_busy_seconds = 0.0
-        self.heartbeat = replace(self.heartbeat, busy_seconds=0.0)
+        self.acknowledged_busy_seconds = self.longest_busy_seconds = self.ended_busy_seconds = 0.0
+        self._running_busy_seconds = 0.0
+        self._mark_idle()
 
 
 class StepStatistics:

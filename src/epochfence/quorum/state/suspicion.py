@@ -9,8 +9,6 @@ from epochfence.quorum.state.links import LinkEvidence
 MAX_TIMEOUT_FACTOR = 8.0
 TIMEOUT_DECAY = 0.9
 RECENT_STEP_COUNT = 64
-MAX_KEEP_ALIVE_GAP_SECONDS = 1.0
-"""A longer gap is a partition or a pause, during which nothing is known of the group."""
 
 
 class Suspicion:
@@ -36,8 +34,6 @@ class Suspicion:
         """The longest first computation that a group has reported to this term."""
         self._hung_starts: dict[int, set[int]] = {}
         """By group, the leaders that were found hung since it last ended a first computation."""
-        self._keep_alives: dict[int, tuple[float, float]] = {}
-        """By group, the time of its watchdog's last message, and the seconds watched until then."""
         self._late_batches: dict[int, int | None] = {}
         """By group, the batch of its last exclusion as late."""
         self._hung_batches: dict[int, int] = {}
@@ -72,19 +68,6 @@ class Suspicion:
 
     def reset_start_factor(self, group: int) -> None:
         self._hung_starts.pop(group, None)
-
-    def get_watched_seconds(self, group: int, heartbeat_at: float) -> float:
-        """Return for how long only the watchdog has been heard since the last heartbeat."""
-        received_at, seconds = self._keep_alives.get(group, (-math.inf, 0.0))
-        return seconds if received_at > heartbeat_at else 0.0
-
-    def record_keep_alive(self, group: int, heartbeat_at: float, now: float) -> None:
-        received_at, _ = self._keep_alives.get(group, (-math.inf, 0.0))
-        gap_seconds = min(now - max(received_at, heartbeat_at), MAX_KEEP_ALIVE_GAP_SECONDS)
-        self._keep_alives[group] = (
-            now,
-            self.get_watched_seconds(group, heartbeat_at) + gap_seconds,
-        )
 
     def record_pause(self, seconds: float, now: float) -> None:
         self.resumed_at = now
