@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from scenarios.scripted_job import COMMIT, create_epoch, create_value
 
 from epochfence.healing.export.stopped_job import open_stopped_job
-from epochfence.protocol.records import HardState, ProgressRecord, Schedule
+from epochfence.protocol.records import Acknowledgement, HardState, ProgressRecord, Schedule
 from epochfence.storage import DiskStore
 
 ORIGINAL = create_epoch(group_count=4, min_replicas=4)
@@ -18,11 +18,11 @@ def create_shrink(group_count, first_step=COMMIT.value.step + 1):
     return replace(epoch, number=2, base_commit=COMMIT, schedule=Schedule(first_step))
 
 
-def write_records(directory, group, epoch, proposals=(), commit=COMMIT):
+def write_records(directory, group, epoch, proposals=(), commit=COMMIT, acknowledgement=None):
     membership = HardState(epoch.term, epoch, proposals, has_participated=True)
     with closing(DiskStore(directory / f"group-{group}" / "rank-0")) as store:
         store.open_record("membership", HardState).write(membership)
-        store.open_record("progress", ProgressRecord).write(ProgressRecord(commit))
+        store.open_record("progress", ProgressRecord).write(ProgressRecord(commit, acknowledgement))
 
 
 @pytest.mark.parametrize(
@@ -59,3 +59,13 @@ def test_steps_that_a_forced_recovery_abandoned_are_not_exported(tmp_path):
     write_records(tmp_path, 3, ORIGINAL, commit=replace(COMMIT, value=create_value(80)))
     with ExitStack() as stack:
         assert open_stopped_job([tmp_path], stack).value == COMMIT.value
+
+
+def test_one_recent_backup_does_not_hide_the_last_step(tmp_path):
+    for group, step in enumerate((10, 11, 11, 11)):
+        acknowledgement = Acknowledgement(
+            epoch=1, attempt=0, value=create_value(step), batch_index=group
+        )
+        write_records(tmp_path, group, ORIGINAL, acknowledgement=acknowledgement)
+    with ExitStack() as stack:
+        assert open_stopped_job([tmp_path], stack).value.step == 11

@@ -72,10 +72,10 @@ def resize_job(
     status = fetch_recovered_status(quorum, token_file)
     groups = groups or status.group_count
     default = status.min_replicas
-    is_growing_majority = groups > status.group_count and default == get_majority(
+    is_growing_majority = groups > status.group_count and default >= get_majority(
         status.group_count
     )
-    if default > groups or is_growing_majority:
+    if default > groups or (is_growing_majority and default < get_majority(groups)):
         default = get_majority(groups)
     if (min_replicas := min_replicas or default) > groups:
         raise ConfigurationError(f"--min-replicas={min_replicas} exceeds the {groups} groups")

@@ -46,6 +46,7 @@ class LeaderIdentity:
     batch_position: BatchPosition | None = None
     implicit_data: ImplicitData | None = None
     stored_group: int | None = None
+    highest_group: int | None = None
     has_current_disk: bool = False
     has_exclusive_service: bool = False
 
@@ -224,6 +225,7 @@ class ServiceSession:
             was_member=self.was_member,
             last_commit_age=commit and (commit[0], self._now - commit[1]),
             stored_group=self._identity.stored_group,
+            highest_group=self._identity.highest_group,
             stop=context.stop,
             knows_saved_step=context.knows_saved_step,
             rank_epoch_number=max(join.description.epoch_number for join in joins),

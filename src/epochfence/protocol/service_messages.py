@@ -108,6 +108,8 @@ class Report(Message, frozen=True):
     """The state of a learner that has all its ranks."""
     stored_group: int | None = None
     """On an empty disk, the highest group with a job in the same data directory."""
+    highest_group: int | None = None
+    """The highest group index in its launcher's options."""
     last_commit_age: tuple[int, float] | None = None
     """The last step whose commit this process received, and the seconds since then."""
     has_empty_rank: bool = False

@@ -79,7 +79,8 @@ def handle_command(state: JobState, connection: int, command: Resize | RollBackJ
     elif state.commit is None:
         error = "the job has not saved step 0 yet"
     elif _is_in_effect(state, command):
-        state.set_operation(JobOperation(command, connection, state.now, OperationPhase.STARTED))
+        phase, step = OperationPhase.STARTED, state.saved_step
+        state.set_operation(JobOperation(command, connection, state.now, phase, repeated_step=step))
     elif not (error := _find_error(state, command)):
         exports = state.readers.leases if isinstance(command, RollBackJob) else ()
         heard_at = dict.fromkeys(exports, state.now)
@@ -94,7 +95,9 @@ def handle_command(state: JobState, connection: int, command: Resize | RollBackJ
 def handle_disconnect(state: JobState, connection: int) -> None:
     if (operation := state.operation) and operation.connection == connection:
         operation.set_connection(None)
-        if state.requested_resize or operation.waits_for_export(state.readers.leases):
+        if operation.repeated_step is not None:
+            state.set_operation(None)
+        elif state.requested_resize or operation.waits_for_export(state.readers.leases):
             fail_operation(state, "the operator's command has ended")
 
 
@@ -181,11 +184,15 @@ def _start_rollback(state: JobState, operation: JobOperation, command: RollBackJ
             send_exclusion(state, group)
 
 
-def _confirm_operation(state: JobState, command: Resize | RollBackJob) -> None:
+def _confirm_operation(state: JobState, operation: JobOperation) -> None:
     assert state.job is not None and state.commit is not None
-    job, step = state.job, state.saved_step
+    command, job, step = operation.command, state.job, state.saved_step
     first_epoch = job.resize_epoch if isinstance(command, Resize) else job.fork_epoch
+    # A superseded service may lack a later operation, but saves no step.
+    is_current = step != operation.repeated_step or state.commit.is_final
     if state.commit.epoch >= first_epoch and not state.history.unresolved_proposals:
+        if not is_current:
+            return
         text = f"the {command} is complete: job {job.full_id} has saved step {step}"
         _end_operation(state, CommandResult(True, text))
     elif state.run_end.has_ended:
@@ -224,7 +231,7 @@ def advance_operation(state: JobState) -> None:
         return
     command = operation.command
     if operation.phase is OperationPhase.STARTED:
-        _confirm_operation(state, command)
+        _confirm_operation(state, operation)
     elif error := _find_error(state, command):
         fail_operation(state, error)
     elif isinstance(command, Resize):

@@ -142,9 +142,12 @@ def _find_missing_proof(
                 "remembers its history"
             )
         # A resize may have added groups that this service's options do not count.
-        stored = {report.stored_group for report in state.recovery.reports.values()}
-        added = {g for g in stored if g is not None and g >= settings.group_count} - groups
-        absent |= added
+        reports = state.recovery.reports
+        stored = {report.stored_group for report in reports.values()}
+        known = stored.union(report.highest_group for report in reports.values())
+        added = {g for g in known if g is not None and g >= settings.group_count} - groups
+        moved = {g for g, report in reports.items() if g in stored and report.job_id is None}
+        absent |= added | moved
         has_minimum = len(groups) >= settings.min_replicas
         if not absent or (has_minimum and state.recovery.allows_new_job and is_empty_disk(state)):
             return describe_layout_tie(state)
@@ -153,6 +156,13 @@ def _find_missing_proof(
             if has_minimum and is_empty_disk(state)
             else ""
         )
+        if moved:
+            finders = [g for g, report in reports.items() if report.stored_group in moved]
+            return (
+                f"no reporting group remembers a job, but the machines of {format_groups(finders)} "
+                f"store one of {format_groups(moved)}; waiting for each member to start on the "
+                f"machine with its directory{advice}"
+            )
         if added:
             return (
                 "no reporting group remembers a job, but their launcher or data directory has a "

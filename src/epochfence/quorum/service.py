@@ -294,6 +294,8 @@ class ServiceMachine:
         if not command.take_over:
             text = f"this service is a standby: {election.reason}; --take-over makes it active"
             return CommandResult(False, text)
+        if addresses := self._peers.get_working_addresses():
+            return CommandResult(False, f"the service at {addresses[0]} is active and working")
         if election.find_newest_epoch() is None and election.is_automatic:
             return CommandResult(False, f"this standby knows no job: {election.reason}")
         self._take_over(election, is_automatic=False)

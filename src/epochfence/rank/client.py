@@ -124,7 +124,6 @@ class MemberClient:
         self._leader: Leader | None = None
         if settings.rank == 0:
             assert memory is not None
-            known_groups = (find_stored_sibling(settings.data_directory), settings.highest_group)
             identity = LeaderIdentity(
                 settings.group,
                 settings.group_size,
@@ -134,7 +133,8 @@ class MemberClient:
                 settings.launcher_id,
                 settings.batch_position,
                 executor.find_implicit_data(),
-                stored_group=max(filter(None, known_groups), default=None),
+                stored_group=find_stored_sibling(settings.data_directory),
+                highest_group=settings.highest_group,
                 has_current_disk=memory.is_current,
                 has_exclusive_service=settings.has_exclusive_service,
             )

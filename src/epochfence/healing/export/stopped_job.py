@@ -92,7 +92,7 @@ def _find_head(
     adopted = find_adopted_step(epoch, saved_step, [memory for *_, memory in memories], revision)
     for group, first_epoch, memory in memories:
         adopted = adopted and refute_claims(
-            adopted, group, first_epoch, memory.acknowledgement, None
+            adopted, group, first_epoch, memory.acknowledgement, None, may_be_old=True
         )
     if adopted is not None and adopted.claims:
         return adopted.value, commit.checkpoint if commit else adopted.value.snapshot

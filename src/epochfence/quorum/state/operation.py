@@ -25,6 +25,8 @@ class JobOperation:
     phase: OperationPhase = OperationPhase.REQUESTED
     export_heard_at: dict[int, float] = field(default_factory=dict)
     """By connection with a lease at the request. A rollback would delete their checkpoints."""
+    repeated_step: int | None = None
+    """The saved step at a request whose result the epoch already had."""
 
     def waits_for_export(self, leases: Iterable[int]) -> bool:
         return not self.export_heard_at.keys().isdisjoint(leases)
