@@ -6,14 +6,16 @@
 
 **Cause.** Only the first 16 items were an input of the job.
 
-**Fix.** Each contributor sends a digest of its batch in the update. Every rank reads the whole source, so one with a
-later batch compares that digest before it applies the update, and raises an error. The state keeps the last digest for
-a new process's first step. An update without the key leaves the state as before, so stored logs replay.
+**Fix.** Every rank reads the whole source, so each contributor sends digests of the unconsumed batches up to its own. The
+update has each batch's largest and smallest digest, and no member applies it if they differ. The state keeps the last
+digest for a new process's first step. An update without the key leaves the state as before, so stored logs replay.
+
+**Failed attempt.** At first, only a contributor that saw a difference raised the error. The others had applied the update,
+and the next epoch adopted it after that group's restart.
 
 **Rejected.** A digest of the whole prefix would refuse a resume after a stream has changed between two loops, which is
 supported. For that reason, digests are also not compared across the start of a loop or of a framework's epoch.
 
-**Cost.** 384 bytes per update, and a digest of each item that a rank copies. The group that detects the difference
-exits, which need not be the one with the wrong data.
+**Cost.** 1.5 KiB per update, and a digest of each item that a rank copies. All groups exit, also those with the right data.
 
 **Test.** `tests/torch_adapter/test_stream_verification.py`.

@@ -4,6 +4,7 @@ import copy
 import json
 import sys
 
+import numpy as np
 import pytest
 import torch
 from jobs.known_issues import check_promise, mark_known_issue
@@ -214,3 +215,17 @@ def test_flag_of_a_registered_hook_is_not_healed():
     source.run_step(1, register_hook_once)
     learner.run_step(2, register_hook_once, source)
     assert learner.model[0].weight._backward_hooks
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_attribute_beside_a_scripted_module_may_change_its_type():
+    source, learner = (
+        Process(nn.Sequential(torch.jit.freeze(torch.jit.script(nn.ReLU().eval()))))
+        for _ in range(2)
+    )
+    source.run_step(1, lambda _: None)
+    values = [np.float64(1), torch.ones(()).bfloat16(), np.float32(2), (1, "a"), 2**70, None]
+    for index, value in enumerate(values, 2):
+        source.run_step(index, lambda model, value=value: setattr(model, "value", value))
+        learner.run_step(index + 1, lambda _: None, source, is_warmup=True)
+        assert repr(learner.model.value) == repr(value)

@@ -34,9 +34,10 @@ with Replica(model, torch.optim.SGD(model.parameters())) as replica:
 def test_step_of_groups_with_different_samplers_is_not_saved(tmp_path):
     with Cluster(tmp_path, group_count=2, command=[sys.executable, "-c", PROGRAM]) as job:
         job.start_all()
-        (member,) = job.get_members(1)
-        assert job.wait_for_exit(member, timeout=180) == [1]
-        assert "other items in batch 40 than that of another group" in member.read_log()
+        # A group that applied the update would have it adopted after the other's restart.
+        members = [*job.get_members(0), *job.get_members(1)]
+        assert job.wait_for_exit(*members, timeout=180) == [1, 1]
+        assert all("in batch 40 for two groups" in member.read_log() for member in members)
         assert job.wait_until(lambda _: True).saved_step == 20
 
 
@@ -70,7 +71,7 @@ def train_stages(stream, *final_steps, **settings):
 
 def test_resume_on_a_stream_with_a_missing_item_needs_an_override(cluster):
     assert train_stages(Stream(), 3) + train_stages(Stream(), 4) == list(range(40))
-    with pytest.raises(ConfigurationError, match="batch 3 than that of the last saved step"):
+    with pytest.raises(ConfigurationError, match="batch 3 for group 0 and the last saved step"):
         train_stages(Stream(missing_item=20), 5)
     assert train_stages(Stream(20), 5, override_inputs="sample_order") == list(range(41, 51))
     assert train_stages(Stream(20), 6) == list(range(51, 61))

@@ -1,6 +1,7 @@
 """Reads and writes the attributes and non-persistent buffers of a model's modules."""
 
 from collections.abc import Collection, Iterable
+from dataclasses import dataclass
 from enum import Enum
 from itertools import islice
 from typing import Any, NamedTuple
@@ -13,15 +14,14 @@ from epochfence.torch.json_values import decode_value, encode_value
 from epochfence.torch.parameters import strip_wrappers
 from epochfence.torch.source_digest import is_program_module
 from epochfence.torch.tensors import get_storage_address, view_as_array
-from epochfence.torch.unsaved_state import MODULE_ATTRIBUTES
+from epochfence.torch.unsaved_state import MODULE_ATTRIBUTES, list_storages
 
 MAX_TENSOR_BYTES = 2048
 MAX_TUPLE_LENGTH = 64
 MODE_NAME = "training"
 """Its value is None if a module is in its parent's mode."""
-_SCALAR_TYPES = frozenset(
-    {type(None), bool, int, float, str, torch.dtype, np.bool_, np.int64, np.float32, np.float64}
-)
+_SCALAR_TYPES = frozenset({type(None), bool, int, float, str, torch.dtype})
+_NUMPY_TYPES = (np.bool_, np.int32, np.int64, np.float32, np.float64)
 AttributeKey = tuple[str, str]
 """The names of a module and of its attribute."""
 
@@ -38,6 +38,13 @@ class Unsaved(NamedTuple):
     identity: object
 
 
+@dataclass(frozen=True)
+class NumpyValue:
+    """Unwrapped, its comparison with a tuple would be elementwise."""
+
+    value: np.generic
+
+
 class TensorValue(NamedTuple):
     is_original: bool
     """It is the tensor with which the loop began, to which the program may hold references."""
@@ -50,12 +57,15 @@ class TensorValue(NamedTuple):
 def encode_attribute(value: object) -> Any:
     if value is Marker.ABSENT:
         return {}
+    if type(value) is NumpyValue:
+        return encode_value(value.value)
     return {"tensor": encode_value(value)} if type(value) is TensorValue else encode_value(value)
 
 
 def decode_attribute(encoded: Any) -> object:
     if not isinstance(encoded, dict):
-        return decode_value(encoded)
+        value = decode_value(encoded)
+        return NumpyValue(value) if type(value) in _NUMPY_TYPES else value
     return TensorValue(*decode_value(encoded["tensor"])) if encoded else Marker.ABSENT
 
 
@@ -74,6 +84,11 @@ def _is_program_class(cls: Any) -> bool:
     return any(is_program_module(base.__module__) for base in cls.__mro__)
 
 
+def _get_mode(module: nn.Module) -> bool | None:
+    """A frozen ScriptModule has none."""
+    return getattr(module, MODE_NAME, None)
+
+
 def _describe_structure(module: nn.Module) -> Unsaved:
     """A flag may record that this process has registered a hook or a submodule."""
     hooks = [module._forward_hooks, module._forward_pre_hooks, module._backward_hooks]
@@ -87,11 +102,11 @@ class AttributeValues:
         self._library_names = {
             name for name, module in self.modules.items() if not _is_program_class(type(module))
         }
-        self._saved_addresses = set(map(get_storage_address, saved_tensors))
+        self._saved_addresses = set(list_storages(list(saved_tensors)))
         self._originals = {
             (prefix, name): value
             for prefix, module in self.modules.items()
-            for name, value in (vars(module) | module._buffers).items()
+            for name, value in (*vars(module).items(), *module._buffers.items())
             if type(value) is Tensor and value.numel() <= MAX_TENSOR_BYTES
         }
 
@@ -113,6 +128,8 @@ class AttributeValues:
     def _describe_value(self, key: AttributeKey, value: Any) -> object:
         if isinstance(value, Tensor):
             return self._describe_tensor(key, value)
+        if type(value) in _NUMPY_TYPES:
+            return NumpyValue(value)
         is_short_tuple = type(value) is tuple and len(value) <= MAX_TUPLE_LENGTH
         if is_short_tuple and _SCALAR_TYPES.issuperset(map(type, value)):
             return value
@@ -136,8 +153,9 @@ class AttributeValues:
                 is_private = name[:1] == "_" and prefix in self._library_names
                 values[prefix, name] = Unsaved(value) if is_private else value
             values[prefix, "_modules"] = _describe_structure(module)
-            is_inherited = module.training == self._get_parent(prefix).training
-            values[prefix, MODE_NAME] = None if is_inherited else module.training
+            mode = _get_mode(module)
+            is_inherited = mode == _get_mode(self._get_parent(prefix))
+            values[prefix, MODE_NAME] = None if is_inherited else mode
         return values
 
     def _get_parent(self, prefix: str) -> nn.Module:
@@ -153,7 +171,7 @@ class AttributeValues:
         elif value is Marker.ABSENT:
             delattr(module, name)
         elif type(value) is not TensorValue:
-            setattr(module, name, value)
+            setattr(module, name, value.value if type(value) is NumpyValue else value)
         else:
             tensor = self._originals.get(key) if value.is_original else None
             if tensor is None or (tensor.dtype, tensor.shape) != (value.dtype, value.shape):

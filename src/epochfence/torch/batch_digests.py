@@ -1,7 +1,8 @@
 """Verifies that a sampler or stream gives the same batches in all groups and runs.
 
-A contributor sends the digest of its batch with its gradient. Those with a later batch have read
-that one too, and compare it before they apply the update. The state keeps the last digest.
+A contributor sends the digests of the unconsumed batches that it has read, which include those of
+other contributors. A difference shows in the update, so no member applies it. The state keeps the
+last digest.
 """
 
 import struct
@@ -12,15 +13,22 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from epochfence.errors import ConfigurationError
+from epochfence.protocol.records import Schedule
+from epochfence.protocol.schedule import find_batch_position
 from epochfence.state.memory import Array
 from epochfence.torch.sampling import SampleOrder
 from epochfence.torch.sequential_source import MAX_STEP_PARTS
 
-BATCH_DIGESTS_KEY = "batch_digests"
-SLOT_COUNT = 16
-"""The all-reduce keeps one record of the groups that share a slot."""
+BATCH_DIGESTS_KEY = "batch_digests.2"
+SLOT_COUNT = 32
 _RECORD = struct.Struct(">QQQ")
-"""The batch index, the digest of the loaders' orders, and that of the batch's items."""
+"""The inverted batch index, the digest of the loaders' orders, and that of the batch's items.
+
+The all-reduce keeps a slot's largest record, which is of its lowest batch. Each slot has a second
+record with an inverted item digest, so the update has the largest and the smallest digest.
+"""
+_ALL_BITS = (1 << 64) - 1
+_Record = tuple[int, int, int]
 
 
 class PartDigests:
@@ -42,10 +50,25 @@ class PartDigests:
         return list(map(self._digests.get, self.order.list_parts(batch_index)))
 
 
-def select_saved_record(update: Mapping[str, Any]) -> dict[str, str]:
-    """Return the entry of the state for the update's last batch, if that has a digest."""
-    record = max(update[BATCH_DIGESTS_KEY].tolist()) if BATCH_DIGESTS_KEY in update else b""
-    return {BATCH_DIGESTS_KEY: record.ljust(_RECORD.size, b"\0").hex()} if record else {}
+def _create_mismatch_error(record: _Record, sources: str) -> ConfigurationError:
+    return ConfigurationError(
+        f"the sampler or stream has different items in batch {record[0] ^ _ALL_BITS} for "
+        f"{sources}, so samples would be repeated or skipped; give all groups and runs the same "
+        "data and order, and move a transform that the loop changes to collate_fn. To continue on "
+        "other data, restart all groups with override_inputs='sample_order'"
+    )
+
+
+def verify_batch_records(update: Mapping[str, Any]) -> dict[str, str]:
+    """Raise if two contributors differ. Return the state's entry for the last batch, if any."""
+    data = update[BATCH_DIGESTS_KEY].tobytes() if BATCH_DIGESTS_KEY in update else b""
+    records, entry = list(_RECORD.iter_unpack(data)), {}
+    for record, inverted in sorted(zip(records[::2], records[1::2], strict=True), reverse=True):
+        if record[0]:
+            if record[2] != inverted[2] ^ _ALL_BITS:
+                raise _create_mismatch_error(record, "two groups")
+            entry = {BATCH_DIGESTS_KEY: _RECORD.pack(*record).hex()}
+    return entry
 
 
 class BatchVerifier:
@@ -54,7 +77,6 @@ class BatchVerifier:
         self._batch_index: int | None = None
         self._loaders: dict[PartDigests, None] = {}
         """Those that have loaded the batch of the step in progress."""
-        self._submitted_loaders: list[PartDigests] = []
         self._saved_record = ""
 
     def begin_step(self, batch_index: int, saved_record: str) -> None:
@@ -67,32 +89,32 @@ class BatchVerifier:
         if batch_index == self._batch_index:
             self._loaders[loader] = None
 
-    def _compute_record(self, batch_index: int) -> tuple[int, int, int] | None:
-        loaders = self._submitted_loaders
-        digests = [digest for loader in loaders for digest in loader.list_digests(batch_index)]
+    def _compute_record(self, batch_index: int) -> _Record | None:
+        digests = [each for loader in self._loaders for each in loader.list_digests(batch_index)]
         if not digests or None in digests:
             return None
-        texts = repr([loader.order for loader in loaders]), repr(digests)
+        texts = repr([loader.order for loader in self._loaders]), repr(digests)
         order_digest, item_digest = (xxh3_64_intdigest(text.encode()) for text in texts)
-        return batch_index, order_digest, item_digest
+        return batch_index ^ _ALL_BITS, order_digest, item_digest
 
-    def collect_records(self) -> Array:
+    def _list_unconsumed(self, schedule: Schedule | None, step_index: int) -> list[int]:
+        """A consumed batch may have been read before the loop changed a transform."""
+        if schedule is None or not self._loaders or step_index < schedule.first_step:
+            return []
+        position, last_index = find_batch_position(schedule, step_index), self._batch_index or 0
+        end_index = position.batch_count + len(position.pending_batch_indexes)
+        new_indexes = range(max(end_index, last_index - MAX_STEP_PARTS), last_index + 1)
+        return [*position.pending_batch_indexes, *new_indexes]
+
+    def collect_records(self, schedule: Schedule | None, step_index: int) -> Array:
         """Compare the state's record, and return this step's."""
-        self._submitted_loaders = list(self._loaders)
-        self.check_records(bytes.fromhex(self._saved_record), "the last saved step")
-        records = np.zeros(SLOT_COUNT, f"S{_RECORD.size}")
-        if self._batch_index is not None and (record := self._compute_record(self._batch_index)):
-            records[self._group % SLOT_COUNT] = _RECORD.pack(*record)
-        return records
-
-    def check_records(self, records: bytes, owner: str) -> None:
-        for expected in _RECORD.iter_unpack(records) if self._submitted_loaders else ():
-            actual = self._compute_record(expected[0])
-            if actual and actual[:2] == expected[:2] and actual != expected:
-                raise ConfigurationError(
-                    f"the sampler or stream of group {self._group} has other items in batch "
-                    f"{expected[0]} than that of {owner}, so samples would be repeated or skipped; "
-                    "give all groups and runs the same data and order, and move a transform that "
-                    "the loop changes to collate_fn. To continue on other data, restart all "
-                    "groups with override_inputs='sample_order'"
-                )
+        for saved in _RECORD.iter_unpack(bytes.fromhex(self._saved_record)):
+            actual = self._compute_record(saved[0] ^ _ALL_BITS)
+            if actual and actual[:2] == saved[:2] and actual != saved:
+                raise _create_mismatch_error(saved, f"group {self._group} and the last saved step")
+        records = np.zeros((SLOT_COUNT, 2), f"S{_RECORD.size}")
+        for index in sorted(self._list_unconsumed(schedule, step_index), reverse=True):
+            if record := self._compute_record(index):
+                inverted = _RECORD.pack(*record[:2], record[2] ^ _ALL_BITS)
+                records[index % SLOT_COUNT] = _RECORD.pack(*record), inverted
+        return records.ravel()

@@ -241,8 +241,6 @@ class Replica:
 
     def _apply_update(self, arrays: object, update: Any, step_index: int) -> object:
         proposals = self._state.hyperparameters.proposals
-        if step_index == self._submitted_index and BATCH_DIGESTS_KEY in update:
-            self._verifier.check_records(update[BATCH_DIGESTS_KEY].tobytes(), "another group")
         self._constructor_values.record_update(step_index)
         proposals.begin_update(is_contributed=step_index == self._submitted_index)
         result = self._state.apply_update(arrays, update, step_index, self._core.update_metrics)
@@ -524,7 +522,8 @@ class Replica:
         self._refusal.record_submission()
 
     def _collect_contribution(self, *, is_warmup: bool) -> dict[str, Array]:
-        arrays = {BATCH_DIGESTS_KEY: self._verifier.collect_records()}
+        schedule = epoch.schedule if (epoch := self._core._executor.epoch) else None
+        arrays = {BATCH_DIGESTS_KEY: self._verifier.collect_records(schedule, self._step_index)}
         arrays[SEED_KEY] = np.array([b"%08x" % derive_seed(self._seed)])
         if self._clipped_stages is not None:
             parameters = self._state.gradients.dense_parameters

@@ -14,7 +14,7 @@ from epochfence.state.memory import Array
 from epochfence.state.sparse import ChangedRows
 from epochfence.state.update import GROUP_SUM_KEY
 from epochfence.torch.assignments import read_scalars
-from epochfence.torch.batch_digests import select_saved_record
+from epochfence.torch.batch_digests import verify_batch_records
 from epochfence.torch.buffers import ModelBuffers
 from epochfence.torch.determinism import (
     has_step_hooks,
@@ -300,7 +300,7 @@ class TrainingState:
         step_index: int,
         metrics: Mapping[str, float] | None = None,
     ) -> ChangedRows:
-        hyperparameters = self.hyperparameters
+        hyperparameters, batch_record = self.hyperparameters, verify_batch_records(update)
         hyperparameters.begin_update(update)
         for step in self._steps:
             step.state.load_state()
@@ -331,7 +331,7 @@ class TrainingState:
             )
         self._store_tensors(has_format_key=FORMAT_KEY in update)
         hyperparameters.metrics = dict(metrics or {})
-        hyperparameters.program_values |= select_saved_record(update)
+        hyperparameters.program_values |= batch_record
         store_attributes(update, hyperparameters.program_values)
         hyperparameters.store_state()
         self.parameters.record_versions()
