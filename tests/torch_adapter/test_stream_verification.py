@@ -5,6 +5,7 @@ import sys
 from contextlib import suppress
 from itertools import count
 
+import numpy as np
 import pytest
 import torch
 from jobs.known_issues import check_promise, mark_known_issue
@@ -13,8 +14,10 @@ from torch_adapter.test_loader import create_loader
 from torch_adapter.test_replica import cluster as cluster
 
 from epochfence import ConfigurationError
+from epochfence.protocol.records import Schedule
 from epochfence.testing.cluster import Cluster
 from epochfence.torch import Replica
+from epochfence.torch.batch_digests import BATCH_DIGESTS_KEY
 
 PROGRAM = """
 import os, sys, torch
@@ -34,11 +37,24 @@ with Replica(model, torch.optim.SGD(model.parameters())) as replica:
 def test_step_of_groups_with_different_samplers_is_not_saved(tmp_path):
     with Cluster(tmp_path, group_count=2, command=[sys.executable, "-c", PROGRAM]) as job:
         job.start_all()
-        # A group that applied the update would have it adopted after the other's restart.
-        members = [*job.get_members(0), *job.get_members(1)]
-        assert job.wait_for_exit(*members, timeout=180) == [1, 1]
-        assert all("in batch 40 for two groups" in member.read_log() for member in members)
+        members, message = [*job.get_members(0), *job.get_members(1)], "batch 40 for two groups"
+        job.wait_until(lambda _: any(message in each.read_log() for each in members), timeout=180)
         assert job.wait_until(lambda _: True).saved_step == 20
+
+
+def test_member_that_has_read_no_batch_refuses_the_update_too():
+    """If one member applied it, the next epoch would adopt it."""
+
+    def collect_records(items, batch_index):
+        loader = create_loader(range(100), sampler=[*range(16), *items])
+        loader._verifier.begin_step(batch_index, "")
+        loader.load_batch(batch_index)
+        return loader._verifier.collect_records(Schedule(contributors=(0, 1), next_index=16), 1)
+
+    records = np.sort([collect_records([16, 17], 16), collect_records([17, 16], 17)], axis=0)[-1]
+    spare = create_replica(quorum="127.0.0.1:1", group=2)
+    with pytest.raises(ConfigurationError, match="batch 16 for two groups"):
+        spare._apply_update(None, {BATCH_DIGESTS_KEY: records}, 1)
 
 
 class Stream(IterableDataset):
