@@ -11,12 +11,16 @@ import sys
 import time
 from contextlib import ExitStack
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import torch
 from frameworks.faulty_job import PRELOADED_MODULES
+from torch.optim.optimizer import register_optimizer_step_post_hook
 
+from epochfence.member.settings import load_settings
 from epochfence.testing.cluster import Cluster
+from epochfence.transport.client import fetch_status
 
 TIMEOUT_SECONDS = 180
 SERVICE_OPTIONS = {"checkpoint_interval": 4, "retained_checkpoints": 16, "retention_interval": 1}
@@ -27,6 +31,27 @@ def wait_for_file(name):
     while not Path(name).exists():
         assert time.monotonic() < deadline, f"{name} was not created"
         time.sleep(0.02)
+
+
+def start_rollback(address, step_index):
+    options = [f"--quorum={address}", f"--to-step={step_index}", "--yes"]
+    return subprocess.Popen([sys.executable, "-m", "epochfence", "rollback", *options])
+
+
+def roll_back_during_update(weight, step_index):
+    """Return to step 0 once, after `weight` has reached `step_index` and before that is saved."""
+
+    def request_rollback(*_):
+        if weight == step_index and not commands:
+            settings = load_settings()
+            read_status = partial(fetch_status, settings.quorum, settings.token)
+            commands.append(start_rollback(os.environ["EPOCHFENCE_QUORUM"], 0))
+            while not ((status := read_status()).operation or status.parent_job_id):
+                assert not commands[0].poll()
+                time.sleep(0.02)
+
+    commands = []
+    register_optimizer_step_post_hook(request_rollback)
 
 
 @dataclass
@@ -96,9 +121,8 @@ class ScriptJob:
         status = cluster.wait_until(lambda _: True)
         steps = [each.step for each in status.retained_checkpoints if each.step in targets]
         if (status.saved_step or 0) >= trigger_step and steps:
-            options = [f"--quorum={cluster.addresses[0]}", f"--to-step={steps[0]}", "--yes"]
-            command = [sys.executable, "-m", "epochfence", "rollback", *options]
-            self._rollback_command = self._resources.enter_context(subprocess.Popen(command))
+            command = start_rollback(cluster.addresses[0], steps[0])
+            self._rollback_command = self._resources.enter_context(command)
             self._resources.callback(self._rollback_command.kill)
 
     def run_groups(self, *, kill_steps=(), rollback=None, restart_limit=0, **keywords):

@@ -10,23 +10,8 @@ import pytest
 from frameworks.script_job import ScriptJob
 from frameworks.test_accelerate_scripts import SavedValues, Training
 from frameworks.test_lightning_scripts import Module, fit_module
-from safetensors.torch import load_file
 
 from epochfence.frameworks.options import JobOptions
-
-
-def overwrite_best(script):
-    training = Training(script)
-    for _ in training.iter_epochs(8):
-        training.run_epoch()
-        if not script.is_rolled_back:
-            training.accelerator.save_model(training.model, "best")
-    return load_file("best/model.safetensors")["weight"].item()
-
-
-@pytest.mark.xfail(strict=True, reason="a rollback restores removed files, but no overwritten one")
-def test_rollback_restores_an_overwritten_checkpoint(tmp_path):
-    assert ScriptJob(tmp_path, overwrite_best).run_groups(rollback=(22, range(11, 20))) == [10]
 
 
 def track_best(script, max_steps):

@@ -9,8 +9,9 @@ import lightning
 import pytest
 import torch
 import torchmetrics
-from frameworks.script_job import ScriptJob, wait_for_file
+from frameworks.script_job import ScriptJob, roll_back_during_update, wait_for_file
 from lightning.pytorch.callbacks import EarlyStopping, LambdaCallback, ModelCheckpoint
+from lightning.pytorch.loggers import CSVLogger
 from lightning.pytorch.plugins.io import TorchCheckpointIO
 from torch.utils.data import DataLoader
 
@@ -40,11 +41,10 @@ class Module(lightning.LightningModule):
 def fit_module(script, module, sample_count=10, **arguments):
     trainer = lightning.Trainer(
         strategy="auto" if script.group is None else EpochfenceStrategy(**script.options),
-        logger=False,
         enable_progress_bar=False,
         enable_model_summary=False,
         num_sanity_val_steps=0,
-        **arguments,
+        **{"logger": False} | arguments,
     )
     trainer.fit(module, DataLoader(torch.arange(float(sample_count))), DataLoader(torch.ones(1)))
     return trainer
@@ -386,3 +386,33 @@ def rotate_with_plugin(script):
 def test_rotation_uses_the_checkpoint_plugin(tmp_path):
     expected = ["step=20.ckpt", "step=20.ckpt.weights"]
     assert ScriptJob(tmp_path, rotate_with_plugin, 2).run_groups() == [expected] * 2
+
+
+def report_undone_step(script):
+    class ReportingModule(Module):
+        def optimizer_step(self, *arguments):
+            open_hooks.append("optimizer_step")
+            super().optimizer_step(*arguments)
+            self.log("constant", 1.0, on_epoch=True)
+            open_hooks.pop()
+
+        def on_train_batch_end(self, *_):
+            was_training = self.training
+            self.eval()
+            self.logger.log_metrics({"probe": 1}, self.global_step)
+            self.trainer.save_checkpoint("last.ckpt")
+            self.train(was_training)
+
+    def corrupt_gradient(gradient):
+        return gradient * (factors.pop() if factors and module.weight == 1 else 1)
+
+    module, open_hooks, factors = ReportingModule(), [], [torch.nan]
+    module.weight.register_hook(corrupt_gradient)
+    roll_back_during_update(module.weight, 3)
+    fit_module(script, module, max_steps=5, logger=CSVLogger("logs"))
+    return module.training, open_hooks, torch.load("last.ckpt")["state_dict"]["weight"].item()
+
+
+def test_undone_step_interrupts_no_hook(tmp_path):
+    job = ScriptJob(tmp_path, report_undone_step)
+    assert job.run_groups() == [[True, [], 5]]

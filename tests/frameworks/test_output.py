@@ -1,13 +1,16 @@
 """Several groups write one output directory."""
 
 import errno
+import math
 import os
 from pathlib import Path
 
 import pytest
 
-from epochfence.frameworks import work_directory
-from epochfence.frameworks.output import OutputWriter
+from epochfence import ConfigurationError
+from epochfence.frameworks import output, staging, work_directory
+from epochfence.frameworks.output import OutputWriter, read_record
+from epochfence.frameworks.output_directories import OutputDirectories
 
 
 def write_text(path, job_id, step_index, group):
@@ -143,3 +146,94 @@ def test_record_of_version_1_protects_its_file(tmp_path):
     (tmp_path / ".epochfence-writes" / "last.record").write_text("a 9 0")
     (tmp_path / "last").write_text("old")
     assert write_text(tmp_path / "last", "a", 5, 1) == "old"
+
+
+@pytest.mark.parametrize(
+    ("module", "name"),
+    [(output, "stage_write"), (staging, "move_entries"), (staging, "sync_parents")],
+)
+def test_writer_that_pauses_before_its_rename_replaces_no_later_step(
+    tmp_path, monkeypatch, module, name
+):
+    def call_after_pause(*arguments):
+        monkeypatch.setattr(module, name, function)
+        assert write_text(path, "a", 10, 1) == "a 10 1"
+        function(*arguments)
+
+    function, path = getattr(module, name), tmp_path / "last"
+    monkeypatch.setattr(work_directory, "LOCK_TIMEOUT_SECONDS", 0.1)
+    monkeypatch.setattr(module, name, call_after_pause)
+    assert write_text(path, "a", 5, 0) == "a 10 1"
+    assert read_record(path).step_index == 10
+
+
+def write_directory(path, step_index, **fields):
+    def write_files(directory):
+        Path(directory).mkdir()
+        for name in ("model", "optimizer"):
+            Path(directory, name).write_text(str(step_index))
+
+    OutputWriter("a", step_index, 0, True, **fields).write_path(path, write_files)
+
+
+def read_steps(path):
+    return {int((path / name).read_text()) for name in ("model", "optimizer")}
+
+
+def interrupt_overwrite(path, monkeypatch):
+    def exit_after_rename(source, target):
+        os.replace(source, target)
+        if target.parent == path:
+            raise SystemExit
+
+    write_directory(path, 5)
+    with monkeypatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr(Path, "replace", exit_after_rename)
+        write_directory(path, 10)
+
+
+def test_another_process_completes_an_interrupted_overwrite(tmp_path, monkeypatch):
+    interrupt_overwrite(path := tmp_path / "last", monkeypatch)
+    OutputWriter("a", 11, 1, True).restore_paths(path)
+    assert read_steps(path) == {read_record(path).step_index} == {10}
+
+
+def test_rollback_restores_an_overwritten_directory(tmp_path):
+    for step_index in (10, 20, 30, 40, 50):
+        write_directory(path := tmp_path / "last", step_index, fetch_restore_points=lambda: [15])
+    assert {each.read_text() for each in path.rglob("model")} == {"10", "40", "50"}
+    OutputWriter("a", 15, 1, True, first_steps={"a": 0}).restore_paths(path)
+    assert read_steps(path) == {50}
+    OutputWriter("a-r7", 15, 0, True, first_steps={"a": 0, "a-r7": 15}).restore_paths(path)
+    assert read_steps(path) == {read_record(path).step_index} == {10}
+
+
+def test_terms_identify_the_history_that_a_backup_has_replaced(tmp_path):
+    def create_writer(step_index, **terms):
+        fields = {"terms": terms, "current_term": max(terms), "join_time": math.inf}
+        return OutputWriter("a", step_index, 1, True, **fields)
+
+    write_directory(path := tmp_path / "best", 30, terms={"s": 1, "t": 11})
+    assert create_writer(20, s=1, t=11).is_superseded(path)  # Despite the clock's jump.
+    assert create_writer(60, s=1, t=11, u=31).read_records([path], 60)
+    assert create_writer(60, v=50).read_records([path], 60)
+    assert not create_writer(60, s=1, u=11).read_records([path], 60)
+    assert not create_writer(60, v=50).read_records([path], 60)
+
+
+def test_output_of_another_job_is_refused_only_while_that_job_trains(tmp_path):
+    directories, path = OutputDirectories(tmp_path / "data"), tmp_path / "last"
+    writer = OutputWriter("a", 5, 0, True, add_directory=directories.add_directory)
+    writer.write_path(path, lambda name: Path(name).touch())
+    with pytest.raises(ConfigurationError, match="job a, which is still training"):
+        write_text(path, "b", 5, 0)
+    directories.release_locks()
+    assert write_text(path, "b", 5, 0) == "b 5 0"
+
+
+def test_failed_rename_is_not_repeated(tmp_path):
+    write_directory(path := tmp_path / "last", 5)
+    with pytest.raises(OSError, match="last"):
+        write_text(path, "a", 10, 0)
+    OutputWriter("a", 11, 0, True).restore_paths(path)
+    assert read_steps(path) == {5}

@@ -2,16 +2,18 @@
 
 import os
 import shutil
+import time
 from pathlib import Path
 
 import pytest
 import torch
 import transformers
 from frameworks import programs
-from frameworks.script_job import ScriptJob
+from frameworks.script_job import ScriptJob, roll_back_during_update, wait_for_file
 from safetensors.torch import load_file
 from transformers.trainer_callback import ExportableState
 
+from epochfence import ConfigurationError, RefusedError
 from epochfence.frameworks.output import OutputWriter
 from epochfence.transformers import Trainer
 from epochfence.transformers.log_history import LogHistory
@@ -188,6 +190,8 @@ def save_final_model(script, max_steps, has_second_trainer=False):
     trainer.train()
     trainer.save_model()
     if has_second_trainer:
+        with pytest.raises(ConfigurationError, match="second Trainer"):
+            create_trainer(script, model).train()
         model.weight.data.neg_()
         create_trainer(script, model).save_model()
     return load_file("output/model.safetensors")["weight"].item(), list_checkpoints()
@@ -207,6 +211,23 @@ def test_restored_backup_replaces_the_outputs_of_abandoned_steps(tmp_path):
     (original / "output").rename(backup / "output")
     expected = [30, ["checkpoint-20", "checkpoint-30"]]
     assert ScriptJob(backup, save_final_model).run_groups(max_steps=30) == [expected]
+
+
+def minimize_error(script, max_steps, best_step):
+    model = Model(lambda weight: abs(weight - best_step))
+    arguments = {"save_strategy": "best", "metric_for_best_model": "loss", "save_total_limit": None}
+    create_trainer(script, model, max_steps=max_steps, **arguments).train()
+    return model.weight.item()
+
+
+def test_restored_backup_adopts_no_checkpoint_of_abandoned_steps(tmp_path):
+    original, backup = tmp_path / "original", tmp_path / "backup"
+    original.mkdir()
+    ScriptJob(original, minimize_error).run_groups(max_steps=10, best_step=12)
+    shutil.copytree(original, backup, ignore=shutil.ignore_patterns("output"))
+    ScriptJob(original, minimize_error).run_groups(max_steps=20, best_step=20)
+    (original / "output").rename(backup / "output")
+    assert ScriptJob(backup, minimize_error).run_groups(max_steps=30, best_step=12) == [10]
 
 
 def read_log_history(script):
@@ -261,3 +282,88 @@ def evaluate_in_callback(script):
 
 def test_evaluation_in_a_callback_uses_the_saved_step(tmp_path):
     assert ScriptJob(tmp_path, evaluate_in_callback).run_groups() == [pytest.approx([*range(5)])]
+
+
+def evaluate_undone_step(script):
+    class EvaluationCallback(transformers.TrainerCallback):
+        def on_step_end(self, args, state, control, **_):
+            open_steps.append(state.global_step)
+            trainer.evaluate()
+            trainer.save_model()
+            open_steps.pop()
+
+        def on_evaluate(self, args, state, control, **_):
+            assert trainer.model.weight == state.global_step
+
+    open_steps = []
+    arguments = {"eval_strategy": "no", "load_best_model_at_end": False}
+    trainer = create_trainer(script, Model(), max_steps=5, **arguments)
+    trainer.add_callback(EvaluationCallback)
+    roll_back_during_update(trainer.model.weight, 3)
+    trainer.train()
+    return open_steps
+
+
+def test_undone_step_interrupts_no_callback(tmp_path):
+    assert ScriptJob(tmp_path, evaluate_undone_step).run_groups() == [[]]
+
+
+def unfreeze_in_callback(script, is_initially_frozen):
+    class BackboneModel(Model):
+        def forward(self, labels):
+            return {"loss": -self.weight - self.backbone}
+
+    class UnfreezingCallback(transformers.TrainerCallback):
+        def on_step_begin(self, args, state, control, **_):
+            model.backbone.requires_grad = state.global_step >= 3
+
+    model = BackboneModel()
+    model.backbone = torch.nn.Parameter(torch.zeros(()), requires_grad=not is_initially_frozen)
+    trainer = create_trainer(script, model, num_train_epochs=1)
+    trainer.optimizer = torch.optim.SGD(model.parameters(), lr=1.0)
+    trainer.add_callback(UnfreezingCallback())
+    try:
+        trainer.train()
+    except ConfigurationError as error:
+        return str(error)
+    return model.backbone.item()
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_callback_unfreezes_only_a_parameter_that_a_step_has_frozen(tmp_path, is_frozen):
+    (result,) = ScriptJob(tmp_path, unfreeze_in_callback).run_groups(is_initially_frozen=is_frozen)
+    assert "on_step_begin" in result if is_frozen else result == 7
+
+
+def prepare_file(script):
+    arguments, path = transformers.TrainingArguments(f"output-{script.group}"), Path("samples")
+    if script.group:
+        wait_for_file(path)
+    Path(f"started-{script.group}").touch()
+    with arguments.main_process_first(), arguments.distributed_state.main_process_first():
+        if not path.exists():
+            path.write_text("incomplete")
+            wait_for_file("started-1")
+            time.sleep(1)
+            path.write_text("complete")
+        return path.read_text()
+
+
+def test_groups_run_main_process_first_in_turn(tmp_path):
+    assert ScriptJob(tmp_path, prepare_file, 2).run_groups() == ["complete"] * 2
+
+
+def assume_world_size(script, world_size):
+    trainer = create_trainer(script, Model(), num_train_epochs=world_size**2)
+    trainer._options.world_size = world_size
+    try:
+        trainer.train()
+    except RefusedError as error:
+        return type(error).__name__
+    return None
+
+
+def test_world_size_from_before_a_recovery_is_no_permanent_refusal(tmp_path):
+    job = ScriptJob(tmp_path, assume_world_size)
+    assert job.run_groups(world_size=1) == [None]
+    assert job.run_groups(world_size=2) == ["RefusedError"]

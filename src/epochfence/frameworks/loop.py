@@ -19,10 +19,11 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.utils.data import DataLoader
 
-from epochfence.errors import ConfigurationError
+from epochfence.errors import ConfigurationError, ProgramRefusedError
 from epochfence.frameworks.gradient_guard import GradientGuard
 from epochfence.frameworks.options import WORLD_SIZE_INPUT, JobOptions
 from epochfence.frameworks.output import OutputWriter
+from epochfence.frameworks.output_directories import OutputDirectories
 from epochfence.protocol.steps import SavedStep, Step
 from epochfence.state.metrics import UNWEIGHTED_PREFIX, Metrics
 from epochfence.torch import Replica
@@ -30,6 +31,7 @@ from epochfence.torch.determinism import derive_seed, seed_generators
 from epochfence.torch.loader_options import is_stream
 
 logger = logging.getLogger(__name__)
+MAX_TERM_COUNT = 32
 _latest_writers: dict[str, OutputWriter] = {}
 """By lineage id: this process's position, for a framework instance that has no loop."""
 
@@ -54,6 +56,12 @@ class FrameworkLoop:
                 "override_hyperparameters cannot change schedulers that the framework steps; "
                 "assign param_groups and the scheduler's attributes in a training step"
             )
+        epoch = options.read_stored_epoch()
+        if (epoch.job.job_id if epoch else options.lineage_id) in _latest_writers:
+            raise ConfigurationError(
+                "this process has trained its job already, whose state would replace that of a "
+                "second Trainer or Accelerator; run each fold or stage as a job of its own"
+            )
         self.values: dict[str, Any] = {}
         """Saved with each step. Holds what the framework must restore after a discontinuity."""
         self._model = model
@@ -66,6 +74,14 @@ class FrameworkLoop:
         self._initial_buffers: dict[str, Tensor] = {}
         """The persistent buffers before the first micro-batch of the step in progress."""
         self._gradient_guard: GradientGuard | None = None
+        optimized_ids = {id(p) for group in self._list_param_groups() for p in group["params"]}
+        self._frozen_parameters = {
+            name: parameter
+            for name, parameter in model.named_parameters()
+            if id(parameter) in optimized_ids and not parameter.requires_grad
+        }
+        self._directories = OutputDirectories(options.settings.data_directory.parents[1])
+        self._restored_job_id: str | None = None
         defaults: dict[str, Any] = {"max_grad_norm": self._get_max_norm, "seed": 0}
         keywords = defaults | keywords | options.replica_keywords
         self._seed, self._on_saved = keywords["seed"], keywords.get("on_saved")
@@ -85,6 +101,8 @@ class FrameworkLoop:
         self.is_repeated = False
         """Whether this process has reported step `completed_index` before."""
         self._reported_keys = deque[object](maxlen=2)
+        self.is_undone = False
+        """Whether the job has undone step `completed_index`, and the loop is still at it."""
         self._is_open = False
         self.is_interrupted = False
         """Whether an exception has closed it, so that the model may equal no saved step."""
@@ -107,12 +125,15 @@ class FrameworkLoop:
     def leave_job(self, error: BaseException | None = None) -> None:
         if self._is_open:
             self._is_open, self.step = False, None
-            self.is_interrupted = error is not None
+            self.is_interrupted, self.is_undone = error is not None, False
+            self._directories.release_locks()
             # Closing loads the saved step, but the script goes on with what its epilogue changed.
             with nullcontext() if error else self.undo_changes():
                 self.replica.__exit__(type(error) if error else None, error, None)
             if error:
                 _latest_writers.clear()
+                if isinstance(error, ProgramRefusedError):
+                    self._options.check_world_size()
             else:
                 self.create_writer()  # Records the last step in `_latest_writers`.
 
@@ -164,11 +185,22 @@ class FrameworkLoop:
         parents = {name: index for name, index in jobs.items() if index < self.completed_index}
         return {**parents, job_id: self.completed_index}
 
+    def _read_term(self) -> str | None:
+        epoch = self._options.read_stored_epoch()
+        return f"{epoch.term.service_id % 2**32:x}" if epoch else None
+
+    def _record_term(self) -> None:
+        terms = self.values.get("terms", {})
+        if (term := self._read_term()) and term not in terms:
+            entries = sorted(terms.items(), key=lambda entry: entry[1])[1 - MAX_TERM_COUNT :]
+            self.values["terms"] = {**dict(entries), term: self.completed_index + 1}
+
     def _get_state_key(self) -> object:
         return self.replica.job_id, self.completed_index, repr(self.replica.metrics)
 
     def _begin_step(self) -> None:
         self._initial_buffers, self._gradient_guard = {}, None
+        self.is_undone = False
         self.step, self.gradient_norm = next(self._steps, None), None
         if self.step is None:
             with self.replica.use_saved_state() as step_index:
@@ -230,6 +262,13 @@ class FrameworkLoop:
     def _check_gradients(self) -> None:
         if self._gradient_guard:
             self._gradient_guard.check_unmodified()
+        for name, parameter in self._frozen_parameters.items():
+            if parameter.grad is not None:
+                raise ConfigurationError(
+                    f"parameter {name!r} has a gradient, but was frozen before training began, so "
+                    "it is not reduced, as under DDP; freeze it inside the first step instead, as "
+                    "in on_step_begin or on_train_batch_start"
+                )
 
     def _get_max_norm(self) -> float:
         is_current = self._clipping.get("step") == self.values.get("step")
@@ -248,6 +287,9 @@ class FrameworkLoop:
         """Raises StepUndoneError unless the model then equals the submitted step."""
         step, job_id = self.step, self.replica.job_id
         assert step is not None
+        if self.is_undone:
+            self.wait_until_saved()
+        self._record_term()
         if not step.is_warmup and not self.is_repeated:
             self._reported_keys.append(self._get_state_key())
         self.values["batch_count"] = step.consumed_batch_count
@@ -262,11 +304,30 @@ class FrameworkLoop:
             raise StepUndoneError
         self.gradient_norm = self.replica.gradient_norm
 
+    def confirm_step(self) -> bool:
+        """Wait for the outcome of step `completed_index`, and return False if it is undone.
+
+        For calls from the script's hooks, which an exception would leave half executed.
+        """
+        if self.step and not (self.is_warmup or self.is_undone):
+            self.is_undone = self.replica.wait_for_saved_step() != self.completed_index
+        if not (self.is_warmup or self.is_undone or self.is_interrupted):
+            self._restore_outputs()
+        return not self.is_undone
+
+    def _restore_outputs(self) -> None:
+        """Complete interrupted writes after a start, and undo abandoned ones after a rollback."""
+        if self._restored_job_id != self.replica.job_id:
+            self._restored_job_id = self.replica.job_id
+            # A restored backup may run with new directories, to keep the abandoned outputs.
+            writer = replace(self._create_unconfirmed_writer(), terms={})
+            with self.extend_deadline():
+                for directory in self._directories.list_directories():
+                    writer.restore_paths(directory)
+
     def wait_until_saved(self) -> None:
         """Call before any effect that an abort cannot undo. Raises StepUndoneError."""
-        if self.step is None or self.is_warmup:
-            return
-        if self.replica.wait_for_saved_step() != self.completed_index:
+        if not self.confirm_step():
             self.replica.submit_gradients(weight=0)  # The step in progress is discarded too.
             self._begin_step()
             raise StepUndoneError
@@ -292,16 +353,16 @@ class FrameworkLoop:
                 buffer.detach().copy_(value)
 
     @contextmanager
-    def use_saved_model(self) -> Iterator[None]:
-        """Wraps an evaluation, which may interrupt a step. Raises StepUndoneError."""
-        self.wait_until_saved()
+    def use_saved_model(self) -> Iterator[bool]:
+        """Wraps an evaluation, which may interrupt a step. Yields the result of `confirm_step`."""
+        is_saved = self.confirm_step()
         saved = self.copy_saved_buffers()
         current = {name: self._model.get_buffer(name).detach().clone() for name in saved}
         self.load_buffers(saved)
         step = self.step
         try:
             with self.extend_deadline():
-                yield
+                yield is_saved
         finally:
             if self.step is step:
                 self.load_buffers(current)
@@ -353,8 +414,13 @@ class FrameworkLoop:
     def create_writer(self) -> OutputWriter:
         """Raises StepUndoneError."""
         self.wait_until_saved()
+        writer = self._create_unconfirmed_writer()
+        _latest_writers[writer.position.lineage_id] = replace(writer, is_training=False)
+        return writer
+
+    def _create_unconfirmed_writer(self) -> OutputWriter:
         epoch = self._options.read_stored_epoch()
-        writer = OutputWriter(
+        return OutputWriter(
             str(self.replica.job_id),
             self.completed_index,
             self._options.settings.group,
@@ -363,15 +429,16 @@ class FrameworkLoop:
             self.get_first_steps(),
             self._options.fetch_restore_points,
             self._join_time,
+            terms=self.values.get("terms", {}),
+            current_term=self._read_term(),
+            add_directory=self._directories.add_directory,
         )
-        _latest_writers[writer.position.lineage_id] = replace(writer, is_training=False)
-        return writer
 
 
 def write_output(
     options: JobOptions, loop: FrameworkLoop | None, write: Callable[[OutputWriter], object]
 ) -> None:
-    """Call `write` while the model equals a saved step. Raises StepUndoneError."""
+    """Call `write` while the model equals a saved step, or not at all."""
     if loop is None:  # A restarted process is at step 0 until it joins.
         initial = OutputWriter(options.lineage_id, 0, options.settings.group, is_training=False)
         write(_latest_writers.get(options.lineage_id, initial))
@@ -381,5 +448,6 @@ def write_output(
             "step; `epochfence export` writes the last saved one"
         )
     else:
-        with loop.use_saved_model():
-            write(loop.create_writer())
+        with loop.use_saved_model() as is_saved:
+            if is_saved:
+                write(loop.create_writer())

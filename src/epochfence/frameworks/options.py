@@ -3,13 +3,13 @@
 import logging
 import math
 import time
-from collections.abc import Iterator, Mapping
-from contextlib import contextmanager, nullcontext, suppress
+from collections.abc import Mapping
+from contextlib import AbstractContextManager, suppress
 from typing import Any
 
-from epochfence.errors import ConfigurationError, EpochfenceError
+from epochfence.errors import ConfigurationError, EpochfenceError, RefusedError
+from epochfence.frameworks.preparation import get_preparation_lock
 from epochfence.frameworks.records import NO_JOB_ID
-from epochfence.frameworks.work_directory import get_work_path, lock_path, renew_lock
 from epochfence.member.settings import SettingKeywords, load_settings
 from epochfence.protocol.records import EpochRecord, HardState, get_lineage_id
 from epochfence.protocol.status import Status
@@ -44,7 +44,6 @@ class JobOptions:
                 "process per group; use more groups, or epochfence.torch.Replica to shard a model"
             )
         self._stored_epoch: EpochRecord | None = None
-        self._is_preparing, self._preparation_count = False, 0
         status = self._wait_for_status()
         # A service without its log learns of the job only once the groups have joined.
         epoch = None if status.job_id else self.read_stored_epoch()
@@ -76,32 +75,26 @@ class JobOptions:
             return False
         return status.is_finished or any(each.state == "finished" for each in status.group_details)
 
+    def check_world_size(self) -> None:
+        """Raise an error that a launcher restarts, if a recovery has found another `world_size`."""
+        status = self._try_fetch_status()
+        actual = status.inputs.get(WORLD_SIZE_INPUT) if status else None
+        if actual is not None and int(actual) != self.world_size:
+            raise RefusedError(
+                f"the job has world_size={actual}, but this process assumed {self.world_size} "
+                "before the service knew the job; a restart corrects it"
+            )
+
     def fetch_restore_points(self) -> list[int] | None:
         """Return the possible targets of a rollback, or None if no service knows them now."""
-        if status := self._try_fetch_status():
-            return [checkpoint.step for checkpoint in status.retained_checkpoints] or None
-        return None
+        if (status := self._try_fetch_status()) and status.retained_checkpoints:
+            steps = [checkpoint.step for checkpoint in status.retained_checkpoints]
+            return [*steps, *filter(None, [status.retention_candidate_step])]
+        epoch = self.read_stored_epoch()
+        return [] if epoch and epoch.job.settings.get("retained_checkpoints") == 0 else None
 
-    @contextmanager
-    def lock_preparation(self) -> Iterator[None]:
-        """Admit one of the groups that share this data directory at a time. Reentrant.
-
-        A paused holder times out, unless no process has completed its block yet.
-        """
-        if self._is_preparing:
-            yield
-            return
-        path = self.settings.data_directory.parents[1] / "preparation"
-        marker = get_work_path(path, f"{self._preparation_count}.completed")
-        first_lock = lock_path(path.with_name("first-preparation"), has_timeout=False)
-        self._preparation_count += 1
-        with lock_path(path), renew_lock(path), nullcontext() if marker.exists() else first_lock:
-            self._is_preparing = True
-            try:
-                yield
-                marker.touch()
-            finally:
-                self._is_preparing = False
+    def lock_preparation(self) -> AbstractContextManager[None]:
+        return get_preparation_lock(self.settings.data_directory.parents[1]).hold_lock()
 
     def _wait_for_status(self) -> Status:
         deadline = time.monotonic() + self.settings.connect_timeout

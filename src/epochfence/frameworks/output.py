@@ -16,15 +16,22 @@ from pathlib import Path
 from typing import Any
 from uuid import uuid4
 
+from epochfence.errors import ConfigurationError
+from epochfence.frameworks.output_directories import is_job_training
 from epochfence.frameworks.records import NO_JOB_ID, WriteRecord, load_record, store_record
+from epochfence.frameworks.staging import (
+    commit_directory,
+    list_staged_writes,
+    publish_writes,
+    stage_write,
+)
 from epochfence.frameworks.work_directory import (
     WORK_DIRECTORY_NAME,
     create_temporary_directory,
     get_work_path,
+    link_replaced_files,
     lock_path,
     move_entries,
-    sync_parents,
-    sync_tree,
 )
 from epochfence.storage.files import sync_directory
 
@@ -33,7 +40,10 @@ logger = logging.getLogger(__name__)
 
 @dataclass(frozen=True)
 class _RetainedOutput:
-    """A removed checkpoint that is the best one of the steps `written` to `removed`."""
+    """What a path held from step `written` until step `removed`.
+
+    `directory` has a removed best checkpoint as `content`, or overwritten files in `files`.
+    """
 
     directory: Path
     original_path: Path
@@ -76,13 +86,22 @@ class OutputWriter:
     """The Unix time before this process joined, when the job was at no later step than this."""
     delete_path: Callable[[str], object] | None = None
     """The framework's own removal, which may cover further files."""
+    terms: Mapping[str, int] = field(default_factory=dict)
+    current_term: str | None = None
+    """That of this group's epoch, which may have saved no step yet."""
+    add_directory: Callable[[Path, str], object] = lambda *_: None
+    """Receives the directory of each write, and the job's lineage id."""
 
     @property
     def position(self) -> WriteRecord:
-        return WriteRecord(self.job_id, self.step_index, self.group, self.generation)
+        return WriteRecord(
+            self.job_id, self.step_index, self.group, self.generation, terms=self.terms
+        )
 
     def is_in_history(self, record: WriteRecord) -> bool:
         """Return whether `record` is of this job, or of a parent's step that no rollback undid."""
+        if record.has_diverged_from(self.position):
+            return False
         if record.job_id == self.job_id or record.job_id not in self.first_steps:
             return record.job_id == self.job_id
         first_step = self.first_steps[record.job_id]
@@ -92,9 +111,19 @@ class OutputWriter:
         return record is not None and record.lineage_id not in (self.position.lineage_id, NO_JOB_ID)
 
     def _is_abandoned(self, path: Path, record: WriteRecord) -> bool:
-        """A later step's record from before `join_time` is of a history that a backup replaced."""
-        if not record.is_newer_than(self.position):
+        """Return whether `record` is of a history that a restored backup has replaced."""
+        is_newer, term = record.is_newer_than(self.position), record.find_term(record.step_index)
+        marker = get_work_path(
+            path.with_name(f"{record.job_id}-{term}-{record.step_index}"), "abandoned"
+        )
+        if record.job_id == self.job_id and record.has_diverged_from(self.position):
+            marker.touch()
+            return True
+        if self.terms and record.step_index < min(self.terms.values()):
+            return marker.exists()  # The job's state has dropped the terms of that step.
+        if not is_newer or self.current_term in record.terms:
             return False
+        # No term tells the histories apart, but a later step cannot precede `join_time`.
         record_path = get_work_path(path, "record")
         (clock_path := record_path.with_name("clock")).touch()
         clock_lag = max(0.0, time.time() - clock_path.stat().st_mtime)  # That of a file server.
@@ -112,9 +141,9 @@ class OutputWriter:
             for path in paths
             if (record := read_record(path))
             and 0 <= record.step_index <= last_step
-            and self.is_in_history(record)
             and not record.is_removed
             and not self._is_abandoned(path, record)
+            and self.is_in_history(record)
         ]
         return dict(sorted(records, key=lambda item: (item[1].step_index, item[0])))
 
@@ -138,13 +167,16 @@ class OutputWriter:
 
     def write_files(self, directory: Path, subject: str, write: Callable[[str], object]) -> None:
         """`write` creates files in a temporary directory, which are then added to `directory`."""
-        self._write_entries(directory / f".{subject}", write, None)
+        self._write_entries(directory.absolute() / f".{subject}", write, None)
 
     def _write_entries(
         self, path: Path, write: Callable[[str], object], details: Mapping[str, Any] | None
     ) -> None:
         with lock_path(path):
-            record = read_record(path)
+            self.add_directory(path.parent, self.position.lineage_id)
+            self._publish_writes(path)
+            if record := read_record(path):
+                self._check_owner(path, record)
             is_duplicate = (
                 record is not None
                 and record.group != self.group
@@ -162,17 +194,49 @@ class OutputWriter:
             # An existing directory may be on another file system than its parent.
             parent = path if path.is_dir() else path.parent
             with create_temporary_directory(parent, self.group) as temporary:
-                write(str(temporary))
-                sync_tree(temporary)
-                if self.is_superseded(path):
-                    return  # This process was paused for longer than the lock's timeout.
-                move_entries(temporary, path.parent)
-            sync_parents(path.parent)
-            _write_record(path, replace(self.position, details=details or {}))
+                self.add_directory(parent, self.position.lineage_id)
+                (files := temporary / "files").mkdir()
+                write(str(files))
+                self._retain_replaced_files(path, parent, files)
+                stage_write(temporary, parent, path, replace(self.position, details=details or {}))
+            self._publish_writes(path)
+        if record and record.step_index >= 0:
+            self._delete_expired_outputs(parent)
+
+    def _check_owner(self, path: Path, record: WriteRecord) -> None:
+        is_taken = self.is_foreign(record) and self.job_id != NO_JOB_ID and not record.is_removed
+        if is_taken and is_job_training(path.parent, record.lineage_id):
+            raise ConfigurationError(
+                f"{path} is an output of job {record.lineage_id}, which is still training; give "
+                "each job its own output directory"
+            )
+
+    def _publish_writes(self, path: Path) -> None:
+        def is_outdated(staged: WriteRecord) -> bool:
+            if (record := read_record(path)) is None:
+                return False
+            return record.is_newer_than(staged) and not self._is_abandoned(path, record)
+
+        publish_writes(path, is_outdated)
+
+    def _retain_replaced_files(self, path: Path, parent: Path, files: Path) -> None:
+        """Keep what `files` will overwrite, while a rollback can return to a step that had it."""
+        if (written := self.read_records([path], self.step_index - 1).get(path)) is None:
+            return
+        details = {"name": str(path.relative_to(parent))}
+        with create_temporary_directory(parent, self.group) as temporary:
+            link_replaced_files(files, path.parent, temporary / "files")
+            store_record(temporary / "written", written)
+            store_record(temporary / "removed", replace(self.position, details=details))
+            # A group that has not waited for the lock may have replaced some of them.
+            records = [each.record for each in list_staged_writes(parent) if each.path == path]
+            if not any(r and r.is_newer_than(written) for r in (*records, read_record(path))):
+                commit_directory(temporary, parent, "retained")
 
     def remove_path(self, path: Path, *, is_retained: bool = False) -> None:
         """With `is_retained`, keep it hidden while a rollback can return to a step that had it."""
         with lock_path(path):
+            self._publish_writes(path)
             written = read_record(path)
             if not path.exists() or self.is_superseded(path) or self.is_foreign(written):
                 return
@@ -215,13 +279,26 @@ class OutputWriter:
         shutil.rmtree(output.directory, ignore_errors=True)
 
     def restore_paths(self, parent: Path) -> None:
-        """Undo the removals in `parent` whose steps a rollback has abandoned."""
+        """Complete the interrupted writes in `parent`, and undo the changes of abandoned steps."""
+        for staged in list_staged_writes(parent):
+            self._publish_writes(staged.path)
         for output in _list_retained_outputs(parent):
             if self.is_in_history(output.written) and not self.is_in_history(output.removed):
-                path = output.original_path
-                with lock_path(path), suppress(FileNotFoundError):
-                    if not (path.exists() or self.is_superseded(path)):
-                        _write_record(path, output.written)
-                        (output.directory / "content").rename(path)
-                        sync_directory(parent)
-                        shutil.rmtree(output.directory)
+                with lock_path(output.original_path), suppress(FileNotFoundError):
+                    self._restore_output(output)
+
+    def _restore_output(self, output: _RetainedOutput) -> None:
+        path, files = output.original_path, output.directory / "files"
+        record = read_record(path)
+        if record is None or record.is_removed:
+            is_replaceable = not path.exists() or files.exists()
+        else:
+            is_replaceable = not (self.is_in_history(record) or self.is_foreign(record))
+        if not is_replaceable or self.is_superseded(path):
+            return
+        if (content := output.directory / "content").exists():
+            files.mkdir(exist_ok=True)
+            content.rename(files / path.name)
+        move_entries(files, path.parent)
+        _write_record(path, output.written)
+        shutil.rmtree(output.directory)

@@ -10,8 +10,8 @@ from uuid import uuid4
 from epochfence.protocol.records import get_lineage_id
 from epochfence.storage.files import sync_data, sync_directory
 
-RECORD_VERSION = 2
-"""Version 1 is the text `JOB STEP GROUP`."""
+RECORD_VERSION = 3
+"""Version 1 is the text `JOB STEP GROUP`, and version 2 has no `terms`."""
 NO_JOB_ID = "none"
 """Of a write that precedes the creation of its job."""
 
@@ -27,6 +27,9 @@ class WriteRecord:
     is_removed: bool = False
     details: Mapping[str, Any] = field(default_factory=dict)
     """The framework's description of a checkpoint, such as its score."""
+    terms: Mapping[str, int] = field(default_factory=dict)
+    """The first step of each recent term of the service. A restored backup keeps the job's id, but
+    continues in a term that the abandoned history does not have."""
 
     @property
     def lineage_id(self) -> str:
@@ -39,6 +42,15 @@ class WriteRecord:
 
     def is_newer_than(self, other: "WriteRecord") -> bool:
         return self.lineage_id == other.lineage_id and self.sort_key > other.sort_key
+
+    def find_term(self, step_index: int) -> str | None:
+        started = [(first, term) for term, first in self.terms.items() if first <= step_index]
+        return max(started)[1] if started else None
+
+    def has_diverged_from(self, other: "WriteRecord") -> bool:
+        """Return whether the last step that both histories have is known to differ."""
+        terms = {each.find_term(min(self.step_index, other.step_index)) for each in (self, other)}
+        return None not in terms and len(terms) > 1
 
 
 def load_record(path: Path) -> WriteRecord | None:

@@ -105,14 +105,32 @@ def sync_parents(directory: Path) -> None:
             sync_directory(directory)
 
 
+def link_replaced_files(source: Path, destination: Path, backup: Path) -> None:
+    """Add to `backup` the files that `move_entries(source, destination)` would replace."""
+    backup.mkdir()
+    for entry in source.iterdir():
+        target = destination / entry.name
+        if entry.is_dir():
+            link_replaced_files(entry, target, backup / entry.name)
+        elif target.is_file():
+            try:
+                os.link(target, backup / entry.name)
+            except OSError:  # The file system has no hard links.
+                with suppress(FileNotFoundError):
+                    shutil.copyfile(target, backup / entry.name)
+
+
 def move_entries(source: Path, destination: Path) -> None:
     """A new subdirectory appears whole. An existing one keeps its other files."""
     for entry in list(source.iterdir()):
         target = destination / entry.name
         try:
             entry.replace(target)
+        except FileNotFoundError:
+            if entry.exists():  # Otherwise, another process has moved it.
+                raise
         except OSError:
-            if not (entry.is_dir() and target.is_dir()):
+            if entry.is_file() or not target.is_dir():
                 raise
             move_entries(entry, target)
     sync_directory(destination)

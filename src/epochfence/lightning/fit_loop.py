@@ -46,6 +46,9 @@ class FitDriver:
         for callback in checkpoints.list_callbacks(trainer):
             save = partial(self._save_checkpoint, callback, callback._save_topk_checkpoint)
             vars(callback)["_save_topk_checkpoint"] = save
+        optimization = self._epoch_loop.automatic_optimization
+        optimization._optimizer_step = partial(self._run_step_hook, optimization._optimizer_step)
+        self._is_submission_undone = False
 
     @property
     def is_dry_run(self) -> bool:
@@ -91,7 +94,7 @@ class FitDriver:
         self, callback: ModelCheckpoint, save: Callable[..., None], *arguments: Any
     ) -> None:
         loop, known_paths = self.loop, checkpoints.list_paths(callback)
-        if callback.save_top_k > 0 and not loop.is_warmup:
+        if callback.save_top_k > 0 and not loop.is_warmup and loop.confirm_step():
             checkpoints.adopt_checkpoints(callback, loop.create_writer(), loop.completed_index - 1)
         paths = checkpoints.list_paths(callback) if self._trainer.should_stop else set()
         self.returned_paths = paths if self._is_stopped_by_request else paths - known_paths
@@ -202,6 +205,8 @@ class FitDriver:
         if self._is_stopped_by_request and not (self.done or epoch_loop._should_check_val_fx(self)):
             self._trainer.should_stop = True  # Validate, as the group that requested the stop did.
         is_validating = epoch_loop._should_check_val_fx(self)
+        if is_validating or loop.is_undone:
+            loop.wait_until_saved()
         with loop.use_saved_model() if is_validating else loop.extend_deadline():
             epoch_loop.on_advance_end(self)
 
@@ -255,8 +260,17 @@ class FitDriver:
             return True
         return self.loop.completed_index < min(int(stop["step"]), self._get_earliest_stop_step())
 
+    def _run_step_hook(self, run_hook: Callable[..., None], *arguments: Any) -> None:
+        """Raises StepUndoneError once the module's `optimizer_step` hook has returned."""
+        run_hook(*arguments)
+        if self._is_submission_undone:
+            assert self._dry_run is not None
+            self._dry_run.close()
+            self._dry_run, self._is_submission_undone = None, False
+            raise StepUndoneError
+
     def finish_step(self) -> None:
-        """Replaces the optimizer's step. Raises StepUndoneError."""
+        """Replaces the optimizer's step."""
         refuse_feature(not self._batches, "two optimizer steps for a batch", "step once")
         self._check_accumulation()
         self._logged.is_recording, self._batches = False, []
@@ -265,8 +279,14 @@ class FitDriver:
             dry_run.close()
             self._logged.discard_step()
         else:
-            self._store_progress()
-            self.loop.submit_step(self._logged.collect_metrics())
+            try:
+                self._store_progress()
+                self.loop.submit_step(self._logged.collect_metrics())
+            except StepUndoneError:
+                self._dry_run, self._is_submission_undone = ExitStack(), True
+                self._dry_run.enter_context(self.loop.undo_changes())
+                self._logged.is_recording = True  # `_enter_position` discards the records.
+                return
         self._load_callback_states()
         self._trainer.should_stop |= self._has_deferred_stop(is_repeated=dry_run is not None)
         self._logged.publish_step()

@@ -96,10 +96,13 @@ class EpochfenceStrategy(SingleDeviceStrategy):
             vars(logger)["log_metrics"] = partial(self._log_metrics, logger.log_metrics)
 
     def _log_metrics(self, log: Callable[..., None], *arguments: Any, **keywords: Any) -> None:
-        if (driver := self._driver) and driver.has_work():
-            if not driver.is_reporting:
-                return
-            driver.loop.wait_until_saved()
+        driver = self._driver
+        if (
+            driver
+            and driver.has_work()
+            and not (driver.is_reporting and driver.loop.confirm_step())
+        ):
+            return
         log(*arguments, **keywords)
 
     def process_dataloader(self, dataloader: Any) -> object:
@@ -138,7 +141,7 @@ class EpochfenceStrategy(SingleDeviceStrategy):
     def backward(self, closure_loss: Tensor, optimizer: Any, *args: Any, **kwargs: Any) -> Tensor:
         driver, module, precision = self._driver, self.lightning_module, self.precision_plugin
         assert driver is not None and module is not None
-        if driver.is_dry_run:
+        if driver.is_dry_run or driver.loop.is_undone:
             return closure_loss
         if not driver.is_last_micro_batch:
             return super().backward(closure_loss, optimizer, *args, **kwargs)
@@ -155,7 +158,7 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         assert self._driver is not None and self.lightning_module is not None
         refuse_feature(kwargs, "arguments of optimizer.step()", "put them in param_groups")
         loss = closure()
-        if not self._driver.is_dry_run:
+        if not (self._driver.is_dry_run or self._driver.loop.is_undone):
             self.precision_plugin._after_closure(self.lightning_module, optimizer)
         self._driver.finish_step()
         return loss

@@ -116,6 +116,8 @@ class Status(Message, frozen=True, omit_defaults=False):
     """The group whose launcher writes the periodic exports."""
     retained_checkpoints: tuple[CheckpointStatus, ...] = ()
     """The possible targets of a rollback, oldest first."""
+    retention_candidate_step: int | None = None
+    """That of the latest checkpoint, if it is to be retained once it is complete."""
     parent_job_id: str | None = None
     """The job from which a rollback has forked this one."""
     skipped_batches: tuple[tuple[int, int], ...] = ()

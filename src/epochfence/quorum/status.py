@@ -318,6 +318,7 @@ def create_status(state: JobState) -> Status:
         exporting_group=state.readers.get_exporting_group(state.now),
         suggestions=suggest_compression(state, step_seconds),
         retained_checkpoints=tuple(map(_create_checkpoint_status, state.restore_points.points)),
+        retention_candidate_step=point.step if (point := state.restore_points.candidate) else None,
         planned_contributor_count=state.settings.contributors or state.settings.group_count,
         inputs={
             name: value

@@ -8,6 +8,9 @@ if importlib.util.find_spec("transformers") is None:
         name="transformers",
     )
 
+from epochfence.transformers.preparation import install_preparation_locks
 from epochfence.transformers.trainer import Trainer
+
+install_preparation_locks()
 
 __all__ = ["Trainer"]

@@ -5,7 +5,7 @@ import logging
 import math
 import os
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -17,7 +17,7 @@ from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, has_length
 from epochfence.errors import ConfigurationError, MemberReleased
 from epochfence.frameworks.loop import FrameworkLoop, StepUndoneError, write_output
 from epochfence.frameworks.options import JobOptions
-from epochfence.frameworks.output import OutputWriter
+from epochfence.frameworks.output import OutputWriter, read_record
 from epochfence.frameworks.work_directory import WORK_DIRECTORY_NAME, lock_path
 from epochfence.member.replica import MAX_STEP
 from epochfence.transformers.checkpoints import CheckpointDirectory
@@ -173,6 +173,8 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
     def _call_callbacks(self, event: str) -> None:
         method = getattr(self.callback_handler, event)
         self.control: TrainerControl = method(self.args, self.state, self.control)
+        if self._loop and self._loop.is_undone:
+            self._loop.wait_until_saved()
 
     def _run_steps(self, loop: FrameworkLoop, model: Any) -> None:
         """Continue from the job's step, until its end or the next discontinuity."""
@@ -285,8 +287,22 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         """Postpone `eval_on_start` until the model is the job's."""
         return super()._evaluate(*arguments, **keywords) if self._loop else None
 
-    def _use_saved_model(self) -> AbstractContextManager[None]:
-        return self._loop.use_saved_model() if self._loop else nullcontext()
+    @contextmanager
+    def _limit_callbacks(self, callbacks: list[Any]) -> Iterator[None]:
+        handler = self.callback_handler
+        handler.callbacks, original = callbacks, handler.callbacks
+        try:
+            yield
+        finally:
+            handler.callbacks = original
+
+    @contextmanager
+    def _use_saved_model(self) -> Iterator[None]:
+        with (
+            self._loop.use_saved_model() if self._loop else nullcontext(True) as is_saved,
+            nullcontext() if is_saved else self._limit_callbacks([]),
+        ):
+            yield
 
     def evaluate(self, *arguments: Any, **keywords: Any) -> Any:
         with self._use_saved_model():
@@ -298,14 +314,10 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
 
     def log(self, logs: dict[str, float], start_time: float | None = None) -> None:
         loop = self._loop
-        if loop and loop.step and (loop.is_repeated or loop.is_warmup):
-            # Loggers have this entry, but its effect on a callback's saved state was undone.
-            handler, callbacks = self.callback_handler, self.callback_handler.callbacks
-            handler.callbacks = self._list_stateful_callbacks()
-            try:
+        if loop and loop.step and (loop.is_repeated or loop.is_warmup or loop.is_undone):
+            # Loggers have a repeated entry, but its effect on a callback's saved state was undone.
+            with self._limit_callbacks(self._list_stateful_callbacks()):
                 super().log(logs, start_time)
-            finally:
-                handler.callbacks = callbacks
             self.state.log_history.pop()
             return
         super().log(logs, start_time)
@@ -379,6 +391,11 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
             if (path := self._checkpoints.find_best()) is None:
                 break
             with lock_path(path):
+                if loop.create_writer().is_foreign(read_record(path)):
+                    raise FileNotFoundError(
+                        f"another job has replaced the best checkpoint {path}; rerun with "
+                        "load_best_model_at_end=False for the last step's weights"
+                    )
                 if path.exists():
                     self.state.best_model_checkpoint = str(path)
                     super()._load_best_model()
