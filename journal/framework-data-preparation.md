@@ -11,3 +11,6 @@
 **Cost.** Groups prepare in turn.
 
 **Test.** `test_groups_prepare_data_in_turn`, `test_change_of_the_accumulation_is_refused`.
+
+The model tester `client-programs` found the same in `TrainingArguments.main_process_first`. Scripts call it before they create a Trainer, so the import of
+`epochfence.transformers` wraps it, and those of `PartialState`, in the same lock (`test_groups_run_main_process_first_in_turn`).

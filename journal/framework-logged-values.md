@@ -14,3 +14,6 @@ new names. Entries were compared by keys that a repeated epilogue lacks. `eval_o
 **Cost.** 32 more metrics in a Lightning step.
 
 **Test.** `test_epoch_means_cover_all_groups_and_processes`, and the tests of logs and tokens in `tests/frameworks/test_trainer_scripts.py`.
+
+**Open.** A repeated `on_train_batch_end` gets the dry run's batch and outputs. The real outputs came from the weights before the saved step, which a restarted process lacks.
+A dry run on the saved step's own batch would log a loss that is biased low.

@@ -1,0 +1,18 @@
+# An output of a fixed name held the wrong step, or another job's
+
+**Found by.** Model testers.
+
+**Symptom.** A paused writer replaced a later step's file. A crash left a directory with two steps. A rollback kept an abandoned step's file. Two jobs overwrote each other's checkpoint.
+
+**Cause.** The check of the record and the renames were separate, and an overwrite kept nothing and ignored the record's job.
+
+**Fix.** A complete copy is staged with its record. Any process revokes the older staged copies by renaming their directories, and completes the newest.
+Overwritten files stay as hard links while a restore point, or a checkpoint that will be one, needs them. The data directory lists the job's output directories,
+which each process visits after its start and after a rollback. A job holds a lock in each while it trains, and another job's write over its outputs is refused.
+
+**Cost.** Up to one copy of each fixed name per retained checkpoint, and one more.
+
+**Open.** A directory is mixed from the crash until a process completes the write. No system call replaces several files of a directory that has other content, and
+`RENAME_EXCHANGE` works neither on NFS nor on a mount point. Removing the old files first would fail a group that reads them while another writes.
+
+**Test.** `tests/frameworks/test_output.py`, `test_overwritten_outputs.py` and `test_known_write_faults.py`.
