@@ -140,7 +140,8 @@ def test_paused_rank_follows_a_sibling_that_left_long_before(start_job):
     restart_with_short_timeouts(job, override + SERVICE_PROGRAM)
     job.wait_for_groups(job.all_groups)
     leader, signalled, paused = job.get_members(1)
-    job.restart(leader, signalled, paused)  # The new service gets their Hello messages.
+    job.remove_group(1)
+    job.start(leader, signalled, paused)  # The new service gets their Hello messages.
     job.wait_for_groups(job.all_groups)
     job.pause(paused)
     job.kill(leader)

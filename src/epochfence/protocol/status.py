@@ -1,6 +1,6 @@
 """The job's status, as `epochfence status --json` and the dashboard show it."""
 
-from typing import Literal, NamedTuple
+from typing import Literal
 
 from msgspec import field
 
@@ -157,7 +157,7 @@ class ProgramReport(Message, frozen=True):
     """Each running group, with the first run whose last step it still needs."""
 
 
-class PeerPrograms(NamedTuple):
+class PeerPrograms(Record, frozen=True, array_like=True):
     """The sum of the ProgramReports of all launchers that share a run with the receiver."""
 
     run_number: int = 0
@@ -203,7 +203,7 @@ class LauncherStatus(Message, frozen=True, rename={
     exporting_group: int | None = None
     group_limit: int = 0
     waiting_group_limit: int = 0
-    peers: PeerPrograms = PeerPrograms()
+    peers: PeerPrograms = field(default_factory=PeerPrograms)
 
 
 def get_refresh_seconds(group_count: int) -> float:
