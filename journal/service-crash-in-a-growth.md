@@ -13,7 +13,8 @@ had entered it: it is the same disk, and has forgotten no later promise.
 
 **Two more causes.** The next proposal replaced the started one on the added groups' disks, so a second crash made them empty. They now keep it until
 they enter an epoch (`two-service-crashes-in-a-growth`). With a minority as its minimum, the epoch could start before they had synced it, and
-now waits for them (`power-loss-before-added-groups-sync`).
+now waits for them (`power-loss-before-added-groups-sync`). A disk with only the proposal of epoch 1 also counted as empty
+(`recovery/first-proposal-is-no-empty-disk`).
 
 **Tests.** `service-crash-after-a-growth-proposal`, `service-crash-before-a-growth-is-announced`, `member-refutes-a-started-growth` and
 `proposed-proof` in `tests/scenarios/resize/`.

@@ -107,7 +107,7 @@ class Report(Message, frozen=True):
     learner_checksums: Checksums = ()
     """The state of a learner that has all its ranks."""
     stored_group: int | None = None
-    """On an empty disk, the highest group with a job in the same data directory."""
+    """The highest group in the launcher's options, or with a job beside an empty directory."""
     highest_group: int | None = None
     """The highest group index in its launcher's options."""
     last_commit_age: tuple[int, float] | None = None

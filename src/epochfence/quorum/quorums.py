@@ -235,6 +235,11 @@ def find_missing_old_quorum(state: JobState, job: JobRecord, confirmers: Set[int
     return next(filter(None, reasons), None)
 
 
+def _get_job_id(report: Report) -> str | None:
+    known = report.membership.epoch or next(reversed(report.membership.proposals), None)
+    return known.job.job_id if known else None
+
+
 def find_missing_reports(
     state: JobState,
     record: EpochRecord | Configuration,
@@ -247,7 +252,7 @@ def find_missing_reports(
     participants = {
         group
         for group in _find_record_participants(state, record, reporters, newest_epoch)
-        if (known := reports[group].membership.epoch) and known.job.job_id == job.job_id
+        if _get_job_id(reports[group]) == job.job_id
     }
     has_all_reports = all(group in reporters for group in range(job.group_count))
     old_groups = _find_old_groups(state, participants, newest_epoch, commit)

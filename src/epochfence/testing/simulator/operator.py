@@ -100,13 +100,14 @@ class Operator(Process):
             group, epoch = int(match[1]), self._job.invariants.last_epoch
             records = self._job.list_open_configurations()
             records += [epoch.job] if epoch else []  # A forced recovery may precede the last step.
+            if any(group >= record.group_count for record in records):
+                return
             if epoch and refusal.saved_progress and not refusal.is_retryable:
                 # Another term cannot know of a growth. Its next step would end the process.
                 term, step = refusal.saved_progress
                 has_advanced = step > self._first_refused_steps.setdefault((group, term), step)
                 refusal = replace(refusal, is_retryable=term != epoch.term and not has_advanced)
-            if all(group < record.group_count for record in records):
-                self._job.invariants.check_refusal(f"group {group}", refusal)
+            self._job.invariants.check_refusal(f"group {group}", refusal)
 
     def _has_intact_disk(self, group: int, record: EpochRecord) -> bool:
         """Return whether an epoch has admitted the disk, and no fault has replaced it since."""
@@ -146,6 +147,8 @@ class Operator(Process):
         if not (records := job.list_open_records()):
             return bool(self.destroyed_groups)
         running = {member.group for member in job.iter_members()}
+        if not any(job.disks[group][0].membership.epoch for group in running):
+            return len(running) < len(job.members)  # A new job needs every group.
         commits = filter(None, (job.disks[group][0].progress.commit for group in running))
         if all(commit.epoch < records[0].number for commit in commits):
             # No running group knows that a resize has saved a step.
