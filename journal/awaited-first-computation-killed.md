@@ -11,6 +11,9 @@ computations had taken.
 progress timeout, but excludes the group as late instead of killing it. A group that waits for its disk gets no more
 time.
 
+**Regression.** That exclusion first counted as no failed attempt, so in one simulator seed a hanging batch went to one
+spare after another for over 60 s. It counts at once again.
+
 **Still open.** A first computation of over ten times all earlier ones, and over 90 s (40 s after a crash), is
 killed until its doubled limit suffices. The service cannot tell it from a hang, and a longer minimum after a crash
 breaks P5 beside a hanging batch (`slow-first-computation.md`).

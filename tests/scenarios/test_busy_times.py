@@ -169,6 +169,7 @@ def test_job_above_the_minimum_excludes_a_slow_first_computation_without_a_resta
     job.positions[2] = None
     report_busy_groups(job, [2], 85)
     assert (job.epoch.groups, get_group_state(job, 2)) == ((0, 1), "late")
+    assert [batch.groups for batch in job.epoch.schedule.suspects] == [(2,)]
     job.heartbeat_fields[2]["busy_seconds"] = 91
     job.run_tick()
     assert get_group_state(job, 2) == "hung"

@@ -106,13 +106,15 @@ def _remove_blocking_groups(state: JobState, members: list[Group], waiting: set[
 
 def _remove_busy_group(state: JobState, group: Group, seconds: float, role: Role) -> None:
     cause = f"made no progress on step {state.saved_step + 1} for {round(seconds, 1):g} s"
+    # A slow batch is no bad batch, so an attempt counts only once the group is hung. That takes
+    # long in a first computation, whose batch would meanwhile hang one successor after another.
+    has_failed = role is Role.HUNG or not group.session.gradient_layouts
     if role is Role.LATE:
-        # A slow batch is no bad batch, so this attempt counts only once the group is hung.
         batch_index = get_batch_index(state.schedule, state.saved_step + 1, group.id)
-        state.suspicion.record_late_batch(group.id, batch_index)
+        state.suspicion.record_late_batch(group.id, None if has_failed else batch_index)
     else:
         _extend_start_limit(state, group)
-    is_excused = role is Role.HUNG and record_fault(state, group, "hung")
+    is_excused = has_failed and record_fault(state, group, "hung")
     rank = group.session.heartbeat.busy_rank
     remove_member(state, group, cause, is_excused=is_excused, role=role, rank=rank)
 
@@ -134,6 +136,8 @@ def _is_resuming_after_stop(state: JobState) -> bool:
 def _get_start_limit(state: JobState, group: Group, job_hang_limit: float) -> float:
     """Return the limit of a new process's replays and first computation, which may compile."""
     suspicion, suspects = state.suspicion, state.schedule.suspects if state.epoch else ()
+    if group.role is Role.LATE:  # Its exclusion has made its own batch a suspect.
+        suspects = tuple(batch for batch in suspects if batch.groups != (group.id,))
     # After a batch has hung or crashed, a hang is likelier than a much slower compilation.
     has_bad_batch = any(batch.fault in ("hung", "exited") for batch in suspects)
     has_bad_batch |= bool(suspicion.list_hung_batches())
