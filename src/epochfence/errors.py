@@ -1,7 +1,6 @@
 """Exceptions of the public interface."""
 
 UNSAVED_CHANGE_PREFIX = "unsaved change: "
-MISSED_RUN_END_EXIT_CODE = 9
 
 
 class EpochfenceError(Exception):
@@ -54,8 +53,8 @@ class StepRefusedError(EpochfenceError):
 
 
 class MemberReleased(SystemExit):
-    """The group was drained, with exit code 0, or its run ended before it could heal, with 9."""
+    """The group was drained, or its run ended before it could heal. The exit code is 0."""
 
-    def __init__(self, reason: str, *, has_missed_run_end: bool = False) -> None:
-        super().__init__(MISSED_RUN_END_EXIT_CODE if has_missed_run_end else 0)
+    def __init__(self, reason: str) -> None:
+        super().__init__(0)
         self.reason = reason

@@ -125,7 +125,7 @@ def test_rank_without_a_leader_is_released_if_its_launcher_run_has_ended(workspa
         settings |= {"GROUP": 0, "RANK": 1, "GROUP_SIZE": 2, "RESTART_COUNT": 0}
         environment = {f"EPOCHFENCE_{name}": value for name, value in settings.items()}
         rank = workspace.start_program(*create_command([10])[1:], environment=environment)
-        assert rank.wait_for_exit() == 9
+        assert rank.wait_for_exit() == 0
 
 
 def test_crash_between_two_replicas_is_restarted_when_the_next_run_starts(workspace):

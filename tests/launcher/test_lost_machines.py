@@ -149,7 +149,7 @@ def test_member_of_a_finished_job_exits_after_a_service_restart(workspace):
     with closing(RunFile()) as run_file:  # As from the launcher that restarts the group.
         run_file.write_run(LauncherRun(0))
         member = start_member(workspace, quorum, 2, steps=5, run_file=run_file.path)
-        assert member.wait_for_exit() == 9
+        assert member.wait_for_exit() == 0
     assert "arrived after the job had finished at saved step 5" in member.stderr
 
 
@@ -187,7 +187,7 @@ def test_launcher_whose_group_has_lost_rank_0_exits_with_the_job(workspace):
     time.sleep(1)  # The launchers receive a status in which their groups train.
     kill_command(lost)
     (workspace.directory / "hold-last-step").unlink()
-    assert [launcher.wait_for_exit() for launcher in launchers] == [9, 0, 0]
+    assert [launcher.wait_for_exit() for launcher in launchers] == [0] * 3
 
 
 def test_launcher_in_the_rendezvous_of_a_finished_job_exits_after_a_service_restart(workspace):

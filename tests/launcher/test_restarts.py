@@ -101,7 +101,7 @@ def test_job_ends_although_a_restarted_group_is_still_starting(workspace, is_ear
     os.kill(workspace.wait_for_event("started", group=1).pid, signal.SIGKILL)
     late = workspace.wait_for_event("started", group=1, restart_count=1)
     (workspace.directory / "hold-last-step").unlink()
-    assert launcher.wait_for_exit() == 9 and "finished without group 1" in launcher.stderr
+    assert launcher.wait_for_exit() == 0 and "finished without group 1" in launcher.stderr
     assert {event.group for event in workspace.get_events("finished")} == {0, 2}
     assert not is_alive(late.pid)
 

@@ -26,12 +26,6 @@ def restart_with_short_timeouts(job, program=SERVICE_PROGRAM):
     job.restart(service)
 
 
-def wait_for_late_exit(job, *nodes):
-    for node in nodes:
-        node.is_exit_expected = True
-    assert set(job.wait_for_exit(*nodes)) == {9}
-
-
 def stop_without_group_2(job):
     job.remove_group(2)
     job.set_flag("request_stop", job.get_members(0)[0])
@@ -60,7 +54,7 @@ def test_late_member_of_a_stopped_job_exits_and_a_new_run_continues(
         run_file.write_run(LauncherRun(0))
         nodes[0].environment["EPOCHFENCE_RUN_FILE"] = str(run_file.path)
         job.start(nodes[0])
-        wait_for_late_exit(job, *nodes)
+        job.wait_for_success(nodes)
     text = f"arrived after the job had finished at saved step {saved_step}"
     assert all(text in node.read_log() for node in nodes)
     job.services[0].command = default_command
@@ -112,7 +106,7 @@ def test_incomplete_group_at_its_final_step_exits_if_it_knows_its_run(create_job
         run_file.write_run(LauncherRun(0))
         node.environment["EPOCHFENCE_RUN_FILE"] = str(run_file.path)
         job.start(node)
-        wait_for_late_exit(job, node)
+        job.wait_for_success([node])
 
 
 @pytest.mark.parametrize("restarts_leader", [False, True])

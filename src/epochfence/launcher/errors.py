@@ -2,7 +2,7 @@
 
 from enum import IntEnum
 
-from epochfence.errors import MISSED_RUN_END_EXIT_CODE, EpochfenceError
+from epochfence.errors import EpochfenceError
 
 
 class ExitCode(IntEnum):
@@ -14,7 +14,6 @@ class ExitCode(IntEnum):
     STORAGE = 5
     TIMEOUT = 7
     MEMBERS_FAILED = 8
-    MISSED_RUN_END = MISSED_RUN_END_EXIT_CODE
 
 
 class CommandError(EpochfenceError):

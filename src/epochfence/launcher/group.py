@@ -9,7 +9,7 @@ from collections.abc import Mapping
 from contextlib import AsyncExitStack, closing, suppress
 from enum import Enum, auto
 
-from epochfence.errors import MISSED_RUN_END_EXIT_CODE, ConfigurationError, RefusedError
+from epochfence.errors import ConfigurationError, RefusedError
 from epochfence.group.dialer import LocalHostFinder
 from epochfence.launcher.environment import LOOPBACK_HOST, create_rank_environment, reserve_port
 from epochfence.launcher.output import STDERR, STDOUT, ExceptionRecorder, create_line_writer
@@ -341,11 +341,13 @@ class GroupSupervisor:
             finally:
                 codes = {p.exited.result() for p in self._processes.values() if p.exited.done()}
                 self._has_successful_rank, self.is_outcome_pending = 0 in codes, True
-                self._has_missed_end = MISSED_RUN_END_EXIT_CODE in codes and not any(
-                    each.has_left for each in self._read_programs()
-                )
+                programs = self._read_programs()
+                has_left = any(each.has_left for each in programs)
+                self._has_missed_end = not has_left and any(p.has_missed_run_end for p in programs)
                 self._signal_ranks(signal.SIGKILL)
                 self._processes.clear()
+            if self._has_missed_end:  # The program may have another run, which needs the group.
+                cause = cause or "it missed the last step of its run"
             if cause and self.rendezvous:
                 self.rendezvous.leave_round()
             return cause

@@ -495,7 +495,7 @@ class Launcher:
         )
 
     def _check_final_failures(self) -> None:
-        """Raise CommandError unless every group has completed, or was drained or removed."""
+        """Raise CommandError if a program failed after the last step."""
         watcher, failed = self._watcher, self._find_groups(Outcome.FAILED_AFTER_LEAVING)
         succeeded, incomplete = self._find_groups(Outcome.SUCCEEDED), []
         drained = self._get_status().drained_groups
@@ -508,11 +508,11 @@ class Launcher:
         left = {g.group for g in (*stopped, *succeeded) if not g.count_left_runs()}
         for group in incomplete:
             if group.group not in left and not watcher.is_surplus(group.group):
-                cause = group.failures.last_cause or "it started too late"
-                raise CommandError(
-                    f"the job finished without group {group.group}, whose code after the loop did "
-                    f"not complete; to run it, repeat the command on all machines; {cause}",
-                    ExitCode.MEMBERS_FAILED if group.has_raised else ExitCode.MISSED_RUN_END,
+                logger.warning(
+                    "the job finished without group %d, whose code after the loop did not run; to "
+                    "run it, repeat the command on all machines; %s",
+                    group.group,
+                    group.failures.last_cause or "it started too late",
                 )
 
     async def _hand_over_or_serve(

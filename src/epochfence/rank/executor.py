@@ -357,7 +357,7 @@ class RankExecutor:
         logger.log(
             logging.ERROR if is_late else logging.INFO, text, reason, extra={"cause": reason}
         )
-        raise MemberReleased(reason, has_missed_run_end=is_late)
+        raise MemberReleased(reason)
 
 
 def _log_stacks(reason: str) -> None:

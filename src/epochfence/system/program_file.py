@@ -22,6 +22,8 @@ class ProgramState(msgspec.Struct, frozen=True):
     """The saved step on which the last `iter_steps` call ended. None while that call runs."""
     is_stopped: bool = False
     """That call ended below its `final_step`."""
+    has_missed_run_end: bool = False
+    """Its last Replica was released without the run's last step."""
     has_left: bool = False
     """The last Replica was closed, and thereby left run `left_run_number`."""
     left_run_number: int | None = None

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from epochfence.errors import ConfigurationError, EpochfenceError, MemberReleased
+from epochfence.errors import ConfigurationError, EpochfenceError
 from epochfence.member.replica import MAX_STEP, Replica
 from epochfence.member.settings import load_settings
 from epochfence.testing.chaos.agent import Agent
@@ -63,7 +63,5 @@ def run_worker() -> None:
 if __name__ == "__main__":
     try:
         run_worker()
-    except MemberReleased:
-        pass  # It has no code after its loop, so a missed end of the run is no failure.
     except EpochfenceError as error:
         raise SystemExit(f"error: {error}") from None
