@@ -3,6 +3,7 @@
 import sys
 
 import pytest
+from jobs.known_issues import check_promise, mark_known_issue
 
 from epochfence.healing.export.file import read_export
 
@@ -47,3 +48,19 @@ def test_single_write_of_every_loop_is_an_error(workspace):
     run = start_run(workspace, 3, after="if step.index == 9: state['counter'] += 1")
     assert run.wait_for_exit() != 0
     assert "'counter'" in run.stderr and "was modified outside the update" in run.stderr
+
+
+@mark_known_issue("the write leaves the same bytes as memory corruption")
+@pytest.mark.parametrize(
+    ("group_count", "value"), [(3, 100), (1, 2)], ids=["one group of three", "one changed bit"]
+)
+def test_single_write_of_one_loop_is_saved_or_refused(workspace, group_count, value):
+    run = start_run(
+        workspace, group_count, after=f"if step.batch_index == 9: state['counter'] += {value}"
+    )
+    if run.wait_for_exit() != 0:
+        assert "was modified outside the update" in run.stderr
+        return
+    assert "'counter'" in run.stderr  # The warning shows that the write occurred.
+    state, _ = read_export(workspace.directory / "exports/final-step-100", 0)
+    check_promise(state["counter"][0] == value, state["counter"])

@@ -1,6 +1,7 @@
 """Known issues in which a recovery loses saved steps, since no report or log shows them."""
 
 from jobs.known_issues import check_promise, parametrize_trigger
+from scenarios.runner import ScenarioRunner
 from scenarios.scripted_job import (
     EMPTY_REPORT,
     ScriptedJob,
@@ -55,3 +56,54 @@ def test_lost_original_groups_of_a_grown_job_start_no_new_job(group_count):
         job.connect_group(group, EMPTY_REPORT)
     job.run_for(60)
     check_promise(job.get_status().job_id is None, job.get_status().job_id)
+
+
+def check_no_step_is_saved(runner, service_index):
+    runner.run_script("sleep 40")
+    status = runner.job.services[service_index].machine.get_status()
+    check_promise(status.counters["commits"] == 0, status.saved_step)
+    assert status.stall_kind == "recovering"
+
+
+@parametrize_trigger("fault", "kill", "lose-disk", "only the service's log records the conflict")
+def test_conflict_outlasts_its_service_while_the_holder_is_absent(fault):
+    runner = ScenarioRunner(seed=0)
+    runner.run_script("job group_count=4 min_replicas=3\nstart A,0,1,2,3\nsave-steps A 0,1,2,3")
+    runner.run_script("\n".join(f"copy-disk {node}" for node in "A012"))
+    runner.run_script("save-steps A 0,1,2,3 10\npower-off 3")
+    runner.run_script("\n".join(f"restore-disk {node}" for node in "A012"))
+    runner.run_script(f"""
+        abandon-history
+        start A,0,1,2
+        save-steps A 0,1,2
+        start 3
+        wait A 'stall_reason~lacks saved steps of group 3'
+        power-off 3
+        {fault} A
+        start A
+    """)
+    check_no_step_is_saved(runner, 0)
+
+
+@parametrize_trigger("groups", "1", "1,2", "neither machine knows that it was replaced")
+def test_machines_that_were_replaced_from_copies_save_no_step(groups):
+    def repeat_command(command):
+        return "\n".join(f"{command} {group}" for group in groups.split(","))
+
+    runner = ScenarioRunner(seed=0)
+    runner.run_script(f"""
+        job group_count=3 min_replicas=2 service_count=2 has_launchers=true
+        start A,0,1,2
+        save-steps A 0,1,2
+        {repeat_command("copy-disk")}
+        {repeat_command("replace-machine")}
+        start {groups}
+        {repeat_command("restore-disk")}
+        start {groups}
+        save-steps A 0,1,2 10
+        power-off A,0
+        {repeat_command("restore-machine")}
+        abandon-history
+        start B,{groups}
+    """)
+    check_no_step_is_saved(runner, 1)
