@@ -7,7 +7,8 @@
 **Fix.** Each limit is now fixed, a known issue of the README, or inherent with a reason on its page. `docs/guarantees.md` repeats no known issue.
 A model classified them from the documents, this journal, the tests and parts of the code. It did not repeat the original faults.
 
-**Tests.** The known issues' strict expected failures. This review added `test_single_write_of_one_loop_is_saved_or_refused`,
+**Tests.** The known issues' strict expected failures. This review added `test_group_that_is_paused_beyond_the_last_step_finishes_its_loop`,
+`test_single_write_of_one_loop_is_saved_or_refused`,
 `test_conflict_outlasts_its_service_while_the_holder_is_absent` and `test_machines_that_were_replaced_from_copies_save_no_step`.
 Two rows have none. The missed time limits of large jobs depend on the machine's speed and load, which the simulator does not model.
 Slurm keeps the allocation in its own controller, so a simulated Slurm would only show what the test had put into it.

@@ -135,6 +135,14 @@ def test_group_that_restarts_after_the_last_step_finishes_its_loop():
     check_promise(member.finished_step == 12, member.finished_step)
 
 
+@mark_known_issue("the other groups have been released when it returns")
+def test_group_that_is_paused_beyond_the_last_step_finishes_its_loop():
+    script = "pause 2\nwait A is_finished=True\nsleep 70\nresume 2\nsleep 60"
+    members = start_scenario("final_step=12", script).job.members
+    assert members[0][0].finished_step == 12 and members[2][0].has_exited_cleanly
+    check_promise(members[2][0].finished_step == 12, members[2][0].finished_step)
+
+
 def test_first_group_of_the_next_run_waits_on_an_empty_disk(monkeypatch):
     runner = ProgramRunner(0, monkeypatch)
     runner.run_script("""
