@@ -4,25 +4,19 @@
 
 **Symptom.** A restarted group trained with its initial temperature, counter or running mean, with no error.
 
-**Cause.** None of them was state.
+**Cause.** None of them is state. The bug is open.
 
-**Fix.** The adapter compares them at each step's start and submission. The update carries those that a loop has changed,
-and the state keeps one group's. They are written only when a process does not continue from its own previous step, so a
-job without faults computes what it did before. An abort restores the group's own values.
+**Failed attempt.** The adapter compared the modules' small attributes in each step, sent the changed ones in the update, and
+restored them after a heal, a resume or a rollback. It left out modules with changes that it could not save. That made
+counters and annealed values exact, but model testers broke programs that had been correct:
 
-A refusal was rejected, since a cache, a diagnostic and a value that each step assigns all look like state. Restoring a
-cache's length without its tensor would crash, so a module is saved whole or not at all. One with an unsaved change
-excludes its ancestors. So does a reset between steps exclude its module, since the state would lack that reset.
+- A stage number was restored without the configuration that had changed with it, so the healed group trained wrongly.
+- A batch size was restored without the hidden state that it guards, so every restart crashed.
+- A pause reset the best score that one group kept.
 
-A first version also reverted what a process had set up once in its first step, as in `on_train_start`, which no later step
-repeats. Such attributes are now flagged, and loaded only before that step. A framework's dry run reverts its changes.
+An attribute may record any effect on its process, so no rule tells which ones can be restored. The attempt was withdrawn.
 
-**Cost.** 4 KiB per update, and two passes over the modules per step, of a few milliseconds each for 32 Llama layers.
-A flag for an effect outside the model is restored without that effect.
-
-**Open.** The layouts of the state and the update are fixed before a change shows, so a large tensor does not fit, and a
-scratch buffer cannot be told from it. A change after the submission enters only the next update. A closure's or a
+**Why no refusal.** A cache, a diagnostic and a value that each step assigns change just as state does. A closure's or a
 global variable cannot be found without inspecting the program's code.
 
-**Test.** `tests/torch_adapter/test_module_attributes.py`, with an expected failure for each open case, and
-`tests/frameworks/test_saved_attributes.py`.
+**Test.** Expected failures in `tests/torch_adapter/test_module_attributes.py`, beside the two patterns that work.

@@ -16,6 +16,9 @@ and the next epoch adopted it after that group's restart.
 **Rejected.** A digest of the whole prefix would refuse a resume after a stream has changed between two loops, which is
 supported. For that reason, digests are also not compared across the start of a loop or of a framework's epoch.
 
+A sampler with replacement is not compared. Model testers found that new weights at an epoch's start ended all groups, since
+one had already begun that pass.
+
 **Cost.** 1.5 KiB per update, and a digest of each item that a rank copies. All groups exit, also those with the right data.
 
 **Test.** `tests/torch_adapter/test_stream_verification.py`.

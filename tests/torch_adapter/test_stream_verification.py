@@ -122,3 +122,14 @@ def test_first_load_makes_every_worker_read_up_to_its_batch():
     sampler.read_count.value = 0
     assert (loader.load_batch(499), sampler.read_count.value) == (499, 3 * 500)
     loader.close()
+
+
+def test_sampler_with_replacement_may_change_its_weights(cluster):
+    for final_step in (2, 4):
+        sampler = torch.utils.data.WeightedRandomSampler(torch.ones(8), 100)
+        with create_replica() as replica:
+            loader = replica.create_loader(range(8), sampler=sampler)
+            sampler.weights = torch.eye(8)[final_step]
+            for _, batch in replica.iter_batches(loader, final_step):
+                assert batch == final_step
+                replica.submit_gradients()

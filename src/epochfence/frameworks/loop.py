@@ -377,7 +377,6 @@ class FrameworkLoop:
         self._recorded_tensors = [(tensor, tensor.detach().clone()) for tensor in tensors.values()]
         self._recorded_state = copy.deepcopy(options, tensors), copy.deepcopy((states, self.values))
         self._recorded_buffers = self._copy_buffers()
-        self._recorded_attributes = self.replica._attributes.copy_values()
         self._recorded_clipping = dict(self._clipping)
         self._recorded_flags = [(p, p.requires_grad) for p in self._model.parameters()]
 
@@ -386,7 +385,6 @@ class FrameworkLoop:
         for tensor, content in self._recorded_tensors:
             tensor.detach().copy_(content)
         self.load_buffers(self._recorded_buffers)
-        self.replica._attributes.write_values(self._recorded_attributes)
         self._recorded_buffers = {}
         for parameter, requires_grad in self._recorded_flags:
             parameter.requires_grad = requires_grad

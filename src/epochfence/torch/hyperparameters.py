@@ -406,7 +406,7 @@ class Hyperparameters:
             name = key.partition(".")[2]
             if text := unpack(f"state[{name!r}]", update[key], saved):
                 self._saved_objects[name] = text
-        self.load_objects()
+        self._load_objects()
 
     def store_object(self, name: str, state: object) -> None:
         self._saved_objects[name] = _format_object(state)
@@ -415,7 +415,7 @@ class Hyperparameters:
         """Make the schedulers' changes, and keep those that step hooks have made to objects."""
         live = self.format_objects().items()
         self._saved_objects |= {n: text for n, text in live if text != self._live_objects[n]}
-        self.load_objects()
+        self._load_objects()
         # An update that was logged before 0.4.0 has no proposal.
         if PROPOSAL_KEY in update:
             if self._unstepped_schedule is None or self._is_proposed_schedule_valid():
@@ -466,7 +466,7 @@ class Hyperparameters:
         if (encoding := self._array[_LENGTH_BYTES:][:length].tobytes()) != self._loaded_encoding:
             self._load_encoding(encoding)
 
-    def load_objects(self) -> None:
+    def _load_objects(self) -> None:
         for name, value in self._objects.items():
             text = self._saved_objects.get(name, self._initial_objects[name])
             _load_object(value, parse_value(text))
@@ -478,7 +478,7 @@ class Hyperparameters:
         self.requires_grad_mask, self._saved_objects, self.metrics, self.program_values = values
         self._proposed_values = {}
         self.schedulers.load_state(decode_value(self._saved_schedule))
-        self.load_objects()
+        self._load_objects()
         decoded_groups = starmap(self._codec.decode_group, enumerate(groups[1:]))
         for group, options in zip(self._optimizers.param_groups, decoded_groups, strict=True):
             for key in _get_options(group).keys() - options.keys():

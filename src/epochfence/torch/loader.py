@@ -169,6 +169,8 @@ class BatchLoader:
         self._iterator: LoaderIterator | None = None
         self._suspects: set[_Request | None] = set()
         """The requests that were outstanding at the last failure, which are not prefetched."""
+        self._has_replacement = getattr(getattr(source, "sampler", source), "replacement", False)
+        """Such a sampler's draws are independent, so they may differ between groups."""
         self._verifier, self.part_digests = verifier, PartDigests(order)
         self.prefetch_count = self._loader.num_workers * (self._loader.prefetch_factor or 0)
 
@@ -201,7 +203,7 @@ class BatchLoader:
         self._on_load(batch_index)
         self._stop_outdated_workers()
         batch = self._fetch_with_retry(batch_index, forecast)
-        if self._batches.source:
+        if self._batches.source and not self._has_replacement:
             self._verifier.record_load(self.part_digests, batch_index)
         return batch
 

@@ -23,7 +23,6 @@ from epochfence.member.settings import SettingKeywords, load_settings
 from epochfence.protocol.steps import JobRollback, SavedStep, Step
 from epochfence.state.memory import Array
 from epochfence.state.metrics import Metrics, validate_weight
-from epochfence.torch.attribute_values import AttributeValues
 from epochfence.torch.batch_digests import BATCH_DIGESTS_KEY, BatchVerifier
 from epochfence.torch.constructor_values import ConstructorValues
 from epochfence.torch.data_parallel import find_data_partition
@@ -41,7 +40,6 @@ from epochfence.torch.loader import BatchLoader
 from epochfence.torch.loader_inputs import LoaderInputs
 from epochfence.torch.loader_options import find_sequential_source, is_stream, read_data_loader
 from epochfence.torch.loss_scaling import OVERFLOW_KEY
-from epochfence.torch.module_attributes import ATTRIBUTES_KEY, ModuleAttributes
 from epochfence.torch.optimizer_step import SEED_KEY
 from epochfence.torch.optimizers import OptimizerArgument
 from epochfence.torch.parallelism import (
@@ -50,7 +48,6 @@ from epochfence.torch.parallelism import (
     count_stage_ranks,
     validate_parallelism,
 )
-from epochfence.torch.parameters import unwrap_model
 from epochfence.torch.refusal_record import RefusalRecord
 from epochfence.torch.sampling import SampleOrder
 from epochfence.torch.sequential_source import compute_order_digest
@@ -58,7 +55,7 @@ from epochfence.torch.shared_weights import find_duplicate_weights
 from epochfence.torch.streaming import GradientStream
 from epochfence.torch.training_state import GRADIENT_DESCRIPTION, TrainingState
 from epochfence.torch.unsaved_schedulers import SchedulerGuard
-from epochfence.torch.unsaved_state import StepCallGuard, list_saved_tensors
+from epochfence.torch.unsaved_state import StepCallGuard
 
 if TYPE_CHECKING:
     from torch.distributed.device_mesh import DeviceMesh
@@ -160,12 +157,10 @@ class Replica:
         self.declare_inputs(seed=seed, **layout.describe_inputs(optimizer))
         self.declare_inputs(**training.describe_inputs(self.settings.rank))
         self._loaders = LoaderInputs(self.declare_inputs, exports)
-        attributes = AttributeValues(unwrap_model(model), list_saved_tensors(model, *optimizers))
-        self._attributes = ModuleAttributes(attributes, self.settings.group)
         self._refusal = RefusalRecord(self.settings.data_directory)
         self._verifier = BatchVerifier(self.settings.group)
         self._created_loaders: list[BatchLoader] = []
-        self._has_contributed, self._is_iterator_new = False, True
+        self._has_contributed = False
         self._ended_final_step = 0
         """The argument of the last `iter_steps` whose iteration has ended."""
         partition = self._partition = find_data_partition(model, group_size, data_mesh)
@@ -289,7 +284,6 @@ class Replica:
 
     def _announce_rollback(self, rollback: JobRollback) -> None:
         self._constructor_values.repeat_overrides()
-        self._attributes.discard_steps()
         if self._on_rollback:
             self._run_callback("on_rollback", self._on_rollback, rollback)
 
@@ -334,7 +328,6 @@ class Replica:
     def _begin_step(self, steps: Iterator[Step], final_step: int) -> Step | None:
         self._contribution = self._weight = None
         self._stream.begin_step()
-        is_new_loop = self._is_iterator_new or self._has_loop_ended
         self._iterator_id = id(steps)
         if self._values_at_break:
             self._expected_values, self._values_at_break = self._values_at_break, {}
@@ -354,7 +347,6 @@ class Replica:
         if step is None:
             self._state.check_unmodified()
         self._state.load_objects()
-        self._restore_attributes(step, final_step, is_new_loop=is_new_loop)
         if not is_continued:
             self._state.load_requires_grad()
         self._constructor_values.report_differences()
@@ -376,15 +368,6 @@ class Replica:
             self._seed_step(step)
         return step
 
-    def _restore_attributes(self, step: Step | None, final_step: int, *, is_new_loop: bool) -> None:
-        state, self._is_iterator_new = self._state.hyperparameters, False
-        step_index = step.index if step else self._core._executor.shard.position[0] + 1
-        entry = state.program_values.get(ATTRIBUTES_KEY, "")
-        if self._attributes.begin_step(step_index, entry, is_new_loop=is_new_loop):
-            state.load_objects()  # An entry of `state=` may save the same attribute.
-        if step_index > final_step + 1:  # The state already has the changes before the next loop.
-            self._attributes.discard_steps()
-
     def _find_saved_batch_record(self) -> str:
         """A new process compares its source with the state's, if that is of the same loop."""
         if self._has_contributed or "sample_order" in self.settings.override_inputs:
@@ -401,7 +384,6 @@ class Replica:
         """
         steps = self._core.iter_steps(final_step)
         begin_step = partial(self._refusal.record_errors()(self._begin_step), steps, final_step)
-        self._is_iterator_new = True
         for loader in self._created_loaders:  # A source may change between two loops.
             loader.part_digests.clear_digests()
         weakref.finalize(begin_step, self._record_break, id(steps))
@@ -529,7 +511,6 @@ class Replica:
             parameters = self._state.gradients.dense_parameters
             arrays[DUPLICATES_KEY] = find_duplicate_weights(parameters, self._clipped_stages)
         contribution = self._state.collect_contribution() | arrays
-        contribution[ATTRIBUTES_KEY] = self._attributes.collect_changes(is_warmup=is_warmup)
         self._has_contributed |= not is_warmup
         return contribution
 

@@ -7,7 +7,6 @@ import sys
 import sysconfig
 from collections.abc import Iterator
 from contextlib import suppress
-from functools import cache
 from types import CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
@@ -22,7 +21,6 @@ _SEEDED_GENERATOR_IDS = {id(vars(random)["_inst"]), id(np.random.mtrand._rand)}
 """The loader sets their states for each pass and batch."""
 
 
-@cache
 def is_program_module(name: str) -> bool:
     path = getattr(sys.modules.get(name), "__file__", None) or _STANDARD_LIBRARY
     is_installed = not {"site-packages", "dist-packages"}.isdisjoint(path.split("/"))

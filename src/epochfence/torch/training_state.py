@@ -27,7 +27,6 @@ from epochfence.torch.gradients import FORMAT_KEY, GradientBuckets
 from epochfence.torch.hyperparameters import Hyperparameters
 from epochfence.torch.loaded_values import ExportedFlag
 from epochfence.torch.loss_scaling import OVERFLOW_KEY, OVERFLOW_SUMMAND, LossScaling
-from epochfence.torch.module_attributes import store_attributes
 from epochfence.torch.optimizer_step import OptimizerStep
 from epochfence.torch.optimizers import OptimizerArgument, Optimizers
 from epochfence.torch.parameters import ModelParameters, unwrap_model
@@ -332,7 +331,6 @@ class TrainingState:
         self._store_tensors(has_format_key=FORMAT_KEY in update)
         hyperparameters.metrics = dict(metrics or {})
         hyperparameters.program_values |= batch_record
-        store_attributes(update, hyperparameters.program_values)
         hyperparameters.store_state()
         self.parameters.record_versions()
         return changed_rows

@@ -15,7 +15,7 @@ from torch.utils._pytree import tree_leaves
 from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.torch.tensors import get_local_tensor
 
-MODULE_ATTRIBUTES = frozenset(vars(nn.Module()))
+_MODULE_ATTRIBUTES = frozenset(vars(nn.Module()))
 ONE_TIME_FLAG_PREFIXES = ("_warned", "_need_device_dtype_check")
 """Of the attributes with which an optimizer of torch warns or checks its arguments only once."""
 _OPTIMIZER_ATTRIBUTES = ("state", "param_groups", "defaults", "_opt_called")
@@ -112,21 +112,22 @@ def _describe_value(value: object, saved_ids: set[int], depth: int = 3) -> objec
     return repr(value) if isinstance(value, int | float) else None
 
 
-def list_saved_tensors(model: nn.Module, *optimizers: Optimizer) -> list[Tensor]:
-    buffers = [
-        buffer
-        for module in model.modules()
-        for name, buffer in module._buffers.items()
-        if name not in module._non_persistent_buffers_set
-    ]
-    states = [[*optimizer.state.values(), optimizer.param_groups] for optimizer in optimizers]
-    values = [*model.parameters(), *buffers, *tree_leaves(states)]
-    return [value for value in values if isinstance(value, Tensor)]
-
-
 class UnsavedStateGuard:
     def __init__(self, model: nn.Module, optimizer: Optimizer) -> None:
         self._model, self._optimizer = model, optimizer
+
+    def _list_saved_tensors(self) -> list[Any]:
+        buffers = [
+            buffer
+            for module in self._model.modules()
+            for name, buffer in module._buffers.items()
+            if name not in module._non_persistent_buffers_set
+        ]
+        optimizer_values = tree_leaves(
+            [*self._optimizer.state.values(), self._optimizer.param_groups]
+        )
+        values = [*self._model.parameters(), *buffers, *optimizer_values]
+        return [value for value in values if isinstance(value, Tensor)]
 
     def _describe_attributes(self, includes_model: bool) -> dict[str, object]:
         optimizer = self._optimizer
@@ -138,10 +139,10 @@ class UnsavedStateGuard:
         }
         for prefix, module in self._model.named_modules(prefix="model") if includes_model else ():
             for name in (
-                vars(module).keys() - MODULE_ATTRIBUTES | module._non_persistent_buffers_set
+                vars(module).keys() - _MODULE_ATTRIBUTES | module._non_persistent_buffers_set
             ):
                 values[f"{prefix}.{name}"] = getattr(module, name, None)
-        tensors = list_saved_tensors(self._model, optimizer) if values else []
+        tensors = self._list_saved_tensors() if values else []
         saved_ids = set(map(id, [*tensors, optimizer.state, *optimizer.param_groups]))
         return {name: _describe_value(value, saved_ids) for name, value in values.items()}
 
@@ -165,9 +166,7 @@ class UnsavedStateGuard:
         expected = self._describe_attributes(includes_model=bool(hooks))
         if hooks:
             gradients = [parameter.grad for parameter in self._model.parameters()]
-            tracker = _AccessTracker(
-                set(list_storages([list_saved_tensors(self._model, optimizer), gradients]))
-            )
+            tracker = _AccessTracker(set(list_storages([self._list_saved_tensors(), gradients])))
             for registry, key, hook in hooks:
                 registry[key] = partial(tracker.call_hook, hook)
         try:
