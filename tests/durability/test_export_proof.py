@@ -43,9 +43,12 @@ def test_removed_groups_prove_nothing(tmp_path, caplog, epoch, proposals, has_wa
     assert ("may have saved later steps" in caplog.text) == has_warning
 
 
-@pytest.mark.parametrize(("group_count", "has_warning"), [(3, True), (5, False)])
-def test_one_directory_may_be_an_old_copy(tmp_path, caplog, group_count, has_warning):
-    for group in range(group_count - 1):
+@pytest.mark.parametrize(
+    ("group_count", "groups", "has_warning"),
+    [(3, (0, 1), True), (3, (0, 1, 3), True), (4, (2, 3), True), (5, (0, 1, 2, 3), False)],
+)
+def test_one_directory_may_be_an_old_copy(tmp_path, caplog, group_count, groups, has_warning):
+    for group in groups:
         write_records(tmp_path, group, create_epoch(group_count, group_count // 2 + 1))
     with ExitStack() as stack:
         open_stopped_job([tmp_path], stack)

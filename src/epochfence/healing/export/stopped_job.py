@@ -113,7 +113,7 @@ def _check_absent_groups(
     has_all_members = groups.issuperset(epoch.groups)
     is_unproven = absent_count >= job.min_replicas and not has_all_members
     # As in a recovery, one directory may be an old copy, whose original joined the absent groups.
-    if len(memberships) < job.group_count:
+    if any(group not in memberships for group in range(job.group_count)):
         absent_count, has_all_members = absent_count + 1, False
     if absent_count >= job.min_replicas and not has_all_members:
         if errors and is_unproven:
