@@ -158,7 +158,7 @@ def test_member_that_knows_no_run_waits_for_a_repeated_command(workspace):
     options = (f"--listen={quorum}", "--data-dir=service", "--groups=3", "--min-replicas=2")
     workspace.start_program(sys.executable, "-c", SERVICE_PROGRAM, "serve", *options)
     early = start_member(workspace, quorum, 2, steps=5)
-    early.wait_for_matches("stalled for")
+    early.wait_for_matches("stalled for .* waiting for groups 0, 1")
     time.sleep(RERUN_SECONDS)
     for group in range(2):
         start_member(workspace, quorum, group, steps=5)

@@ -70,7 +70,7 @@ def test_hang_is_charged_to_its_rank():
 
 
 def test_killed_group_is_not_shown_as_finished():
-    scenario = TrackedScenario("final_step=200")
+    scenario = TrackedScenario("final_step=12")
     scenario.observe_script("kill 2", 0.5)
     scenario.observe_script("wait A has_run_ended=True", 0.5)
     states = [

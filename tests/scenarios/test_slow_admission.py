@@ -97,9 +97,9 @@ class SlowLinkJob(HealingJob):
 def test_learner_with_a_very_slow_link_or_update_gains_on_the_job(job_type, update_seconds):
     cluster = job_type(update_seconds)
     job, lags = cluster.job, []
-    for deadline in (60, 180):
+    for deadline in (60, 120, 180):
         while job.now < deadline:
             cluster.advance_groups()
             job.run_tick()
         lags.append(job.next_step - job.heartbeat_fields[LEARNER]["heal_progress"].step)
-    assert lags[1] < lags[0]
+    assert lags[2] < lags[1] < lags[0]
