@@ -11,9 +11,4 @@ the front of the pool.
 off only after as many failures. A diverged state therefore tries that many batches before it slows down. It still
 quarantines none.
 
-**Still open.** A batch that fails in the last steps stays pending. A quarantine needs attempts in three steps that
-other batches complete, since a faulty state would otherwise quarantine good data, and no such step is left. No fix
-was attempted.
-
-**Tests.** `tests/scenarios/batches/range-of-bad-batches.txt`, and the expected failure
-`test_batch_that_fails_in_the_last_step_is_quarantined`.
+**Tests.** `tests/scenarios/batches/range-of-bad-batches.txt`.
