@@ -12,3 +12,18 @@ the memory by the group count. `total_batch_size` covers all groups.
 **Cost.** The refusal includes scripts whose evaluation does not divide by the length.
 
 **Test.** `test_loader_is_refused_where_its_batches_differ_from_those_under_ddp`.
+
+## The refusal came after the training
+
+**Found by.** The model tester `torch-check`.
+
+**Symptom.** A last pass over `tqdm(train_loader)` was refused before `save_model`.
+
+**Cause.** tqdm and `list` read the length, and the loader cannot tell what a length is used for.
+
+**Fix.** After the last step, the refusal is a warning. Once a pass has begun after the script's loop, the length counts all batches.
+
+**Open.** After the last step, a mean is wrong if it divides such a pass by a length that was read earlier or inside the loop, or a training total by a later one.
+Merging batches would make both right, but changes the batch size, and batches of a custom sampler may not collate.
+
+**Test.** `test_pass_after_the_last_step_is_not_refused`, and `test_mean_of_a_pass_after_the_loop`, whose trigger is an expected failure.

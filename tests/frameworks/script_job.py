@@ -91,8 +91,8 @@ def run_function(function_name, script, directory, environment, keywords):
 
 
 class ScriptJob:
-    def __init__(self, directory, function, group_count=1, **service_options):
-        self._service_options = service_options
+    def __init__(self, directory, function, group_count=1, standby_count=0, **service_options):
+        self._service_options, self._standby_count = service_options, standby_count
         self.directory, self._group_count = directory, group_count
         # Other processes cannot import a test module by the name that pytest gives it.
         self._function_name = f"{function.__module__.removeprefix('tests.')}:{function.__name__}"
@@ -129,13 +129,17 @@ class ScriptJob:
         """Return the results of the groups whose function returned. Another call resumes."""
         directory, deadline = self.directory, time.monotonic() + TIMEOUT_SECONDS
         options = SERVICE_OPTIONS | {"min_replicas": self._group_count} | self._service_options
-        cluster = Cluster(
-            directory, group_count=self._group_count, command=["true"], service_options=options
+        cluster = self.cluster = Cluster(
+            directory,
+            group_count=self._group_count,
+            command=["true"],
+            service_options=options,
+            standby_count=self._standby_count,
         )
 
         def iter_processes(group):
             environment = {
-                "EPOCHFENCE_QUORUM": str(cluster.addresses[0]),
+                "EPOCHFENCE_QUORUM": ",".join(map(str, cluster.addresses)),
                 "EPOCHFENCE_GROUP": str(group),
                 "EPOCHFENCE_DATA_DIR": str(directory / "members"),
             }
@@ -147,7 +151,7 @@ class ScriptJob:
         for path in directory.glob("result-*.json"):
             path.unlink()
         with self._resources:
-            self._resources.enter_context(cluster).start(cluster.services[0])
+            self._resources.enter_context(cluster).start(cluster.services[0], *cluster.standbys)
             running = {each: next(each) for each in map(iter_processes, range(self._group_count))}
             while running:
                 assert time.monotonic() < deadline, "the job did not end"

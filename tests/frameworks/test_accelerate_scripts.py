@@ -436,6 +436,9 @@ def use_loaders(script):
     for epoch in training.iter_epochs(2):
         if epoch == 0:
             training.run_epoch(torch.no_grad()(lambda: next(validation)))
+            assert sum(len(batch) for batch in loader) == 4
+            with pytest.raises(ConfigurationError, match=r"is 2, but .* all 4 batches"):
+                len(loader)
             continue
         for batch in loader:
             batches = iter(second)
@@ -444,14 +447,55 @@ def use_loaders(script):
             del batches
             accelerator.backward(training.model(batch).sum())
             training.optimizers[0].step()
-    assert sum(len(batch) for batch in loader) == 4
-    with pytest.raises(ConfigurationError, match=r"is 2, but .* all 4 batches"):
-        len(loader)
     return loader.total_batch_size, second.total_batch_size, len([*second]), len(second)
 
 
 def test_loader_is_refused_where_its_batches_differ_from_those_under_ddp(tmp_path):
     assert ScriptJob(tmp_path, use_loaders, 2).run_groups() == [[2, 1, 8, 8]] * 2
+
+
+def evaluate_after_training(script):
+    training = Training(script, step_count=2)
+    lengths = [len(loader := training.loader)]
+    for _ in training.iter_epochs(1):
+        training.run_epoch()
+        lengths += [sum(1 for _ in tqdm(loader))]
+    return [*lengths, len(loader), sum(1 for _ in tqdm(loader)), len(loader)]
+
+
+def test_pass_after_the_last_step_is_not_refused(tmp_path):
+    assert ScriptJob(tmp_path, evaluate_after_training, 2).run_groups() == [[2, 4, 2, 4, 4]] * 2
+
+
+def average_after_training(script, reads_length_first):
+    training = Training(script, step_count=2)
+    for _ in training.iter_epochs(1):
+        training.run_epoch()
+    length = len(training.loader) if reads_length_first else None
+    return sum(batch.item() for batch in training.loader) / (length or len(training.loader))
+
+
+@parametrize_trigger("reads_length_first", False, True, "len() cannot tell what it will divide")
+def test_mean_of_a_pass_after_the_loop(tmp_path, reads_length_first):
+    job = ScriptJob(tmp_path, average_after_training, 2)
+    means = job.run_groups(reads_length_first=reads_length_first)
+    check_promise(means == [1, 1], means)
+
+
+def train_second_accelerator(script):
+    first = Training(script, step_count=2)
+    for _ in first.iter_epochs(1):
+        first.run_epoch()
+    first.accelerator.save_model(first.model, "final")
+    second = Training(script, step_count=2)
+    with pytest.raises(ConfigurationError, match="second Trainer or Accelerator"):
+        second.iter_epochs(2)
+    second.accelerator.save_model(second.model, "final")
+    return first.weight, second.weight, load_file("final/model.safetensors")["weight"].item()
+
+
+def test_second_accelerator_may_save_but_not_train(tmp_path):
+    assert ScriptJob(tmp_path, train_second_accelerator).run_groups() == [[2, 0, 0]]
 
 
 def log_losses(script, reads_mean_first):

@@ -10,7 +10,7 @@ import torch
 import transformers
 from frameworks import programs
 from frameworks.script_job import ScriptJob, roll_back_during_update, wait_for_file
-from safetensors.torch import load_file
+from safetensors.torch import load_file, save_file
 from transformers.trainer_callback import ExportableState
 
 from epochfence import ConfigurationError, RefusedError
@@ -228,6 +228,28 @@ def test_restored_backup_adopts_no_checkpoint_of_abandoned_steps(tmp_path):
     ScriptJob(original, minimize_error).run_groups(max_steps=20, best_step=20)
     (original / "output").rename(backup / "output")
     assert ScriptJob(backup, minimize_error).run_groups(max_steps=30, best_step=12) == [10]
+
+
+def load_replaced_best(script):
+    def write_checkpoint(directory):
+        Path(directory).mkdir()
+        save_file({"weight": torch.tensor(-1.0)}, Path(directory, "model.safetensors"))
+
+    class ReplaceCallback(transformers.TrainerCallback):
+        def on_save(self, args, state, control, **_):
+            if state.global_step == 20:
+                writer = OutputWriter("other", 10, 0, is_training=True)
+                writer.write_path(Path("output/checkpoint-10"), write_checkpoint)
+
+    trainer = create_trainer(script, model := Model(), max_steps=20, save_total_limit=None)
+    trainer.add_callback(ReplaceCallback)
+    with pytest.raises(FileNotFoundError, match="another job has replaced"):
+        trainer.train()
+    return model.weight.item()
+
+
+def test_best_checkpoint_of_another_job_is_not_loaded(tmp_path):
+    assert ScriptJob(tmp_path, load_replaced_best).run_groups() == [20]
 
 
 def read_log_history(script):

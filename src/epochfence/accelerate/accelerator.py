@@ -153,10 +153,15 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         if isinstance(data_loader, PreparedLoader):
             return data_loader
         whole = prepare_data_loader(data_loader, num_processes=1, process_index=0)
-        loader = PreparedLoader(data_loader, whole, self._iter_loader, self._count_batches)
+        loader = PreparedLoader(
+            data_loader, whole, self._iter_loader, self._count_batches, self._has_training_ended
+        )
         if self._training_loader is None:
             self._training_loader, loader.process_count = loader, self.num_processes
         return loader
+
+    def _has_training_ended(self) -> bool:
+        return self._driver is not None and self._driver.loop.step is None
 
     def _count_batches(self, loader: PreparedLoader) -> int:
         if loader is not self._training_loader:
@@ -183,6 +188,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         elif driver:  # In training mode, the loader's batches may be a part of the step.
             context = driver.loop.extend_deadline()
         key = object()
+        loader.has_whole_length = driver is not None and driver.phase is BodyPhase.FINISHED
         with context:
             try:
                 for batch in loader.whole:

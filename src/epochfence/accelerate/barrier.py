@@ -37,6 +37,7 @@ class ScriptBarrier:
         self._connection: ServiceConnection | None = None
         self._lock, self.has_moved = threading.Lock(), threading.Event()
         self._exchange_positions(is_waiting=False)
+        self._reconnected_at = -math.inf  # The first connection does not count.
         threading.Thread(target=self._report_forever, name="script-position", daemon=True).start()
 
     def _report_forever(self) -> None:
@@ -53,6 +54,7 @@ class ScriptBarrier:
             with suppress(OSError, EpochfenceError):
                 if connection is None:
                     connection = connect_service(self._addresses, settings.token)
+                    self._reconnected_at = time.monotonic()
                 connection.send_message(
                     ReportScriptPosition(settings.group, job_id, self._get_position(), is_waiting)
                 )
@@ -94,14 +96,18 @@ class ScriptBarrier:
 
     def wait_for_processes(self, groups: Collection[int]) -> None:
         """After leaving the job, wait for the running scripts of `groups`, or of all if empty."""
-        deadline = math.inf
+        deadline, unconfirmed = math.inf, set(groups)
         for peers in self._iter_answers():
+            now = time.monotonic()
             if peers is None:
-                deadline = min(deadline, time.monotonic() + POSITION_TIMEOUT_SECONDS)
-                if time.monotonic() > deadline:
+                deadline = min(deadline, now + POSITION_TIMEOUT_SECONDS)
+                if now > deadline:
                     logger.warning("wait_for_everyone() returns, since no quorum service answers")
                     return
-            elif any(group in groups or not groups for group in peers.behind):
-                deadline = math.inf
-            else:
+                continue
+            behind = {group for group in peers.behind if group in groups or not groups}
+            deadline, unconfirmed = math.inf, (unconfirmed | behind).difference(peers.reached)
+            # A new service cannot tell a script that has exited from one that will reconnect.
+            is_reconnecting = now - self._reconnected_at < POSITION_TIMEOUT_SECONDS
+            if not (behind or (unconfirmed and is_reconnecting)):
                 return

@@ -20,9 +20,9 @@ class ReportScriptPosition(Message, frozen=True):
 
 class ScriptPeers(Message, frozen=True):
     is_outdated: bool = False
-    """The job has removed the receiver, or has saved a later step or been rolled back."""
+    """The job has saved a later step or been rolled back, or needs the receiver to rejoin."""
     contributors: tuple[int, ...] | None = None
-    """The responsive contributors of the next step. None while the service recovers the job."""
+    """The members that contribute to the next step. None while the service recovers the job."""
     reached: tuple[int, ...] = ()
     """The groups that are at the receiver's position, or a later one."""
     behind: tuple[int, ...] = ()

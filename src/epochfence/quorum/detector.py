@@ -132,7 +132,9 @@ def detect_failures(state: JobState) -> None:
     members = state.get_members()
     waiting = {group.id for group in members if state.is_waiting(group)}
     if members:
-        _remove_silent_groups(state, members, bool(waiting))
+        barrier_age = state.now - state.suspicion.barrier_blocked_at
+        is_barrier_blocked = barrier_age <= state.settings.heartbeat_timeout
+        _remove_silent_groups(state, members, bool(waiting) or is_barrier_blocked)
     remove_hung_groups(state, members, waiting)
     if not state.change.causes and state.change.hold is None:
         _remove_unreachable_groups(state, members, waiting)

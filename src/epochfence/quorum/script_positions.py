@@ -1,4 +1,4 @@
-"""The positions that scripts report. They affect no decision of the service, and are not stored."""
+"""The positions that scripts report. They are not stored."""
 
 import time
 
@@ -38,14 +38,20 @@ class ScriptPositions:
                 (reached if has_reached else behind).append(peer.group)
         if not (state.epoch and state.is_recovered):
             return ScriptPeers(reached=tuple(reached), behind=tuple(behind), services=services)
-        is_outdated = (
-            report.job_id != state.epoch.job.full_id
-            or report.position[0] < state.saved_step
-            or report.group not in state.epoch.groups
+        members = {group.id for group in state.get_members()}
+        step_index = report.position[0]
+        # A removed group waits only if the members can reach its position without it.
+        may_wait = report.group in members or (
+            step_index == state.saved_step and len(members) >= state.settings.min_replicas
         )
+        is_current = report.job_id == state.epoch.job.full_id and step_index >= state.saved_step
+        is_outdated = not (may_wait and is_current)
         batch_indexes = get_batch_indexes(state.schedule, max(1, state.saved_step + 1))
-        running = {
-            group.id for group in state.groups if group.is_member and state.is_responsive(group)
-        }
-        contributors = tuple(batch_indexes.keys() & (running | {report.group}))
+        contributors = tuple(batch_indexes.keys() & members)
+        awaited = (state.groups[group] for group in set(contributors).difference(reached))
+        # Another group can become the main process, but none repeats the code before a barrier.
+        is_main_check, settings = report.position[2] > 0, state.settings
+        timeout = settings.heartbeat_timeout if is_main_check else settings.progress_timeout
+        if not is_outdated and any(state.get_silence(group) > timeout for group in awaited):
+            state.suspicion.record_blocked_barrier(state.now)
         return ScriptPeers(is_outdated, contributors, tuple(reached), tuple(behind), services)

@@ -19,6 +19,8 @@ class Suspicion:
         self.suspects_changed_at = -math.inf
         self.resumed_at = -math.inf
         """The end of the service's last pause."""
+        self.barrier_blocked_at = -math.inf
+        """When a script last waited at a barrier that a silent member had not reached."""
         self.unreachable_since: dict[tuple[int, int], float] = {}
         self.links = LinkEvidence()
         self.failed_epoch_count = 0
@@ -122,6 +124,9 @@ class Suspicion:
     def record_suspects(self, suspects: set[int], now: float) -> None:
         if suspects != self.suspects:
             self.suspects, self.suspects_changed_at = suspects, now
+
+    def record_blocked_barrier(self, now: float) -> None:
+        self.barrier_blocked_at = now
 
     def mark_removable(self, now: float) -> float:
         """Return since when silent groups have blocked a job that can go on without them."""
