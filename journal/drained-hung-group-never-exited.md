@@ -15,3 +15,12 @@ in a `finally` block, which may save a model.
 
 **Tests.** `test_cleanup_of_a_drained_group_is_no_hang`, and the tests with `drain` in their names in
 `tests/scenarios/test_busy_times.py`.
+
+A second model tester found four more cases. Their tests are there and in `tests/launcher/test_busy_drains.py`.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A program that worked after `request_drain(); break` was killed and restarted. | The service cannot tell a `break` from a hang. | A drain that the group requested has no limit. A real hang there stays open, as an expected failure. |
+| A hung rank 1 kept its launcher running. | Rank 0 had exited, so nothing reported the hang. | The launcher kills it, unless its program file shows an extension or `MemberReleased`. |
+| A rank that was disconnected during a drain waited forever. | Only its leader forwarded the release. | The service releases it once the leader has exited. |
+| The launcher exited with 8. | A kill after the job's end counted as a failure after the loop. | A drain inside the loop takes precedence. |

@@ -21,6 +21,7 @@ from epochfence.protocol.rank_messages import Join, RankDescription, RankHeartbe
 from epochfence.protocol.schedule import (
     get_batch_index,
 )
+from epochfence.quorum import sessions
 
 COMPUTE_SECONDS = 0.3
 
@@ -257,3 +258,40 @@ def test_hang_that_delays_an_acknowledgement_does_not_extend_its_own_limit():
     job.heartbeat_fields[0]["busy_seconds"] = 41
     job.run_for(3)
     assert count_removals(job) > 0
+
+
+@pytest.mark.parametrize("group_count", [2, 3])
+def test_work_after_a_drain_that_the_program_requested_is_no_hang(group_count):
+    job = start_training_job(group_count, 2)
+    job.positions[1] = None
+    job.send_message(1, messages.Leave(can_step=True))
+    report_busy_groups(job, [1], 50)
+    assert get_group_state(job, 1) == "draining"
+
+
+@pytest.mark.parametrize("epoch_number", [0, 1])
+def test_rank_that_was_disconnected_during_its_drain_is_released(epoch_number, monkeypatch):
+    monkeypatch.setattr(sessions, "_check_group_size", lambda *_: None)  # The job's size is 1.
+    job = start_training_job(3, 2)
+    job.send_message(1, messages.Leave(can_step=False, is_drain=True))
+    job.wait_for_epoch()
+    job.kill_groups(1)
+    job.send_message(
+        OTHER_CONNECTION, messages.Hello(1, 1, 2, 9, ADDRESS, epoch_number=epoch_number)
+    )
+    job.run_for(1)
+    assert len(job.get_messages(messages.Release, OTHER_CONNECTION)) == epoch_number
+
+
+@parametrize_trigger("is_own_request", False, True, "it cannot be told from work after `break`")
+def test_hang_of_a_drained_group_is_detected(is_own_request):
+    job = start_training_job(3, 2)
+    job.positions[1] = None
+    if is_own_request:
+        job.send_message(1, messages.Leave(can_step=True))
+    else:
+        job.send_message(OTHER_CONNECTION, messages.Drain(1))
+    report_busy_groups(job, [1], 5)
+    job.heartbeat_fields[1]["busy_seconds"] = 100_000
+    job.run_for(35)
+    check_promise(get_group_state(job, 1) == "hung")

@@ -189,6 +189,21 @@ class GroupSupervisor:
         has_closed = is_listed or self.replicas.has_finished or self.count_left_runs() > 0
         return (has_closed or not self.is_restartable) and not self._has_missed_end
 
+    @property
+    def _is_drained(self) -> bool:
+        status = self._watcher.status
+        return bool(status and self.group in status.drained_groups and self.health.has_connected)
+
+    def _find_unreleased_rank(self) -> int | None:
+        """Return a rank that hangs after its drained leader's exit, which no service detects."""
+        for rank, process in self._processes.items():
+            program = self._program_files[rank].read_state()
+            is_in_loop = program.is_open and program.finished_step is None
+            is_overdue = self.health.has_state_timed_out("finished", program.extended_until)
+            if is_in_loop and is_overdue and not (program.is_released or process.exited.done()):
+                return rank
+        return None
+
     def _record_replica_state(self) -> None:
         watcher = self._watcher
         if self.health.has_connected:
@@ -299,11 +314,14 @@ class GroupSupervisor:
 
     def _find_final_outcome(self, cause: str) -> Outcome | None:
         watcher, max_restarts = self._watcher, self._settings.max_restarts
-        if self.is_failure_final:
+        # The job may have finished since the drain, but the program has not reached its end.
+        is_drained_early = self._is_drained and any(
+            each.finished_step is None for each in self._read_programs()
+        )
+        if self.is_failure_final and not is_drained_early:
             self._log_event(logging.WARNING, f"{cause}; not restarting, since the job has finished")
             return Outcome.FAILED_AFTER_LEAVING if self._has_left_run else Outcome.MISSED_RUN_END
-        is_drained = watcher.status is not None and self.group in watcher.status.drained_groups
-        if is_drained and self.health.has_connected:
+        if self._is_drained:
             self._log_event(logging.WARNING, f"{cause}; not restarting, since it was drained")
             return Outcome.STOPPED
         # The job may need the stripes of a surplus group that it has accepted.
@@ -427,6 +445,8 @@ class GroupSupervisor:
                     return f"it did not reconnect within {self._settings.silence_timeout:g} s"
                 if self.health.has_connected and state == "finished":
                     self._has_left = watcher.has_group_left(self.group)
+                if self._is_drained and (hung_rank := self._find_unreleased_rank()):
+                    return f"rank {hung_rank} was still in a step --silence-timeout after its drain"
             has_exited_rank = len(running) < len(self._processes)
             if not has_exited_rank or watcher.get_group_state(self.group) != "starting":
                 complete_at = time.monotonic()

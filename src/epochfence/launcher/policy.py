@@ -49,8 +49,12 @@ class HealthMonitor:
     @property
     def is_reconnection_overdue(self) -> bool:
         """Whether the group has been absent for `silence_timeout`, as after a service restart."""
-        is_overdue = self._checked_at - self._changed_at >= self._silence_timeout
-        return self.has_connected and self._state == "absent" and is_overdue
+        return self.has_state_timed_out("absent")
+
+    def has_state_timed_out(self, state: GroupState, since: float = 0.0) -> bool:
+        """Return whether the group has had `state` for `silence_timeout` after the time `since`."""
+        is_overdue = self._checked_at - max(self._changed_at, since) >= self._silence_timeout
+        return self.has_connected and self._state == state and is_overdue
 
 
 class ReplicaMonitor:

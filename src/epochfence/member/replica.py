@@ -164,8 +164,13 @@ class Replica:
             resources.callback(runtime.close)
             number = 0 if previous.left_run_number is None else previous.left_run_number + 1
             self._program.update_state(
-                is_open=True, finished_step=None, has_left=False, awaited_run_number=number
+                is_open=True,
+                finished_step=None,
+                has_left=False,
+                is_released=False,
+                awaited_run_number=number,
             )
+            runtime.executor.on_released = partial(self._program.update_state, is_released=True)
             resources.callback(self._record_close, runtime)
             self._runtime, self._identity = runtime, runtime.executor.identity
             runtime.send_reply(self._inputs.create_declaration())
@@ -479,13 +484,19 @@ class Replica:
         """Suspend the progress timeout for up to `timeout` seconds."""
         executor = self._executor
         previous = executor.extended_until
-        executor.extended_until = max(previous, time.monotonic() + timeout)
+        self._set_extension(executor, max(previous, time.monotonic() + timeout))
         try:
             if timeout > 0:  # The block may begin with a call that holds the GIL.
                 self._get_runtime().send_heartbeat()
             yield
         finally:
-            executor.extended_until = previous
+            self._set_extension(executor, previous)
+
+    def _set_extension(self, executor: RankExecutor, deadline: float) -> None:
+        executor.extended_until = deadline
+        # The launcher needs it only for a rank that outlives its leader.
+        if self.settings.rank and os.getpid() == self._opening_pid:
+            self._program.update_state(extended_until=min(float(deadline), sys.float_info.max))
 
     @contextmanager
     def use_saved_state(self, timeout: float = 600.0) -> Iterator[int]:

@@ -199,7 +199,7 @@ def _is_hung_outside_epoch(state: JobState, group: Group) -> bool:
     session, timeout = group.session, state.settings.progress_timeout
     # A restarted program may still be in an iteration that the job has passed.
     is_iterating = session.final_step >= 0 and not session.heartbeat.has_finished_iteration
-    is_drained = group.departure.is_drain and group.has_reported
+    is_drained = group.departure.is_drain and group.has_reported and not group.run.is_self_drained
     is_learner = group.is_learner and not state.run_end.has_run_ended(group.run.number)
     if not (is_iterating and (is_learner or is_drained)):
         return False

@@ -13,6 +13,7 @@ from epochfence.quorum import departures, recovery
 from epochfence.quorum.checkpoints import get_head_holders
 from epochfence.quorum.runs import get_run_number, is_waiting
 from epochfence.quorum.state import Group, JobState
+from epochfence.quorum.state.departure import DeparturePhase
 
 REVIEW_SECONDS = 0.5
 RERUN_SECONDS = 20.0
@@ -75,6 +76,7 @@ class OrphanDetector:
             return
         self._review_at = state.now + REVIEW_SECONDS
         self._release_drained_groups(state, parked)
+        self._release_disconnected_ranks(state, parked)
         if state.is_recovered and not state.run_end.has_run_ended(0):
             return
         epoch, commit = state.epoch, state.history.logged_commit
@@ -89,6 +91,18 @@ class OrphanDetector:
             is_late = departures.needs_last_step(state, group)
             release = Release(f"group {group.id} {cause}", commit, get_run_number(group), is_late)
             _release_processes(state, group, parked.pop(group.id, ()), release)
+
+    def _release_disconnected_ranks(self, state: JobState, parked: ParkedRanks) -> None:
+        """Release the ranks that had no link to their leader when it was drained and exited."""
+        for group in (g for g in state.groups if g.departure.phase is DeparturePhase.FINISHED):
+            was_drained = group.removal_cause == DRAIN_CAUSE or group.run.has_requested_drain
+            ranks = parked.get(group.id, {}) if was_drained else {}
+            for connection, hello in list(ranks.items()):
+                # A new process may reuse the address, but has been in no epoch.
+                if hello.epoch_number and hello.address in group.session.addresses:
+                    del ranks[connection]
+                    text, is_drain = f"group {group.id} {DRAIN_CAUSE}", group.id < state.group_limit
+                    state.send_reply(connection, Release(text, is_drain=is_drain))
 
     def _release_drained_groups(self, state: JobState, parked: ParkedRanks) -> None:
         for group_id, (rank, drained_at) in list(self._drains.items()):

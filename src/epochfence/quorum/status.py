@@ -207,6 +207,7 @@ def _get_group_state(state: JobState, group: Group, contributors: set[int]) -> G
         (not group.has_reported and not group.is_member, "starting"),
         (not state.is_responsive(group), "silent"),
         (group.departure.is_drain and group.role is not Role.HUNG, "draining"),
+        (group.departure.is_drain and group.run.is_self_drained, "draining"),
         (group.id >= state.group_limit, "surplus"),
         (group.run.has_reached_end, "ready"),
         (group.is_member and group.id in contributors, "training"),

@@ -52,6 +52,7 @@ def handle_leave(state: JobState, group: Group, message: Leave) -> None:
         runs.assign_runs(state)
     if message.can_step or message.is_drain:
         group.departure.request_drain()
+        group.run.record_drain_request()
     if not message.can_step:
         if not group.departure.is_drain:
             _record_close(state, group, message)

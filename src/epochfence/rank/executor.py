@@ -72,6 +72,8 @@ class RankExecutor:
         self.standbys: tuple[Address, ...] = ()
         self.release: messages.Release | None = None
         self.released = threading.Event()
+        self.on_released: Callable[[], None] = lambda: None
+        """Called on the training thread, before it raises MemberReleased."""
         self._min_extension_seconds = 0.0
 
         with ExitStack() as resources:
@@ -352,6 +354,7 @@ class RankExecutor:
 
     def _raise_released(self, release: messages.Release) -> None:
         self._min_extension_seconds = RELEASED_EXTENSION_SECONDS
+        self.on_released()
         reason, is_late = release.reason, release.has_missed_run_end
         text = "%s; its code after the loop does not run" if is_late else "released: %s"
         logger.log(

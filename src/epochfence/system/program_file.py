@@ -32,6 +32,10 @@ class ProgramState(msgspec.Struct, frozen=True):
     """The first run to which the last Replica can belong, until its loop ends or it leaves."""
     is_drained: bool = False
     """The last Replica was drained after its loop, so it raised no MemberReleased."""
+    extended_until: float = 0.0
+    """The end of the current `extend_deadline` block's timeout, in `time.monotonic`."""
+    is_released: bool = False
+    """The last Replica has raised MemberReleased."""
     standbys: tuple[str, ...] = ()
 
 

@@ -87,7 +87,7 @@ class GroupRun:
         """None until its first report is evaluated."""
         self.known_stop: Stop | None = None
         """What the leader knows. None until the current session's report is evaluated."""
-        self.has_requested_stop = False
+        self.has_requested_stop = self.has_requested_drain = False
         self.has_closed = False
         """Its program has closed the Replica, and so takes no further part in the run."""
         self.has_reached_end = False
@@ -98,6 +98,11 @@ class GroupRun:
         self.active_at = -math.inf
         """When such a call ended, or the program last extended its deadline."""
         self._finished_step = NO_STEP
+
+    @property
+    def is_self_drained(self) -> bool:
+        """Such a program may have left its loop by `break`, and work for any time."""
+        return self.has_requested_drain and not self.is_drain_confirmed
 
     def record_report(self) -> None:
         self.known_stop, self.has_reached_end = None, False
@@ -121,6 +126,9 @@ class GroupRun:
 
     def record_stop_request(self) -> None:
         self.has_requested_stop = True
+
+    def record_drain_request(self) -> None:
+        self.has_requested_drain = True
 
     def record_close(self) -> None:
         self.has_closed = True
