@@ -49,3 +49,6 @@ stall now needs its own cause, an admitted disk is lost only by an injected faul
 refusal was never checked; it now fails once that term saves a step, which would end the process.
 
 Seed 700180 was a documented stall: no running group knew that a resize had saved a step, so the previous configuration's quorum applied.
+
+A model that reviewed these bounds found two new excuses. A restored disk counted as lost beside the one disk that may be old, and an
+exclusive service needed a majority. Both are removed (`test_operator_excuses_*` in `tests/simulator/test_invariants.py`).

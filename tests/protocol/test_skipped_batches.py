@@ -57,3 +57,9 @@ def test_continuing_job_does_not_warm_up_on_a_skipped_batch(first_index, step):
     initial = create_initial_schedule(find_batch_position(previous, 10))
     batch_index = select_warmup_batch(plan_schedule(initial, 1, [0], lookahead=2), step)
     assert batch_index not in range(first_index, 6)
+
+
+def test_warmup_uses_the_highest_consumed_batch():
+    """A joiner then reads its stream before its admission."""
+    schedule = plan_schedule(Schedule(), 1, [0, 1], lookahead=2)
+    assert select_warmup_batch(schedule, 2501) == 4999

@@ -5,6 +5,7 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 from scenarios.runner import ScenarioRunner
+from simulator.test_disk_losses import start_job
 
 from epochfence.protocol.records import Acknowledgement, Fork, Snapshot, Term, TransferRecord
 from epochfence.protocol.service_messages import Refusal, Resize, RollBackJob
@@ -183,6 +184,37 @@ def test_missing_progress_is_detected(script, expected_error):
     with pytest.raises(InvariantError, match=expected_error):
         check_liveness(job, GROUPS)
     assert job.operator.forced_recovery_count == 0
+
+
+@pytest.mark.parametrize("old_count", [1, 2])
+def test_operator_excuses_a_stall_of_four_of_five_groups_only_with_two_old_disks(old_count):
+    runner = start_job(5, 3)
+    job = runner.job
+    runner.run_script("power-off 0,1,2,3,4")
+    for group in range(old_count):
+        job.replace_disk(group, 0, job.disks[group][0])
+    runner.run_script("start 0,1,2,3")
+    assert job.operator._is_proof_destroyed(job.services[0]) == (old_count == 2)
+
+
+@pytest.mark.parametrize("is_exclusive", [False, True])
+def test_operator_excuses_no_stall_of_an_exclusive_service_with_most_disks_lost(is_exclusive):
+    runner = start_job(3, 3)
+    job = runner.job
+    job.has_exclusive_service = is_exclusive
+    for group in (0, 1):
+        job.power_off_group(group)
+        job.erase_disks(group)
+    runner.run_script("start 0,1")
+    assert job.operator._is_proof_destroyed(job.services[0]) != is_exclusive
+
+
+@pytest.mark.parametrize("term", [Term(0), Term(9)])
+def test_refusal_by_another_term_is_a_violation_once_that_term_saves_a_step(term):
+    operator, refusal = create_job().operator, Refusal("group=2 is outside 0..1")
+    operator.check_sent_refusal(replace(refusal, saved_progress=(term, 2)))
+    with pytest.raises(InvariantError, match="P6: group 2 got Refusal"):
+        operator.check_sent_refusal(replace(refusal, saved_progress=(term, 3)))
 
 
 def test_undone_resize_is_detected():

@@ -127,7 +127,9 @@ class Operator(Process):
         job, groups = self._job, set(range(record.job.group_count))
         running = groups & {member.group for member in job.iter_members()}
         intact = {group for group in running if self._has_intact_disk(group, record)}
-        may_have_old_disk = running != groups and not all(map(job.has_current_disk, intact))
+        restored = running & job.restored_groups
+        old = {g for g in restored if job.disks[g][0].membership.has_participated_in(record.job, g)}
+        may_have_old_disk = not (old or running == groups or all(map(job.has_current_disk, intact)))
         is_started = job.invariants.epochs.get(record.number) == record
         has_member = len(intact.intersection(record.groups)) > may_have_old_disk
         if has_member and record.number == record.job.resize_epoch and not is_started:
@@ -138,7 +140,8 @@ class Operator(Process):
         if len(running) < record.job.min_replicas:
             return True
         voter_count = len(intact) - may_have_old_disk
-        has_majority = voter_count + len(intact) + wins_tie > len(groups)
+        has_majority = voter_count + len(intact | old) + wins_tie > len(groups)
+        has_majority |= running == groups and job.has_exclusive_service
         return not has_majority or len(groups) - voter_count >= record.job.min_replicas
 
     def _is_proof_destroyed(self, service: ServiceProcess) -> bool:
