@@ -10,3 +10,8 @@ computes the step again, and is removed if that repeats. The two hashes took 45 
 loaded machine. The program's arrays, and parts that wait for the previous commit, are covered only once stored.
 
 Tests: `tests/collective/test_corrupt_inputs.py`, `tests/member/test_corrupt_gradients.py`.
+
+A second model tester flipped bits in two more copies, and both were saved: a peer's part that waited for a slower
+group, and the copy that waits for the previous step's commit. Both, and partial sums, are now verified when they are
+used, which costs one or two more hashes of each. A flipped sparse index crashed the member before its verification,
+and now repeats the computation.

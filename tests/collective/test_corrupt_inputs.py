@@ -5,9 +5,10 @@ from contextlib import closing
 import numpy as np
 import pytest
 from collective.cluster import Cluster
-from jobs.support import TIMEOUT_SECONDS
+from jobs.support import TIMEOUT_SECONDS, wait_for_result
 
 from epochfence.collective import CollectiveError, Topology, Tuning
+from epochfence.collective.operation import Operation
 from epochfence.collective.reduction import InputProgress, Segment
 from epochfence.state.encodings import FLOAT64_ENCODING
 from epochfence.state.memory import ArrayChecksum
@@ -38,3 +39,27 @@ def test_no_group_finishes_with_a_changed_input(topology, corrupt_group, index):
         with pytest.raises(CollectiveError, match="changed in memory"):
             futures[corrupt_group].result(TIMEOUT_SECONDS)
     assert all(future.cancelled() or future.exception(TIMEOUT_SECONDS) for future in futures)
+
+
+def test_received_part_that_changes_while_it_waits_for_a_slower_group(monkeypatch):
+    complete_receive, changed_headers = Operation.complete_receive, []
+
+    def receive_and_corrupt(operation, header):
+        destination = operation.get_destination(header)
+        complete_receive(operation, header)
+        if header.sender == 0 and not changed_headers:
+            destination[6] ^= 4
+            changed_headers.append(header)
+
+    def start_reduce(group):
+        segments = [Segment(FLOAT64_ENCODING, np.ones(SIZE), np.empty(SIZE))]
+        return cluster.members[group].start_reduce(1, 0, segments, frozenset(range(3)), "", None)
+
+    monkeypatch.setattr(Operation, "complete_receive", receive_and_corrupt)
+    with closing(Cluster(range(3), Tuning(Topology.DIRECT))) as cluster:
+        cluster.set_epoch(1)
+        futures = [start_reduce(0), start_reduce(1)]
+        wait_for_result(lambda: changed_headers, "the part of group 0")
+        start_reduce(2)
+        with pytest.raises(CollectiveError, match="changed in memory"):
+            futures[1].result(TIMEOUT_SECONDS)

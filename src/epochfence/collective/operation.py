@@ -14,7 +14,7 @@ from epochfence.collective.plans import Source, Stage
 from epochfence.collective.reduction import Block, InputProgress, Reduction, ResultSpan, get_bytes
 from epochfence.collective.topology import CACHE_LINE_BYTES, Region
 from epochfence.errors import ProtocolError
-from epochfence.state.memory import Array
+from epochfence.state.memory import Array, ArrayChecksum
 
 
 @dataclass(slots=True)
@@ -52,7 +52,10 @@ class Scratch:
 
 
 class _BlockProgress:
-    __slots__ = ("block", "expected", "missing_counts", "partial_sum", "scratch", "stage_index")
+    __slots__ = (
+        "block", "checksums", "expected", "missing_counts", "partial_checksum", "partial_sum",
+        "scratch", "stage_index",
+    )  # fmt: skip
 
     def __init__(self, block: Block, scratch: Array) -> None:
         self.block, self.scratch = block, scratch
@@ -61,6 +64,18 @@ class _BlockProgress:
         self.stage_index = 0
         self.partial_sum = (0, scratch)
         """The index of its first element in the block, and its values."""
+        self.partial_checksum: ArrayChecksum | None = None
+        self.checksums: dict[int, list[tuple[Region, int]]] = {}
+        """By stage, those of the received operands that have waited for it."""
+
+    def verify_operands(self, stage: Stage) -> bool:
+        """Return whether the values that waited for the current stage are unchanged."""
+        sources = [stage.local_operand] if stage.sum_span else [hop.source for hop in stage.sends]
+        partial = self.partial_checksum if Source.PARTIAL in sources else None
+        return (partial is None or partial.is_intact()) and all(
+            xxh3_64_intdigest(self.scratch[region.start : region.stop].data) == checksum
+            for region, checksum in self.checksums.pop(self.stage_index, ())
+        )
 
     def get_region(self, region: Region) -> Array:
         return self.scratch[region.start : region.stop].view(region.dtype)
@@ -167,10 +182,15 @@ class Operation:
     def complete_receive(self, header: Header) -> None:
         """Run the stages that waited for this frame, whose payload is verified."""
         progress = self._progress[header.block]
-        stage_index, span, _ = progress.expected.pop((header.sender, header.kind, header.start))
+        stage_index, span, region = progress.expected.pop(
+            (header.sender, header.kind, header.start)
+        )
         if header.kind == Kind.RESULT:
             self._record_result(progress.block, span, header.payload_checksum)
         progress.missing_counts[stage_index] -= 1
+        is_waiting = progress.missing_counts[stage_index] or stage_index > progress.stage_index
+        if region and (is_waiting or header.block in self._unready_counts):
+            progress.checksums.setdefault(stage_index, []).append((region, header.payload_checksum))
         can_advance = not progress.missing_counts[stage_index] or header.block not in self._running
         if can_advance and header.block not in self._unready_counts:
             self._run_stages(header.block)
@@ -207,6 +227,7 @@ class Operation:
             if progress.missing_counts[progress.stage_index]:
                 return
             stage = stages[progress.stage_index]
+            self.has_corrupt_input |= not progress.verify_operands(stage)
             checksum = payload = None
             if stage.sum_span:
                 checksum = self._sum_operands(progress, stage, stage.sum_span)
@@ -215,7 +236,7 @@ class Operation:
                     data = get_bytes(progress.get_elements(source, span))
                     is_sum = kind == Kind.RESULT and span == stage.sum_span
                     payload = Payload(kind, index, span.start, data, checksum if is_sum else None)
-                    if source is Source.INPUT:
+                    if source is not Source.OUTPUT:
                         payload.get_checksum()  # The receiver detects any later change.
                 self.outbox.append((peer, payload))
             if progress.stage_index == progress.block.plan.last_input_stage:
@@ -240,6 +261,7 @@ class Operation:
         if not stage.is_final_sum:
             progress.partial_sum = (span.start, progress.get_region(plan.partial_sums[index]))
             plan.encoding.sum_operands(operands, progress.partial_sum[1], None)
+            progress.partial_checksum = ArrayChecksum(progress.partial_sum[1])
             return None
         output = progress.get_elements(Source.OUTPUT, span)
         plan.encoding.sum_operands(operands, output, self.reduction.contributor_count)

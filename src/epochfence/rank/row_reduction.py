@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 
+import numpy as np
 from xxhash import xxh3_64_hexdigest
 
 from epochfence.collective.reduction import InputProgress, ResultSpan, Segment
@@ -33,7 +34,12 @@ class RowReduction:
         for name, mean in means.items():
             if not mean.values.size:
                 continue
-            segment = Segment(*gradients.sparse.create_segment(name, stored.get(name), mean))
+            rows = stored.get(name)
+            if rows is not None and not effect.gradient.sparse_checksums[name][0].is_intact():
+                # The indexes may not fit the union. The all-reduce fails on the same checksum.
+                zeros = np.zeros(mean.values.shape, rows.values.dtype)
+                rows = SparseGradient(mean.indexes, zeros, rows.shape)
+            segment = Segment(*gradients.sparse.create_segment(name, rows, mean))
             elements = (len(self.segments), 0, len(segment.output))
             self.segments.append(segment)
             self.inputs.ranges.append(elements)

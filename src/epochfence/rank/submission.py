@@ -44,6 +44,7 @@ class Submission:
         self._unhashed_names: list[str] = []
         self.pending: dict[str, Any] = {}
         """Copies of parts that came while the buffer held the previous step's gradient."""
+        self._pending_checksums: list[ArrayChecksum] = []
 
     @property
     def names(self) -> set[str]:
@@ -60,16 +61,28 @@ class Submission:
 
     def defer_gradients(self, gradients: Gradients) -> None:
         self.names.update(gradients)
-        self.pending.update((name, copy_gradient(value)) for name, value in gradients.items())
+        for name, value in gradients.items():
+            copy = self.pending[name] = copy_gradient(value)
+            arrays = (copy.indexes, copy.values) if isinstance(copy, SparseGradient) else (copy,)
+            # A first gradient is validated only later, and may have any dtype.
+            self._pending_checksums += (
+                ArrayChecksum(array.ravel("K")) for array in arrays if not array.dtype.hasobject
+            )
+
+    def clear_pending(self) -> None:
+        self.pending, self._pending_checksums = {}, []
 
     def store_gradients(self, buffer: GradientBuffer, arrays: dict[str, Any], step: int) -> None:
         """Copy validated `arrays`, and offer them to the all-reduce."""
         self._unhashed_names.extend(arrays)
         self.is_started = True
         if self.pending:
-            arrays, self.pending = buffer.validate_gradients(self.pending) | arrays, {}
+            arrays = buffer.validate_gradients(self.pending) | arrays
         stored = buffer.store_gradients(arrays, step) if self.is_finite else None
         self.is_finite = stored is not None
+        if not all(checksum.is_intact() for checksum in self._pending_checksums):
+            self.progress.is_corrupt = True
+        self.clear_pending()
         if stored and stored.ranges:
             self.progress.magnitude = max(self.progress.magnitude, stored.magnitude)
             self.progress.sparse.update(stored.sparse)

@@ -136,7 +136,7 @@ class UpdateWorker:
             buffer = self._adopt_buffer(GradientBuffer(layout))
         buffer.check_names(submission.names.union(gradients) if submission.names else gradients)
         self.add_gradients(gradients, command, may_store=True)
-        submission.pending.clear()
+        submission.clear_pending()
         self._complete(
             work.GradientStored(
                 command.request_id, submission.is_finite, seconds, buffer.layout_digest
