@@ -12,3 +12,6 @@ A model tester found two remaining cases. The hold covered the replay of an upda
 longer hold to that timeout. A learner that needs the whole timeout per update is not waited for, since it would be hung
 as a member. On a real link of 4 s per update, eight concurrent fetches also delayed every replay until the transfer's
 lease expired, so slow fetches now run two at a time. Tests: `tests/scenarios/test_slow_admission.py`.
+
+Another model tester saw one step per 30 s behind a link that needs 4 s per update. Several updates arrive together,
+and the hold took that interval for one update. It now uses the mean per update.

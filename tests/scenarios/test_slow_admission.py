@@ -103,3 +103,23 @@ def test_learner_with_a_very_slow_link_or_update_gains_on_the_job(job_type, upda
             job.run_tick()
         lags.append(job.next_step - job.heartbeat_fields[LEARNER]["heal_progress"].step)
     assert lags[2] < lags[1] < lags[0]
+
+
+class BurstJob(SlowLinkJob):
+    """Four updates arrive together."""
+
+    def advance_groups(self):
+        if self.job.now >= self._replayed_at + self._replay_seconds:
+            self._learner_step += 3
+        super().advance_groups()
+
+
+def test_hold_covers_two_updates_although_several_arrive_together():
+    cluster = BurstJob(replay_seconds=8)
+    job, steps = cluster.job, []
+    for deadline in (50, 110):
+        while job.now < deadline:
+            cluster.advance_groups()
+            job.run_tick()
+        steps.append(job.next_step)
+    assert 7 <= steps[1] - steps[0] <= 10  # Each hold takes 3 s and two updates of 2 s.

@@ -109,8 +109,9 @@ def _plan_learner_hold(state: JobState, group: Group, members: list[Group]) -> f
     lag, replay_seconds = _get_lag_steps(state, group), group.position.replay_seconds
     interval_seconds = max(replay_seconds, heal.get_longest_replay_interval())
     # This covers two updates, so the learner gains at least one step at each boundary.
-    throttle_seconds = THROTTLE_HOLD_SECONDS + 2 * interval_seconds
-    is_replaying = state.now - heal.marker_changed_at < throttle_seconds
+    update_seconds = max(replay_seconds, heal.get_mean_update_seconds())
+    throttle_seconds = THROTTLE_HOLD_SECONDS + 2 * update_seconds
+    is_replaying = state.now - heal.marker_changed_at < THROTTLE_HOLD_SECONDS + 2 * interval_seconds
     # As a member, a group with a longer update would be removed as hung.
     if is_replaying and heal.get_mean_update_seconds() < state.settings.progress_timeout:
         heal.sample_lag(lag, state.now)
