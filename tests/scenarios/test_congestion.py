@@ -78,3 +78,21 @@ def test_step_follows_a_copy_of_40_seconds_within_the_limit_of_p5(compute_second
     assert get_status().transfers
     runner.run_script("sleep 21")
     check_promise(get_status().saved_step >= next_step, get_status().stall_reason)
+
+
+@pytest.mark.parametrize(
+    ("attempt", "min_replicas", "removal_count"), [(0, 2, 1), (1, 2, 0), (0, 3, 0)]
+)
+def test_member_that_reconnects_without_its_directive_is_removed(
+    attempt, min_replicas, removal_count
+):
+    job = recover_job(3, min_replicas)
+    fail_attempt(job, 0, 1)
+    report = create_report(job.epoch, attempt=attempt)
+    job.positions[2] = None
+    for _ in range(4):
+        job.run_for(2)
+        job.disconnect_group(2)
+        job.connect_group(2, report)
+    job.run_for(0.5)
+    assert job.get_status().counters["removals"] == removal_count

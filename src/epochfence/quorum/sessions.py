@@ -14,7 +14,7 @@ from epochfence.protocol.service_messages import (
 )
 from epochfence.quorum import checkpoints, commit, departures, recovery, transfers
 from epochfence.quorum.effects import Close, IncidentEvent
-from epochfence.quorum.membership import create_first_directive
+from epochfence.quorum.membership import create_first_directive, get_ready_learners
 from epochfence.quorum.quarantine import record_fault
 from epochfence.quorum.removal import remove_member, send_exclusion
 from epochfence.quorum.restore_points import synchronize_points
@@ -23,6 +23,8 @@ from epochfence.quorum.state import Counter, Group, JobState
 REFUSAL_CAUSE = "was refused"
 
 RESIZE_RESEND_SECONDS = 2.0
+MAX_STALE_REPORTS = 3
+DIRECTIVE_TIMEOUT_SECONDS = 5.0
 
 
 def refuse_connection(state: JobState, connection: int, hello: Hello, refusal: Refusal) -> None:
@@ -220,6 +222,18 @@ def _has_missed_epoch_start(state: JobState, group: Group, report: Report) -> bo
     return epoch.term == state.term and (report.attempt is not None or is_at_head)
 
 
+def _is_directive_undeliverable(state: JobState, group: Group, report: Report) -> bool:
+    """Return whether a member keeps reconnecting without having received the current directive.
+
+    Its link may lose only large packets, so that each new session renews its liveness.
+    """
+    step = report.progress.commit.value.step + 1 if report.progress.commit else 0
+    if not group.is_member or (report.epoch_number, step, report.attempt) == state.attempt_order:
+        return False
+    count, first_at = state.attempt.count_stale_report(group.id, state.now)
+    return count >= MAX_STALE_REPORTS and state.now - first_at > DIRECTIVE_TIMEOUT_SECONDS
+
+
 def synchronize_group(state: JobState, group: Group) -> None:
     """Answer the report of `group` with its role in the recovered history."""
     report = group.session.report
@@ -240,6 +254,12 @@ def synchronize_group(state: JobState, group: Group) -> None:
     state.suspicion.record_first_computation(report.progress.first_compute_seconds)
     state.checkpoints.record_sizes(shard_bytes=report.shard_bytes)
     synchronize_points(state, group, report.membership.restore_points)
+    if (
+        _is_directive_undeliverable(state, group, report)
+        and len(state.get_members()) + len(get_ready_learners(state)) > state.settings.min_replicas
+    ):
+        remove_member(state, group, "receives no directive; its link may lose large packets")
+        return
     is_in_epoch = state.epoch is not None and recovery.knows_epoch(report, state.epoch)
     if not is_in_epoch and _has_missed_epoch_start(state, group, report):
         assert state.epoch is not None
@@ -251,7 +271,9 @@ def synchronize_group(state: JobState, group: Group) -> None:
         state.count_events(Counter.STALE_MESSAGES, report.attempt is not None)
         if group.is_member:
             cause = f"no longer has its membership of epoch {state.epoch_number}"
-            remove_member(state, group, cause, is_failure=False)
+            # A group that no proposal reaches would be admitted again without a backoff.
+            is_failure = not is_in_epoch and bool(state.epoch and state.epoch.term == state.term)
+            remove_member(state, group, cause, is_failure=is_failure)
         else:
             send_exclusion(state, group)
         transfers.resume_transfer(state, group, report.transfer)

@@ -18,6 +18,8 @@ class Tally:
     """The groups that reached each result. Those that were excluded since are included."""
     absentees: set[int] = field(default_factory=set)
     """The groups that sent UpdateAbsent."""
+    stale_reports: dict[int, tuple[int, float]] = field(default_factory=dict)
+    """By member, the count of its reports that predate this attempt, and the first one's time."""
 
 
 class Attempt:
@@ -59,6 +61,11 @@ class Attempt:
 
     def record_absent_update(self, group: int) -> None:
         self.tally.absentees.add(group)
+
+    def count_stale_report(self, group: int, now: float) -> tuple[int, float]:
+        count, first_at = self.tally.stale_reports.get(group, (0, now))
+        self.tally.stale_reports[group] = (count + 1, first_at)
+        return count + 1, first_at
 
     def revoke_acknowledgement(self, group: int) -> None:
         self.tally.acknowledgers.discard(group)
