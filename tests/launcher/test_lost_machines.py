@@ -4,17 +4,14 @@ import re
 import shutil
 import sys
 import time
-from contextlib import closing
 
 import numpy as np
 import pytest
 from jobs.support import wait_for_result
 from launcher.commands import create_program_command, wait_for_steps
-from member.test_orphans import RERUN_SECONDS, SERVICE_PROGRAM
 
 from epochfence.healing.export import load_export
 from epochfence.protocol.records import parse_addresses
-from epochfence.system.run_file import LauncherRun, RunFile
 from epochfence.transport.client import fetch_status
 
 
@@ -146,23 +143,9 @@ def finish_without_last_group(workspace, group_count, min_replicas):
 def test_member_of_a_finished_job_exits_after_a_service_restart(workspace):
     quorum = finish_without_last_group(workspace, 3, 2)
     workspace.start_service(3, "--min-replicas=2", f"--listen={quorum}")
-    with closing(RunFile()) as run_file:  # As from the launcher that restarts the group.
-        run_file.write_run(LauncherRun(0))
-        member = start_member(workspace, quorum, 2, steps=5, run_file=run_file.path)
-        assert member.wait_for_exit() == 0
+    member = start_member(workspace, quorum, 2, steps=5)
+    assert member.wait_for_exit() == 0
     assert "arrived after the job had finished at saved step 5" in member.stderr
-
-
-def test_member_that_knows_no_run_waits_for_a_repeated_command(workspace):
-    quorum = finish_without_last_group(workspace, 3, 2)
-    options = (f"--listen={quorum}", "--data-dir=service", "--groups=3", "--min-replicas=2")
-    workspace.start_program(sys.executable, "-c", SERVICE_PROGRAM, "serve", *options)
-    early = start_member(workspace, quorum, 2, steps=5)
-    early.wait_for_matches("stalled for .* waiting for groups 0, 1")
-    time.sleep(RERUN_SECONDS)
-    for group in range(2):
-        start_member(workspace, quorum, group, steps=5)
-    assert early.wait_for_exit() == 0 and workspace.get_events("finished", group=2)
 
 
 def test_member_and_launcher_of_a_finished_job_exit_without_a_service(workspace):

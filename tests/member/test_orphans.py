@@ -91,9 +91,8 @@ def test_groups_of_a_new_run_wait_for_the_others(start_job):
     assert job.wait_for_groups([0, 1, 2]).saved_step > saved_step
 
 
-@pytest.mark.parametrize("knows_run", [True, False])
 @pytest.mark.parametrize("rank", [0, 1])
-def test_incomplete_group_at_its_final_step_exits_if_it_knows_its_run(create_job, rank, knows_run):
+def test_incomplete_group_of_a_job_at_its_final_step_exits(create_job, rank):
     job = create_job(HangingTrainer, group_size=2, final_step=55)
     job.set_flag("step-5", *job.get_all_members())
     job.start_all()
@@ -102,21 +101,8 @@ def test_incomplete_group_at_its_final_step_exits_if_it_knows_its_run(create_job
     job.clear_flag("step-5", *job.get_all_members())
     job.wait_for_success(job.get_members(0, 1))
     restart_with_short_timeouts(job)
-    node = job.get_members(2)[rank]
-    if not knows_run:  # It may be the first process of a repeated command.
-        job.start(node)
-        job.wait_for_log(node, "rank 0 of group 2 is not found" if rank else "waits for its ranks")
-        time.sleep(2 * RERUN_SECONDS)
-        assert node.is_running
-        job.start(*job.get_members(0, 1), job.get_members(2)[1 - rank])
-        job.wait_for_success()
-        assert [event.state_index for event in job.get_events("finished", group=2)] == [55, 55]
-        return
-    with closing(RunFile()) as run_file:
-        run_file.write_run(LauncherRun(0))
-        node.environment["EPOCHFENCE_RUN_FILE"] = str(run_file.path)
-        job.start(node)
-        job.wait_for_success([node])
+    job.start(node := job.get_members(2)[rank])
+    job.wait_for_success([node])
 
 
 @pytest.mark.parametrize("restarts_leader", [False, True])

@@ -253,14 +253,8 @@ def test_member_that_arrives_after_the_end_exits_cleanly(create_job, wipe):
     job.wait_for_success()
     start_time = time.time()
     job.restart(*job.get_members(2), wipe=wipe)
-    if wipe:  # It may be the first group of the next run, so it waits for the others' disks.
-        job.wait_for_log(job.services[0], "saved step 5 cannot be rebuilt")
-        job.start(*job.get_members(0, 1))
-    job.wait_for_success()
-    assert [event.state_index for event in job.get_events("finished", start_time, group=2)] == [
-        5,
-        5,
-    ]
+    job.wait_for_success(job.get_members(2))
+    assert all(event.state_index == 5 for event in job.get_events("finished", start_time))
     assert not job.get_events("compute", start_time, is_warmup=False)
 
 

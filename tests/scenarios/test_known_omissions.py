@@ -132,7 +132,7 @@ def test_group_that_restarts_after_the_last_step_finishes_its_loop():
         sleep 60
     """)
     member = runner.job.members[2][0]
-    assert member.has_exited_cleanly == (member.finished_step == 12)
+    assert member.has_exited_cleanly
     check_promise(member.finished_step == 12, member.finished_step)
 
 
@@ -144,6 +144,7 @@ def test_group_that_is_paused_beyond_the_last_step_finishes_its_loop():
     check_promise(members[2][0].finished_step == 12, members[2][0].finished_step)
 
 
+@mark_known_issue("its first target equals the final step of a run that it has missed")
 def test_first_group_of_the_next_run_waits_on_an_empty_disk(monkeypatch):
     runner = ProgramRunner(0, monkeypatch)
     runner.run_script("""

@@ -74,6 +74,8 @@ def _answer_declaration(state: JobState, group: Group, ballot: _Ballot) -> None:
         advice = f"pass the job's values, or stop all groups and pass {describe_override(names)}"
         if any(name.startswith(LAYOUT_PREFIX) for name in names):
             advice = "restore the program, or start a new job with new data directories"
+        elif any(name.startswith("non_persistent_buffers") for name in names):
+            advice = f"seed those buffers or make them persistent; otherwise {advice}"
         refuse_group(state, group, f"{text}; {advice}")
         return
     state.send_message([group], InputsAccepted(inputs))

@@ -25,9 +25,31 @@ ParkedRanks = dict[int, dict[int, Hello]]
 """Ranks that wait for their leader, by group and connection."""
 
 
+def _get_final_step(group: Group) -> int:
+    session = group.session
+    return session.final_step if group.has_reported else session.heartbeat.final_step
+
+
 def _lacks_data(group: Group) -> bool:
     progress = group.session.heartbeat.heal_progress
     return progress is not None and bool(progress.missing)
+
+
+def _has_missed_final_step(
+    group: Group, parked: ParkedRanks, epoch: EpochRecord, commit: CommitRecord
+) -> bool:
+    """Return whether the processes wait for exactly the step that a run completed without them."""
+    hellos = parked.get(group.id, {}).values()
+    final_steps = {hello.final_step for hello in hellos}
+    has_launcher_run = any(hello.run_number == commit.run_number for hello in hellos)
+    if is_waiting(group):
+        assert group.session.hello is not None
+        if group.session.hello.left_run_number == commit.run_number:
+            return False
+        final_steps.add(_get_final_step(group))
+    elif not has_launcher_run and (group.id in epoch.groups or group.run.has_closed):
+        return False  # Its leader, which stores `left_run_number`, may still be starting.
+    return commit.is_final and not commit.is_stopped and final_steps == {commit.value.step}
 
 
 def _has_rank_missed_end(hello: Hello, epoch: EpochRecord, commit: CommitRecord) -> bool:
@@ -125,6 +147,10 @@ class OrphanDetector:
         A saved step needs no proof, and the groups that could give one have exited.
         """
         waiting = [group for group in state.groups if is_waiting(group) or parked.get(group.id)]
+        idle_seconds = state.now - max(self._started_at.values(), default=state.now)
+        are_all_late = idle_seconds > RERUN_SECONDS and all(
+            _has_missed_final_step(group, parked, epoch, commit) for group in waiting
+        )
         has_source = state.is_recovered and bool(get_head_holders(state))
 
         def is_late(group: Group) -> bool:
@@ -133,6 +159,8 @@ class OrphanDetector:
             since = max(self._started_at[group.id], self._connected_at.get(group.id, -math.inf))
             if state.now - since < RERUN_SECONDS or state.is_at_head(group):
                 return False
+            if are_all_late:
+                return True
             if is_waiting(group):
                 number = get_run_number(group)
                 return number is not None and number < commit.run_number + commit.is_final

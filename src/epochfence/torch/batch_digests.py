@@ -55,8 +55,8 @@ def _create_mismatch_error(record: _Record, sources: str) -> ConfigurationError:
         f"the sampler or stream has different items in batch {record[0] ^ _ALL_BITS} for "
         f"{sources}, so samples would be repeated or skipped; give all groups and runs the same "
         "data and order, change an order only in set_epoch(), and move a transform that the loop "
-        "changes to collate_fn. To continue on other data, restart all groups with "
-        "override_inputs='sample_order'"
+        "changes to collate_fn, without persistent_workers. To continue on other data, restart all "
+        "groups with override_inputs='sample_order'"
     )
 
 
