@@ -15,8 +15,10 @@ the final step. Widespread failures in the step revoke such quarantines.
 that ends before 16 batches have failed can quarantine good ones.
 
 **Still open.** A batch that hangs, or crashes twice, in the last steps stays pending. Three hangs in one step would
-exceed P5's 60 s, and a crash in a speculative computation is attributed to the previous batch, which only a later
-step tells apart.
+exceed P5's 60 s.
+
+**Failed attempt.** Counting repeated crashes within one step quarantined six good batches in a simulated job whose
+program crashed on every batch of its last step for two seconds.
 
 **Tests.** `tests/scenarios/test_last_steps.py`, and the expected failure
 `test_batch_that_crashes_in_the_last_step_is_quarantined`.
