@@ -24,6 +24,12 @@ def apply_scaled_update(state, gradients, step_index):
     state["weights"] -= 0.5 * gradients["weights"]
 
 
+def apply_first_stage_update(state, gradients, step_index):
+    if step_index > json.loads(sys.argv[1])[0][-1]:
+        raise KeyError("a gradient of the first stage")
+    apply_update(state, gradients, step_index)
+
+
 def train_stages(stages):
     state = {"weights": np.zeros(16, np.float32)}
     record_event("started", stages=stages)
@@ -32,6 +38,8 @@ def train_stages(stages):
         wait_for_flag_removal(f"hold-rank-{os.environ['EPOCHFENCE_RANK']}-open")
         is_changed = final_steps is not stages[0] and os.path.exists("change-update")
         update = apply_scaled_update if is_changed else apply_update
+        if final_steps is stages[0] and os.path.exists("raise-in-replay"):
+            update = apply_first_stage_update
         with Replica(state, update, on_saved=record_saved_step) as replica:
             record_event("opened", final_steps=final_steps)
             for final_step in final_steps:

@@ -338,8 +338,30 @@ def test_repeated_command_of_a_finished_job_reports_the_end(workspace):
     assert len(workspace.get_events("completed")) == 6
 
 
-def test_second_replica_with_another_update_is_resumed(workspace):
-    workspace.set_flag("change-update")
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_closing_groups_wait_for_a_group_in_an_earlier_stage(workspace, is_restarted):
+    if not is_restarted:
+        workspace.set_flag("hold-step-5-0")
+    launcher = workspace.start_command(*RUN, *create_command([5], ENDLESS))
+    quorum = launcher.wait_for_address()
+    workspace.wait_for_event("saved", index=12)
+    if is_restarted:
+        wait_for_steps(quorum, 0, 1, 2)
+        workspace.set_flag("hold-step-5-0")
+        os.kill(workspace.wait_for_event("started", group=0).pid, signal.SIGKILL)
+        wait_for_events(workspace, "loop_ended", 2, group=0, final_step=5)
+    workspace.set_flag("stop-1")
+    wait_for_status(quorum, lambda status: status.ended_run_count == 2)
+    assert not workspace.get_events("completed")
+    remove_flag(workspace, "hold-step-5-0")
+    assert launcher.wait_for_exit() == 0
+    ends = workspace.get_events("loop_ended", final_step=ENDLESS[0])
+    assert [event.index for event in ends] == [get_saved_step(workspace)] * 3
+
+
+@pytest.mark.parametrize("flag", ["change-update", "raise-in-replay"])
+def test_second_replica_with_another_update_is_resumed(workspace, flag):
+    workspace.set_flag(flag)
     command = (*RUN, "--group-size=2", *create_command([3, 5], ENDLESS))
     launcher = workspace.start_command(*command)
     workspace.wait_for_event("saved", index=12)

@@ -69,6 +69,60 @@ SCRIPTS = {
         resume 4
         wait-finished 4 60
     """,
+    "repeated-stage-does-not-save-a-claimed-step": """
+        job group_count=2 min_replicas=2 final_step=5
+        start A,0,1
+        wait-finished 0,1 5
+        start-run 0,1 30
+        wait A saved_step=10
+        hold 0,1 A Acknowledge
+        wait-held 0,1
+        kill A,0
+        release 0,1
+        reset-counts
+        start A
+        start-run 0 5
+        wait-sent 0 A Leave
+        sleep 2
+        expect-sent 0 A Acknowledge 0
+        expect A ended_run_count=1
+        start-run 0 30
+        wait-finished 0,1 30
+    """,
+    "repeated-stage-is-known-without-a-recorded-run-end": """
+        job group_count=2 min_replicas=2 final_step=5
+        program 100 0:2 1:2
+        start A,0,1
+        wait A saved_step=5
+        sleep 0.5
+        kill A
+        wait-finished 0,1 5
+        start A
+        start-run 0,1 30
+        wait A saved_step=10
+        hold 0,1 A Acknowledge
+        wait-held 0,1
+        kill A,0
+        release 0,1
+        start A
+        start-run 0 5
+        wait-sent 0 A Leave
+        sleep 2
+        expect A ended_run_count=0
+        start-run 0 30
+        wait-finished 0,1 30
+    """,
+    "stage-gets-a-checkpoint-again-after-a-rollback": """
+        job group_count=3 min_replicas=2 final_step=20 checkpoint_interval=1000
+        start A,0,1,2
+        wait-finished 0,1,2 20
+        start-run 0,1,2 100
+        wait A saved_step=22
+        roll-back A 0
+        wait-result 'is complete'
+        wait A saved_step=30
+        expect A checkpoint_step>19
+    """,
     "repeated-stage-starts-no-run": """
         job group_count=3 min_replicas=2 final_step=5
         start A,0,1,2

@@ -2,7 +2,7 @@
 
 from epochfence.group.context import Gather, GroupContext
 from epochfence.protocol import rank_messages as ranks
-from epochfence.protocol.records import Checksums, StepValue, TransferRecord
+from epochfence.protocol.records import NO_STEP, Checksums, StepValue, TransferRecord
 from epochfence.protocol.service_messages import (
     Follow,
     OpenTransfer,
@@ -19,8 +19,8 @@ class HealDriver:
         self._context = context
         self._opening: OpenTransfer | None = None
         self._id_number = self._min_final_step = 0
+        self._stage_start_step = NO_STEP
         self._has_replay_mismatch = False
-        self._snapshot_target: StepValue | None = None
         self._warmup_request: Warmup | None = None
         """The service's request that came with the newest target."""
         self._warmup: Gather[ranks.Computed] | None = None
@@ -69,6 +69,7 @@ class HealDriver:
         self._newest_target, self._warmup_request = message.target, message.warmup
         self._is_target_saved = message.checkpoint is not None
         self._min_final_step = message.min_final_step
+        self._stage_start_step = min(message.stage_start_step, message.target.step)
 
     def abort_transfers(self, transfer_ids: tuple[str, ...]) -> None:
         if self.transfer and self.transfer.transfer_id in transfer_ids:
@@ -107,9 +108,7 @@ class HealDriver:
         context, snapshot = self._context, opening.transfer.snapshot
         if self._has_replay_mismatch and context.final_step <= snapshot.step < target.step:
             no_updates = ("",) * len(snapshot.checksums)
-            target = self._snapshot_target = StepValue(
-                snapshot.step, snapshot.checksums, no_updates
-            )
+            target = StepValue(snapshot.step, snapshot.checksums, no_updates)
         self._is_started, self._target, self._target_warmup = True, target, self._warmup_request
         for rank in context.joined_ranks:
             command = ranks.Heal(
@@ -124,6 +123,7 @@ class HealDriver:
                 opening.gradient_layouts[rank] if opening.gradient_layouts else "",
                 id_number=opening.id_number,
                 is_job_running=opening.warmup is not None,
+                stage_start_step=self._stage_start_step,
             )
             context.send_command(rank, command)
 
@@ -166,9 +166,8 @@ class HealDriver:
         context, newest = self._context, self._newest_target
         if not self._rollback.is_complete:
             return
-        min_final_step = (
-            0 if self._target and self._target is self._snapshot_target else self._min_final_step
-        )
+        is_in_earlier_stage = 0 <= context.final_step <= self._stage_start_step
+        min_final_step = 0 if is_in_earlier_stage else self._min_final_step
         final_step = max(context.final_step, min_final_step)
         if self._opening and newest and not context.is_finished:
             if not self._is_started:

@@ -220,14 +220,17 @@ class HealSession:
             self._fetcher.close()
             self._spool.discard_through(math.inf)
 
-    def _request_snapshot_target(self) -> bool:
-        """Return False unless the iteration can end without a replay.
+    @property
+    def _is_replay_optional(self) -> bool:
+        """A restarted program repeats earlier stages, which may have another `apply_update`."""
+        command, final_step = self._command, self._learner.get_final_step()
+        return 0 <= final_step <= min(command.stage_start_step, command.snapshot.step)
 
-        A restarted program repeats its earlier Replicas, which may have another `apply_update`.
-        """
+    def _request_snapshot_target(self) -> bool:
+        """Return False unless the iteration can end without a replay."""
         with self._changed:
-            command, final_step = self._command, self._learner.get_final_step()
-            if not 0 <= final_step <= command.snapshot.step < self._history.target.step:
+            command = self._command
+            if not (self._is_replay_optional and command.snapshot.step < self._history.target.step):
                 return False
             if not self._stopped.is_set():
                 self._learner.reply(RankPosition(*self._shard.position, has_replay_mismatch=True))
@@ -236,6 +239,7 @@ class HealSession:
 
     def _count_mismatch(self, error: ChecksumMismatchError) -> None:
         if self._request_snapshot_target():
+            logger.info("%s; this Replica's stage ends on the snapshot", error)
             return
         self._mismatch_count += 1
         self._report_position(self._shard.position)
@@ -347,7 +351,13 @@ class HealSession:
 
         def apply_update(update: Update) -> None:
             self._learner.catalog.add_update(update)
-            self._learner.apply_update(update)
+            try:
+                self._learner.apply_update(update)
+            except Exception as error:
+                if not self._is_replay_optional:
+                    raise
+                text = f"apply_update raised {error!r} in the replay of step {update.link.step}"
+                raise ChecksumMismatchError(text) from error
 
         def replay_and_report() -> None:
             nonlocal start_time

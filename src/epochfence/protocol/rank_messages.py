@@ -7,6 +7,7 @@ the leader ignores replies to commands that it has superseded.
 
 from epochfence.protocol.inputs import Declaration, ReplacementNotice
 from epochfence.protocol.records import (
+    NO_STEP,
     Address,
     Fork,
     HealProgress,
@@ -149,6 +150,7 @@ class Heal(Message, frozen=True):
     gradient_layout: str = ""
     id_number: int = 0
     is_job_running: bool = False
+    stage_start_step: int = NO_STEP
 
 
 class WriteStripe(Message, frozen=True):

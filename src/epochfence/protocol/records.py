@@ -201,6 +201,8 @@ class CommitRecord(Message, frozen=True):
     """The job's current run. It increases when a program continues a job whose run has ended."""
     has_head_checkpoint: bool = False
     """This step has a checkpoint with too few confirmed copies to replace `checkpoint`."""
+    stage_start_step: int = NO_STEP
+    """The step on which the programs' previous Replicas ended. A rollback does not lower it."""
 
 
 class Acknowledgement(Record, frozen=True):

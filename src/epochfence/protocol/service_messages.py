@@ -436,6 +436,8 @@ class OpenTransfer(Message, frozen=True):
     """By rank. Empty before the job's first gradient."""
     id_number: int = 0
     min_final_step: int = 0
+    stage_start_step: int = NO_STEP
+    """`min_final_step` applies only to a final step above this."""
     """The iteration does not end below this step, which may have been saved."""
 
 

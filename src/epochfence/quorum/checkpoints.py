@@ -266,7 +266,9 @@ def advance_checkpoints(state: JobState) -> None:
             or _has_failed_holder(state)
             or state.has_reached(state.history.epoch_started_at + MAX_REPAIR_DELAY_SECONDS)
         )
-        if is_repair_due or _is_checkpoint_due(state, log_length):
+        # After a rollback, an earlier stage's Replica may be unable to replay even its own steps.
+        lacks_stage = state.checkpoints.complete.step < state.stage_start_step <= state.saved_step
+        if is_repair_due or lacks_stage or _is_checkpoint_due(state, log_length):
             start_checkpoint(state)
 
 

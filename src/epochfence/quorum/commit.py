@@ -102,7 +102,12 @@ def _commit_step(state: JobState, value: StepValue) -> None:
         # The acknowledgement of step 0 covers its checkpoint.
         state.checkpoints.adopt_checkpoint(checkpoint, needs_repair=False)
     record = CommitRecord(
-        value, state.epoch.number, state.attempt.number, checkpoint, run_number=state.run_end.number
+        value,
+        state.epoch.number,
+        state.attempt.number,
+        checkpoint,
+        run_number=state.run_end.number,
+        stage_start_step=max(state.stage_start_step, state.run_end.closed_step),
     )
     state.history.save_step(record, state.now)
     state.append_record(record)

@@ -122,7 +122,9 @@ def release_group(state: JobState, group: Group) -> None:
     commit = state.history.logged_commit
     position = f"at saved step {commit.value.step}" if commit else "before step 0"
     text = f"group {group.id} {group.removal_cause} {position}"
-    has_left_run = group.run.has_closed or state.run_end.has_run_ended(group.run.number)
+    needs_run = group.run.number == state.run_end.number and state.is_in_earlier_stage(group)
+    has_ended = state.run_end.has_run_ended(group.run.number)
+    has_left_run = group.run.has_closed or (has_ended and not needs_run)
     number = min(group.run.number or 0, state.run_end.number) if has_left_run else None
     is_late = group.removal_cause == LATE_CAUSE and needs_last_step(state, group)
     is_drain = group.departure.is_drain and group.id < state.group_limit
@@ -202,6 +204,16 @@ def _has_last_step(state: JobState, group: Group) -> bool:
     return has_ended or group.is_member or state.is_at_head(group)
 
 
+def _is_stage_expected(state: JobState, group: Group) -> bool:
+    """Return whether a launcher's program may still open a Replica for the current stage."""
+    first_run = state.readers.expected_groups.get(group.id)
+    if first_run is None or not needs_last_step(state, group):
+        return False
+    if state.is_in_earlier_stage(group):
+        return first_run <= state.run_end.number or group.has_closed_earlier_stage
+    return group.has_closed_earlier_stage and not _has_last_step(state, group)
+
+
 def list_repeating_groups(state: JobState) -> list[Group]:
     """Return the unreleased groups whose close does not count toward the end of their run."""
     return [
@@ -240,8 +252,14 @@ def advance_departures(state: JobState) -> None:
     is_serving = not can_continue and has_readers(state)
     expected_run = math.inf if can_continue else _find_first_expected_run(state)
     waiting = {g.id for g in list_repeating_groups(state)} if _may_all_groups_close(state) else ()
+    is_stage_expected = not can_continue and any(
+        _is_stage_expected(state, group) for group in state.configured_groups
+    )
     for group in leaving:
         is_awaited = is_serving or group.id in waiting or (group.run.number or 0) >= expected_run
+        # Replicas of earlier stages would wait for each other.
+        if group.run.number == state.run_end.number and not state.is_in_earlier_stage(group):
+            is_awaited |= is_stage_expected
         timeout = LINGER_SECONDS if is_stored else LAST_CHECKPOINT_TIMEOUT_SECONDS
         is_needed = state.is_at_head(group) and (
             not is_stored or (is_awaited and not group.departure.is_drain)

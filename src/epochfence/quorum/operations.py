@@ -174,8 +174,11 @@ def _start_rollback(state: JobState, operation: JobOperation, command: RollBackJ
         state.attempt.remove_group(group.id)
     state.attempt.start_step()
     state.change.discard_step()
+    commit = replace(
+        point.commit, run_number=state.run_end.number, stage_start_step=state.stage_start_step
+    )
     state.history.begin_rollback(point, command.skipped_batches)
-    state.history.amend_commit(replace(point.commit, run_number=state.run_end.number))
+    state.history.amend_commit(commit)
     state.checkpoints.adopt_checkpoint(point.commit.checkpoint, needs_repair=True)
     operation.enter_phase(OperationPhase.LOADING)
     for group in state.groups:

@@ -90,6 +90,8 @@ def assign_runs(state: JobState) -> None:
     # Programs that are past their final step must not block an epoch, and be removed as hung.
     end.set_later_run_admission(not open_groups or has_steps_left(state, open_groups))
     has_epoch_saved = state.commit is not None and state.commit.epoch == state.epoch_number
+    if not open_groups and not any(group.is_member for group in later_groups):
+        end.record_closed_step(state.saved_step)  # The closes may have reached no service.
     for group in later_groups:
         if (group.is_member and has_epoch_saved) or (
             group.run.has_requested_stop and not open_groups
@@ -102,7 +104,13 @@ def start_next_run(state: JobState) -> None:
     number = state.run_end.number
     state.add_notice(f"run {number} starts")
     if state.commit:
-        commit = replace(state.commit, run_number=number, is_final=False, is_stopped=False)
+        commit = replace(
+            state.commit,
+            run_number=number,
+            is_final=False,
+            is_stopped=False,
+            stage_start_step=state.saved_step,
+        )
         state.history.amend_commit(commit)
         if not state.history.rollback:
             state.append_record(commit)

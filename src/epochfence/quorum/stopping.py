@@ -22,21 +22,29 @@ def _is_repeating_earlier_run(state: JobState, group: Group, message: Leave) -> 
     end, final_step = state.run_end, group.session.final_step
     if message.was_member or final_step > state.saved_step:
         return False
+    is_completed = end.completed_step == state.saved_step
+    if state.is_in_earlier_stage(group) and not (is_completed and state.is_at_head(group)):
+        return True
     if any(other.session.final_step > final_step for other in runs.list_open_groups(state)):
         return True
     # The programs with a higher final step may be unreachable, or not be in their loops yet.
-    return final_step >= 0 and not (end.stop.is_requested or end.completed_step == state.saved_step)
+    return final_step >= 0 and not (end.stop.is_requested or is_completed)
 
 
 def _record_close(state: JobState, group: Group, message: Leave) -> None:
     end, closing = state.run_end, [group]
-    if group.run.number == end.number:
+    is_current = group.run.number == end.number
+    group.record_closed_stage(is_earlier=is_current and state.is_in_earlier_stage(group))
+    if is_current:
+        if group.session.final_step <= state.saved_step:
+            end.record_closed_step(group.session.final_step)
         if _is_repeating_earlier_run(state, group, message):
             closing += departures.list_repeating_groups(state)
             closed = end.stop.ended_groups.union(each.id for each in closing)
             # Only then does the end of the run lower no group's final step.
             have_all_closed = all(each.id in closed for each in state.configured_groups)
-            if not (have_all_closed and any(map(state.is_at_head, closing))):
+            has_head = any(map(state.is_at_head, closing)) and not state.is_adopted_step_claimed
+            if not (have_all_closed and has_head):
                 return
         end.set_ended_groups(end.stop.ended_groups.union(each.id for each in closing))
         if 0 <= group.session.final_step <= state.saved_step:

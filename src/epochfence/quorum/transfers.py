@@ -200,6 +200,7 @@ def _announce_transfer(state: JobState, group: Group) -> None:
         state.declarations.gradient_layouts,
         id_number=state.job.id_number,
         min_final_step=state.min_final_step,
+        stage_start_step=state.stage_start_step,
     )
     state.send_message([group], message)
 

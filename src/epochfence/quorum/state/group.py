@@ -224,6 +224,8 @@ class Group:
         self.heal = HealState()
         self.departure = Departure()
         self.run = GroupRun()
+        self.has_closed_earlier_stage = False
+        """Its last closed Replica was in an earlier stage, so the next one may need the head."""
 
     @property
     def has_reported(self) -> bool:
@@ -258,6 +260,9 @@ class Group:
 
     def reset_run(self) -> None:
         self.run = GroupRun()
+
+    def record_closed_stage(self, *, is_earlier: bool) -> None:
+        self.has_closed_earlier_stage = is_earlier
 
     def release_processes(self) -> None:
         self.departure.handle_event(DepartureEvent.RELEASE)

@@ -238,12 +238,26 @@ class JobState:
         is_claimed = self.is_adopted_step_claimed and not self.run_end.has_ended
         return self.saved_step + 1 if is_claimed else 0
 
+    @property
+    def stage_start_step(self) -> int:
+        return self.commit.stage_start_step if self.commit else NO_STEP
+
+    def is_in_earlier_stage(self, group: Group) -> bool:
+        """Return whether Replicas before the job's current ones saved all steps of `group`.
+
+        Its program may have another Replica, with another `apply_update`, for the later steps.
+        """
+        final_step = group.session.final_step
+        is_saved = 0 <= final_step <= min(self.stage_start_step, self.saved_step)
+        return is_saved and final_step != self.run_end.stop.step  # A stop lowers the final step.
+
     def has_step_left(self, group: Group) -> bool:
         session = group.session
         if session.final_step > self.saved_step:
             return True
         is_iterating = session.final_step >= 0 and not session.heartbeat.has_finished_iteration
-        return is_iterating and self.min_final_step > self.saved_step
+        is_claimed = self.min_final_step > self.saved_step
+        return is_iterating and is_claimed and not self.is_in_earlier_stage(group)
 
     def get_members(self) -> list[Group]:
         return [group for group in self.groups if group.is_member]

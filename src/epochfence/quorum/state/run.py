@@ -38,6 +38,8 @@ class RunEnd:
         self.stop = Stop()
         self.completed_step: int | None = None
         """The saved step at which a program closed its Replica after its final step."""
+        self.closed_step = NO_STEP
+        """The highest final step of the run's closed Replicas, even if their closes end nothing."""
         self.admits_later_runs = False
 
     @property
@@ -61,9 +63,11 @@ class RunEnd:
         self.number, self.first_number = commit.run_number, commit.run_number + commit.is_final
         if commit.is_final:
             self.stop = Stop(is_requested=True, step=commit.value.step)
+            self.completed_step = None if commit.is_stopped else commit.value.step
 
     def start_next_run(self) -> None:
         self.number, self.stop, self.completed_step = self.number + 1, Stop(), None
+        self.closed_step = NO_STEP
 
     def set_stop(self, stop: Stop) -> None:
         self.stop = stop
@@ -74,6 +78,9 @@ class RunEnd:
 
     def record_completion(self, step: int) -> None:
         self.completed_step = step
+
+    def record_closed_step(self, step: int) -> None:
+        self.closed_step = max(self.closed_step, step)
 
     def set_later_run_admission(self, is_admitted: bool) -> None:
         self.admits_later_runs = is_admitted
