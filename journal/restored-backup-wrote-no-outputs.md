@@ -11,3 +11,16 @@
 **Cost.** Abandoned outputs are overwritten and rotated, as after a rollback. A record's age is its modification time: with a file server whose clock is ahead by more than the time between the runs, the write is still skipped.
 
 **Test.** `test_restored_backup_replaces_the_outputs_of_abandoned_steps`.
+
+## Its best checkpoint and its log were those of the abandoned run
+
+**Found by.** The model tester `trainer-check`.
+
+**Symptom.** Lightning's `best_model_path` had abandoned weights, under the backup's score or their own. The Trainer's `log_history` mixed both runs.
+
+**Cause.** The state's score was kept although its file had been overwritten. A run without a step took the term on its disk for the service's, so later
+records seemed to be of a running group. Log lines had only the job's id.
+
+**Fix.** The retained copy is restored, or else the score is dropped with a warning. A process that has entered no epoch has no current term. Log lines have their step's term.
+
+**Test.** `tests/frameworks/test_overwritten_outputs.py`.

@@ -156,6 +156,22 @@ def test_rollback_to_step_zero_repeats_only_the_start_of_the_first_epoch(tmp_pat
     assert job.run_groups(rollback=(trigger_step, [0])) == [job.run_plain()]
 
 
+def decay_rate_per_epoch(script, max_steps):
+    training, saved = Training(script, step_count=4), SavedValues(rate=1.0)
+    training.accelerator.register_for_checkpointing(saved)
+    for _ in training.iter_epochs(3, max_steps=max_steps):
+        training.optimizers[0].param_groups[0]["lr"] = saved.rate
+        training.run_epoch()
+        saved.rate /= 2
+    return training.weight
+
+
+def test_run_that_ends_inside_an_epoch_does_not_change_later_steps(tmp_path):
+    job = ScriptJob(tmp_path, decay_rate_per_epoch)
+    job.run_groups(max_steps=6)
+    assert job.run_groups(max_steps=12) == [4 + 2 + 1]
+
+
 def stop_early(script, uses_trigger):
     """The metric improves in each whole epoch but the second, and two failures stop the job."""
     training, stopping = Training(script, step_count=15), SavedValues(failure_count=0)

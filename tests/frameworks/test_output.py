@@ -10,7 +10,7 @@ import pytest
 from epochfence import ConfigurationError
 from epochfence.frameworks import output, staging, work_directory
 from epochfence.frameworks.output import OutputWriter, read_record
-from epochfence.frameworks.output_directories import OutputDirectories
+from epochfence.frameworks.output_directories import OutputDirectories, is_job_training
 
 
 def write_text(path, job_id, step_index, group):
@@ -237,3 +237,15 @@ def test_failed_rename_is_not_repeated(tmp_path):
         write_text(path, "a", 10, 0)
     OutputWriter("a", 11, 0, True).restore_paths(path)
     assert read_steps(path) == {5}
+
+
+def test_descriptor_count_does_not_grow_with_the_directories(tmp_path):
+    directories, descriptor_count = OutputDirectories(tmp_path), len(os.listdir("/proc/self/fd"))
+    for index in range(100):
+        (tmp_path / str(index) / ".epochfence-writes").mkdir(parents=True)
+        for name in ("0", str(index)):
+            directories.add_directory(tmp_path / name, "a")
+    assert len(os.listdir("/proc/self/fd")) < descriptor_count + 50
+    assert is_job_training(tmp_path / "0", "a")
+    directories.release_locks()
+    assert not list(tmp_path.rglob("*.job"))

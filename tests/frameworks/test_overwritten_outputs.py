@@ -1,7 +1,13 @@
-"""A job's rollback returns an output of a fixed name to the target step's version."""
+"""Outputs after a rollback or a restored backup, and the copies that are retained for those."""
 
+import shutil
+
+import pytest
 from frameworks.script_job import ScriptJob
 from frameworks.test_accelerate_scripts import Training
+from frameworks.test_lightning_scripts import Module, describe_checkpoints, fit_module
+from frameworks.test_trainer_scripts import Model, create_trainer
+from lightning.pytorch.callbacks import ModelCheckpoint
 from safetensors.torch import load_file
 
 
@@ -16,3 +22,54 @@ def overwrite_best(script):
 
 def test_rollback_restores_an_overwritten_checkpoint(tmp_path):
     assert ScriptJob(tmp_path, overwrite_best).run_groups(rollback=(22, range(11, 20))) == [10]
+
+
+def restore_backup(directory, function, first, abandoned, **options):
+    """Return a job with the state after run `first`, and the outputs after run `abandoned`."""
+    original, backup = directory / "original", directory / "backup"
+    original.mkdir()
+    (job := ScriptJob(original, function, **options)).run_groups(**first)
+    shutil.copytree(original, backup, ignore=shutil.ignore_patterns("output"))
+    job.run_groups(**abandoned)
+    (original / "output").rename(backup / "output")
+    shutil.rmtree(original)
+    backup.rename(original)
+    return job
+
+
+def fit_best(script, max_epochs, improves_after=100, filename="best"):
+    callback = ModelCheckpoint("output", filename, monitor="error")
+    module = Module(lambda weight: -weight if weight > improves_after else abs(weight - 12))
+    fit_module(script, module, max_epochs=max_epochs, callbacks=[callback])
+    return callback.best_model_score.item(), describe_checkpoints(callback)["state"]["weight"]
+
+
+@pytest.mark.parametrize(
+    ("abandoned_epochs", "max_epochs", "expected"), [(2, 1, [2, 10]), (4, 2, [8, 20])]
+)
+def test_best_score_is_that_of_its_file_after_a_restored_backup(
+    tmp_path, abandoned_epochs, max_epochs, expected
+):
+    """After 4 epochs, the retained copy of step 10 has expired."""
+    first = {"max_epochs": max_epochs}
+    abandoned = {"max_epochs": abandoned_epochs, "improves_after": 10 * max_epochs}
+    job = restore_backup(tmp_path, fit_best, first, abandoned, retained_checkpoints=0)
+    assert job.run_groups(**first) == [expected]
+
+
+def list_logged_steps(script, **overrides):
+    trainer = create_trainer(script, Model(), load_best_model_at_end=False, **overrides)
+    trainer.train()
+    return [entry["step"] for entry in trainer.state.log_history if "loss" in entry]
+
+
+def test_log_history_omits_the_steps_that_a_restored_backup_has_abandoned(tmp_path):
+    first, abandoned = {"max_steps": 3}, {"max_steps": 10, "logging_steps": 4}
+    job = restore_backup(tmp_path, list_logged_steps, first, abandoned)
+    assert job.run_groups(kill_steps=(9,), max_steps=10, logging_steps=5) == [[5, 10]]
+
+
+def test_former_best_checkpoints_in_subdirectories_expire(tmp_path):
+    job = ScriptJob(tmp_path, fit_best, retained_checkpoints=0)
+    job.run_groups(max_epochs=5, improves_after=0, filename="{step}/model")
+    assert len(list(tmp_path.rglob("*.retained"))) == 1

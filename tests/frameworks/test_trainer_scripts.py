@@ -266,11 +266,17 @@ def test_log_history_is_complete_after_two_kills(tmp_path):
 
 def test_repeated_and_damaged_log_lines_add_no_entry(tmp_path):
     entry = {"step": 1, "loss": 2.0}
-    LogHistory(tmp_path, 0).append_entry("a", entry | {"grad_norm": 3.0})
-    LogHistory(tmp_path, 1).append_entry("a", entry)
+    LogHistory(tmp_path, 0).append_entry("a", entry | {"grad_norm": 3.0}, {})
+    LogHistory(tmp_path, 1).append_entry("a", entry, {})
     with next(tmp_path.rglob("*.jsonl")).open("ab") as file:
         file.write(b"\0\0\0}]\n")
-    assert LogHistory(tmp_path, 2).read_entries({"a": 0}, 2) == [entry | {"grad_norm": 3.0}]
+    assert LogHistory(tmp_path, 2).read_entries({"a": 0}, 2, {}) == [entry | {"grad_norm": 3.0}]
+
+
+def test_log_line_without_a_term_is_read(tmp_path):
+    history = LogHistory(tmp_path, 0)
+    (tmp_path / ".epochfence-writes/log-history/group-0-1.jsonl").write_text('["a", {"step": 1}]')
+    assert history.read_entries({"a": 0}, 2, {"s": 1}) == [{"step": 1}]
 
 
 def count_tokens(script):

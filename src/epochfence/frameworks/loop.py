@@ -103,7 +103,7 @@ class FrameworkLoop:
         self._reported_keys = deque[object](maxlen=2)
         self.is_undone = False
         """Whether the job has undone step `completed_index`, and the loop is still at it."""
-        self._is_open = False
+        self._is_open = self._has_entered_epoch = False
         self.is_interrupted = False
         """Whether an exception has closed it, so that the model may equal no saved step."""
 
@@ -189,8 +189,12 @@ class FrameworkLoop:
         epoch = self._options.read_stored_epoch()
         return f"{epoch.term.service_id % 2**32:x}" if epoch else None
 
+    def get_terms(self) -> dict[str, int]:
+        """Return the first step of each recent term of the service."""
+        return dict(self.values.get("terms", {}))
+
     def _record_term(self) -> None:
-        terms = self.values.get("terms", {})
+        terms = self.get_terms()
         if (term := self._read_term()) and term not in terms:
             entries = sorted(terms.items(), key=lambda entry: entry[1])[1 - MAX_TERM_COUNT :]
             self.values["terms"] = {**dict(entries), term: self.completed_index + 1}
@@ -208,6 +212,7 @@ class FrameworkLoop:
             self.leave_job()
         else:
             self.completed_index = max(0, self.step.index - 1)
+            self._has_entered_epoch |= not self.step.is_warmup
         self.is_repeated = self._get_state_key() in self._reported_keys
         # All groups must reach the same decisions in the epilogue.
         seed_generators(derive_seed("epilogue", self._seed, self.completed_index))
@@ -427,8 +432,8 @@ class FrameworkLoop:
             self.get_first_steps(),
             self._options.fetch_restore_points,
             self._join_time,
-            terms=self.values.get("terms", {}),
-            current_term=self._read_term(),
+            terms=self.get_terms(),
+            current_term=self._read_term() if self._has_entered_epoch else None,
             add_directory=self._directories.add_directory,
         )
 

@@ -88,7 +88,7 @@ class OutputWriter:
     """The framework's own removal, which may cover further files."""
     terms: Mapping[str, int] = field(default_factory=dict)
     current_term: str | None = None
-    """That of this group's epoch, which may have saved no step yet."""
+    """That of this group's epoch, which may have saved no step yet. None if it has entered none."""
     add_directory: Callable[[Path, str], object] = lambda *_: None
     """Receives the directory of each write, and the job's lineage id."""
 
@@ -146,6 +146,15 @@ class OutputWriter:
             and self.is_in_history(record)
         ]
         return dict(sorted(records, key=lambda item: (item[1].step_index, item[0])))
+
+    def is_overwritten(self, path: Path) -> bool:
+        """Return whether the content of `path` is of an abandoned step or of another job."""
+        record = read_record(path)
+        if record is None or record.is_removed or record.step_index < 0:
+            return False
+        # `is_in_history` would also reject the parents of a job that 0.4.0 has rolled back.
+        is_other_history = self.is_foreign(record) or record.has_diverged_from(self.position)
+        return is_other_history or self._is_abandoned(path, record)
 
     def reserve_name(self, path: Path) -> bool:
         """Return False if `path` belongs to another job, or to an earlier step of this history."""
@@ -233,17 +242,24 @@ class OutputWriter:
             if not any(r and r.is_newer_than(written) for r in (*records, read_record(path))):
                 commit_directory(temporary, parent, "retained")
 
-    def remove_path(self, path: Path, *, is_retained: bool = False) -> None:
-        """With `is_retained`, keep it hidden while a rollback can return to a step that had it."""
+    def remove_path(
+        self, path: Path, *, is_retained: bool = False, root: Path | None = None
+    ) -> None:
+        """With `is_retained`, keep it hidden while a rollback can return to a step that had it.
+
+        It is kept in `root`, by default its parent, where later removals delete it once it expires.
+        """
+        root = root or path.parent
+        details = {"name": str(path.relative_to(root))}
         with lock_path(path):
             self._publish_writes(path)
             written = read_record(path)
             if not path.exists() or self.is_superseded(path) or self.is_foreign(written):
                 return
-            removed = replace(self.position, is_removed=True, details={"name": path.name})
+            removed = replace(self.position, is_removed=True, details=details)
             if is_retained and written and not written.is_removed:
-                directory = get_work_path(path.with_name(uuid4().hex), "retained")
-                directory.mkdir()
+                directory = get_work_path(root / uuid4().hex, "retained")
+                directory.mkdir(parents=True)
                 store_record(directory / "written", written)
                 store_record(directory / "removed", removed)
                 self._move_content(path, directory)
@@ -254,7 +270,7 @@ class OutputWriter:
                 with create_temporary_directory(path.parent, self.group) as directory:
                     self._move_content(path, directory)
             _write_record(path, removed)
-        self._delete_expired_outputs(path.parent)
+        self._delete_expired_outputs(root)
 
     def _move_content(self, path: Path, directory: Path) -> None:
         with suppress(FileNotFoundError):  # Another group has not waited for the lock.
@@ -283,9 +299,15 @@ class OutputWriter:
         for staged in list_staged_writes(parent):
             self._publish_writes(staged.path)
         for output in _list_retained_outputs(parent):
-            if self.is_in_history(output.written) and not self.is_in_history(output.removed):
-                with lock_path(output.original_path), suppress(FileNotFoundError):
-                    self._restore_output(output)
+            path = output.original_path
+            with suppress(FileNotFoundError):
+                if self._is_kept(path, output.written) and not self._is_kept(path, output.removed):
+                    with lock_path(path):
+                        self._restore_output(output)
+
+    def _is_kept(self, path: Path, record: WriteRecord) -> bool:
+        """Without `terms`, the changes of steps that a restored backup has abandoned are kept."""
+        return self.is_in_history(record) and not (self.terms and self._is_abandoned(path, record))
 
     def _restore_output(self, output: _RetainedOutput) -> None:
         path, files = output.original_path, output.directory / "files"
@@ -293,7 +315,7 @@ class OutputWriter:
         if record is None or record.is_removed:
             is_replaceable = not path.exists() or files.exists()
         else:
-            is_replaceable = not (self.is_in_history(record) or self.is_foreign(record))
+            is_replaceable = not (self._is_kept(path, record) or self.is_foreign(record))
         if not is_replaceable or self.is_superseded(path):
             return
         if (content := output.directory / "content").exists():

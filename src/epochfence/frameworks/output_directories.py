@@ -10,13 +10,16 @@ from uuid import uuid4
 from epochfence.frameworks.work_directory import WORK_DIRECTORY_NAME, get_work_path
 from epochfence.storage.files import sync_directory
 
+MAX_LOCK_COUNT = 32
+"""Each lock takes a descriptor, and a script may write every step into a new directory."""
+
 
 def _hash_path(path: Path) -> str:
     return hashlib.sha256(os.fsencode(path)).hexdigest()[:16]
 
 
 def is_job_training(directory: Path, lineage_id: str) -> bool:
-    """Return whether a process of that job has written into `directory` and is in its loop."""
+    """Return whether a process of that job is in its loop, and has recently written there."""
     for lock in (directory / WORK_DIRECTORY_NAME).glob(f"{lineage_id}.*.job"):
         with suppress(FileNotFoundError), lock.open() as file:
             try:
@@ -30,7 +33,8 @@ class OutputDirectories:
     def __init__(self, data_root: Path) -> None:
         # A copy of `data_root` at another path must not change the original job's outputs.
         self._index = get_work_path(data_root / _hash_path(data_root), "outputs")
-        self._locks, self._added_directories = ExitStack(), set[Path]()
+        self._locks: dict[Path, ExitStack] = {}
+        """In the order of their last use."""
         self._is_training = True
 
     def list_directories(self) -> list[Path]:
@@ -39,13 +43,16 @@ class OutputDirectories:
         return sorted(Path(os.fsdecode(name)) for name in names if name)
 
     def add_directory(self, directory: Path, lineage_id: str) -> None:
-        if directory in self._added_directories:
+        if directory in self._locks:
+            self._locks[directory] = self._locks.pop(directory)
             return
-        self._added_directories.add(directory)
+        if len(self._locks) == MAX_LOCK_COUNT:
+            self._locks.pop(next(iter(self._locks))).close()
+        resources = self._locks[directory] = ExitStack()
         if self._is_training:
             lock = get_work_path(directory / lineage_id, f"{uuid4().hex}.job")
-            fcntl.flock(self._locks.enter_context(lock.open("w")), fcntl.LOCK_EX)
-            self._locks.callback(lock.unlink, missing_ok=True)
+            fcntl.flock(resources.enter_context(lock.open("w")), fcntl.LOCK_EX)
+            resources.callback(lock.unlink, missing_ok=True)
         with suppress(OSError):  # A group continues to train when its data directory fails.
             self._index.mkdir(parents=True, exist_ok=True)
             (self._index / _hash_path(directory)).write_bytes(os.fsencode(directory))
@@ -53,4 +60,5 @@ class OutputDirectories:
 
     def release_locks(self) -> None:
         self._is_training = False
-        self._locks.close()
+        for resources in self._locks.values():
+            resources.close()

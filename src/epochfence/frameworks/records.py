@@ -16,6 +16,11 @@ NO_JOB_ID = "none"
 """Of a write that precedes the creation of its job."""
 
 
+def find_term(terms: Mapping[str, int], step_index: int) -> str | None:
+    started = [(first, term) for term, first in terms.items() if first <= step_index]
+    return max(started)[1] if started else None
+
+
 @dataclass(frozen=True)
 class WriteRecord:
     job_id: str
@@ -44,8 +49,7 @@ class WriteRecord:
         return self.lineage_id == other.lineage_id and self.sort_key > other.sort_key
 
     def find_term(self, step_index: int) -> str | None:
-        started = [(first, term) for term, first in self.terms.items() if first <= step_index]
-        return max(started)[1] if started else None
+        return find_term(self.terms, step_index)
 
     def has_diverged_from(self, other: "WriteRecord") -> bool:
         """Return whether the last step that both histories have is known to differ."""

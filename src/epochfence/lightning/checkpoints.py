@@ -1,5 +1,7 @@
 """Keeps a ModelCheckpoint consistent with the job's state and with the files that groups wrote."""
 
+import logging
+import math
 import os
 from pathlib import Path
 from typing import Any
@@ -10,6 +12,7 @@ from lightning.pytorch.callbacks import ModelCheckpoint
 from epochfence.frameworks.output import OutputWriter, read_record
 from epochfence.frameworks.work_directory import WORK_DIRECTORY_NAME
 
+logger = logging.getLogger(__name__)
 MAX_SAVED_SCORE_COUNT = 32
 """A longer `best_k_models` does not fit into the state, and is read from the files' records."""
 _UNLOADED_ATTRIBUTES = ("current_score", "_defer_save_until_validation", "_last_checkpoint_saved")
@@ -53,11 +56,14 @@ def describe_checkpoint(trainer: Any, filepath: str) -> dict[str, Any]:
     return details
 
 
-def remove_checkpoint(path: Path, writer: OutputWriter) -> None:
+def remove_checkpoint(trainer: Any, path: Path, writer: OutputWriter) -> None:
     record = read_record(path)
     entries = record.details.values() if record and not record.is_removed else ()
     was_best = any(e["score"] is not None and "best_model_path" in e["attributes"] for e in entries)
-    writer.remove_path(path, is_retained=was_best)
+    # With a "/" in `filename`, no later removal may visit the file's own directory.
+    directories = (Path(each.dirpath) for each in list_callbacks(trainer) if each.dirpath)
+    root = next((each for each in directories if each in path.parents), None)
+    writer.remove_path(path, is_retained=was_best, root=root)
 
 
 def _list_files(directory: str, writer: OutputWriter, *, is_recursive: bool) -> dict[Path, str]:
@@ -79,6 +85,13 @@ def adopt_checkpoints(callback: ModelCheckpoint, writer: OutputWriter, last_step
     if callback.best_model_score is not None:
         scores.setdefault(callback.best_model_path, callback.best_model_score)
     names = _list_files(directory, writer, is_recursive="/" in (callback.filename or ""))
+    sign = 1 if callback.mode == "min" else -1
+    for name in [name for name in scores if writer.is_overwritten(Path(name))]:
+        logger.warning("dropping the score of %s: an abandoned step or another job wrote it", name)
+        del scores[name]
+        callback.best_model_path = callback.kth_best_model_path = ""
+        callback.best_k_models, callback.best_model_score = {}, None
+        callback.kth_value = torch.tensor(sign * math.inf)
     for path, record in writer.read_records(names, last_step).items():
         if (entry := record.details.get(callback.state_key)) is None:
             continue
@@ -93,7 +106,6 @@ def adopt_checkpoints(callback: ModelCheckpoint, writer: OutputWriter, last_step
             scores[name] = torch.tensor(entry["score"])
     if not scores or callback.save_top_k == 0:
         return
-    sign = 1 if callback.mode == "min" else -1
     ranking = sorted(scores, key=lambda n: (sign * scores[n].item(), not os.path.exists(n)))
     kept = set(ranking[: callback.save_top_k] if callback.save_top_k > 0 else ranking)
     scores = callback.best_k_models = {n: score for n, score in scores.items() if n in kept}

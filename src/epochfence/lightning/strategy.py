@@ -207,7 +207,7 @@ class EpochfenceStrategy(SingleDeviceStrategy):
     def remove_checkpoint(self, filepath: Any) -> None:
         def remove_file(writer: OutputWriter) -> None:
             writer = replace(writer, delete_path=self.checkpoint_io.remove_checkpoint)
-            checkpoints.remove_checkpoint(Path(filepath), writer)
+            checkpoints.remove_checkpoint(self._trainer, Path(filepath), writer)
 
         if not (self._driver and filepath in self._driver.returned_paths):
             self._write_output(remove_file)

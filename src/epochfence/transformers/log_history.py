@@ -5,31 +5,43 @@ import time
 from pathlib import Path
 from typing import Any
 
+from epochfence.frameworks.records import find_term
 from epochfence.frameworks.work_directory import WORK_DIRECTORY_NAME
 
 
 class LogHistory:
-    """Each process appends to its own file, and reads those of all."""
+    """Each process appends to its own file, and reads those of all.
+
+    A line is `[job_id, entry, term]`, with the term that saved its step. 0.4.0 wrote no term.
+    """
 
     def __init__(self, output_directory: Path, group: int) -> None:
         self._directory = output_directory / WORK_DIRECTORY_NAME / "log-history"
         self._directory.mkdir(parents=True, exist_ok=True)
         self._path = self._directory / f"group-{group}-{time.time_ns()}.jsonl"
 
-    def append_entry(self, job_id: str | None, entry: dict[str, Any]) -> None:
+    def append_entry(
+        self, job_id: str | None, entry: dict[str, Any], terms: dict[str, int]
+    ) -> None:
+        line = [job_id, entry, find_term(terms, entry["step"])]
         with self._path.open("a") as file:
-            file.write(json.dumps([job_id, entry], default=str) + "\n")
+            file.write(json.dumps(line, default=str) + "\n")
 
-    def read_entries(self, first_steps: dict[str, int], end_step: int) -> list[dict[str, Any]]:
+    def read_entries(
+        self, first_steps: dict[str, int], end_step: int, terms: dict[str, int]
+    ) -> list[dict[str, Any]]:
         """Return the entries before `end_step`. Each job id is valid from its first step on."""
         entries: dict[tuple[Any, ...], dict[str, Any]] = {}
         lineage = sorted((step_index, job_id) for job_id, step_index in first_steps.items())
-        for path in sorted(self._directory.iterdir()):
+        # Where no term is known, the entries of the latest process win.
+        for path in sorted(self._directory.iterdir(), key=lambda p: p.name.rpartition("-")[2]):
             for line in path.read_bytes().splitlines():
                 try:
-                    job_id, entry = json.loads(line)
+                    job_id, entry, term = [*json.loads(line), None][:3]
                 except ValueError:  # Incomplete, or damaged by a power loss.
                     continue
+                if term and find_term(terms, entry["step"]) not in (term, None):
+                    continue  # A restored backup has abandoned its step.
                 owners = [owner for step_index, owner in lineage if step_index <= entry["step"]]
                 if entry["step"] < end_step and owners[-1:] == [job_id]:
                     # The entry of a repeated epilogue has no grad_norm.

@@ -183,7 +183,9 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
             entries = self.state.log_history
             entries[:] = [entry for entry in entries if entry["step"] <= loop.completed_index]
         elif not loop.is_warmup:
-            entries = self._history.read_entries(loop.get_first_steps(), loop.completed_index)
+            entries = self._history.read_entries(
+                loop.get_first_steps(), loop.completed_index, loop.get_terms()
+            )
             self.state.log_history = self._initial_entries + entries
         epoch = max(0, loop.completed_index - 1) // self._epoch_step_count
         if not loop.is_warmup and epoch != self._started_epoch:
@@ -322,7 +324,9 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
             return
         super().log(logs, start_time)
         if loop and loop.step:
-            self._history.append_entry(loop.replica.job_id, self.state.log_history[-1])
+            self._history.append_entry(
+                loop.replica.job_id, self.state.log_history[-1], loop.get_terms()
+            )
 
     @contextmanager
     def _replace_attribute(self, name: str, value: object) -> Iterator[None]:
