@@ -15,5 +15,17 @@ new names. Entries were compared by keys that a repeated epilogue lacks. `eval_o
 
 **Test.** `test_epoch_means_cover_all_groups_and_processes`, and the tests of logs and tokens in `tests/frameworks/test_trainer_scripts.py`.
 
-**Open.** A repeated `on_train_batch_end` gets the dry run's batch and outputs. The real outputs came from the weights before the saved step, which a restarted process lacks.
-A dry run on the saved step's own batch would log a loss that is biased low.
+## Values of a dry run
+
+**Cause.** A repeated epilogue gets the dry run's batch and outputs. The real outputs came from the weights before the saved step, which a restarted process lacks.
+
+**Fix.** Lightning's loggers get no step value of a repeated `on_train_batch_end`. In Accelerate, the tensor of a dry run's only `backward()` becomes the saved step's mean loss.
+
+**Cost.** Lightning also omits that one point of a value that depends on no batch.
+
+**Test.** `test_logger_gets_no_value_of_a_dry_run`, `test_loss_tensor_of_a_dry_run_gets_the_saved_value`.
+
+**Open.** Lightning's epoch totals of that hook, and other values that Accelerate logs after `mean_loss` or an evaluation.
+
+**Failed attempt.** Accelerate logged only the values that equal `mean_loss`. That dropped correct learning rates, and failed `test_faults.py`.
+A dry run on the saved step's own batch was not built: it would log a loss that is biased low.

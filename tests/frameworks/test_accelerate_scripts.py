@@ -12,7 +12,7 @@ import accelerate
 import pytest
 import torch
 from frameworks.script_job import ScriptJob, wait_for_file
-from jobs.known_issues import check_promise, parametrize_trigger
+from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
 from safetensors.torch import load_file
 from torch.utils.data import DataLoader
 from tqdm import tqdm
@@ -514,7 +514,7 @@ def test_second_accelerator_may_save_but_not_train(tmp_path):
     assert ScriptJob(tmp_path, train_second_accelerator).run_groups() == [[2, 0, 0]]
 
 
-def log_losses(script, reads_mean_first):
+def log_losses(script, first_call, is_copy=True):
     class Tracker(accelerate.tracking.GeneralTracker):
         name, requires_logging_directory, tracker = "entries", False, None
 
@@ -524,23 +524,35 @@ def log_losses(script, reads_mean_first):
     training, entries = Training(script, step_count=6, log_with=Tracker()), []
     accelerator = training.accelerator
     accelerator.init_trackers("test")
+    validation = accelerator.prepare(DataLoader(torch.ones(1)))
     for _ in training.iter_epochs(1):
         for batch in training.loader:
             accelerator.backward(loss := -training.model(batch).mean())
+            loss = loss.clone() if is_copy else loss
             training.optimizers[0].step()
-            if reads_mean_first:
-                print(accelerator.mean_loss)
+            if first_call:
+                print(accelerator.mean_loss if first_call == "mean_loss" else [*validation])
             accelerator.log({"own": loss.item()}, accelerator.completed_steps)
             accelerator.log({"mean": accelerator.mean_loss}, accelerator.completed_steps)
     return entries
 
 
-@parametrize_trigger("reads_mean_first", False, True, "log() cannot tell a value's origin")
-def test_loss_of_a_dry_run_is_not_logged(tmp_path, reads_mean_first):
-    expected = [[name, step, 1 - step] for step in (4, 5, 6) for name in ("own", "mean")]
+LOSS_ENTRIES = [[name, step, 1 - step] for step in (4, 5, 6) for name in ("own", "mean")]
+UNKNOWN_ORIGIN = mark_known_issue("log() cannot tell a value's origin")
+
+
+@pytest.mark.parametrize(
+    "first_call",
+    [None, *(pytest.param(call, marks=UNKNOWN_ORIGIN) for call in ("mean_loss", "evaluation"))],
+)
+def test_loss_of_a_dry_run_is_not_logged(tmp_path, first_call):
+    (entries,) = ScriptJob(tmp_path, log_losses).run_groups(kill_steps=(4,), first_call=first_call)
+    check_promise(entries == LOSS_ENTRIES[1:], entries)
+
+
+def test_loss_tensor_of_a_dry_run_gets_the_saved_value(tmp_path):
     job = ScriptJob(tmp_path, log_losses)
-    (entries,) = job.run_groups(kill_steps=(4,), reads_mean_first=reads_mean_first)
-    check_promise(entries == expected[1:], entries)
+    assert job.run_groups(kill_steps=(4,), first_call="evaluation", is_copy=False) == [LOSS_ENTRIES]
 
 
 def wait_for_start(script):

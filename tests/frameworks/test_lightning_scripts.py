@@ -416,3 +416,26 @@ def report_undone_step(script):
 def test_undone_step_interrupts_no_hook(tmp_path):
     job = ScriptJob(tmp_path, report_undone_step)
     assert job.run_groups() == [[True, [], 5]]
+
+
+def log_batch_after_step(script):
+    class RecordingLogger(CSVLogger):
+        def log_metrics(self, metrics, step):
+            entries.extend([step, *item] for item in metrics.items() if item[0] != "epoch")
+
+    class LoggingModule(Module):
+        def observe_batch(self, batch):
+            self.log("before", batch.item())
+
+        def on_train_batch_end(self, outputs, batch, batch_index):
+            self.log("after", batch.item())
+            self.logger.log_metrics({"direct": batch.item()}, batch_index)
+
+    entries, logger = [], RecordingLogger("logs")
+    fit_module(script, LoggingModule(), max_steps=5, logger=logger, log_every_n_steps=1)
+    return sorted(entries)
+
+
+def test_logger_gets_no_value_of_a_dry_run(tmp_path):
+    expected = [[3, "before", 3], *([4, name, 4] for name in ("after", "before", "direct"))]
+    assert ScriptJob(tmp_path, log_batch_after_step).run_groups(kill_steps=(4,)) == [expected]

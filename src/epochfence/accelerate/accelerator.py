@@ -296,6 +296,8 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
                 "combine the datasets in the first one, as torch.utils.data.StackDataset does. "
                 "For an evaluation, take its batches under torch.no_grad() or in eval mode",
             )
+        if driver.phase is BodyPhase.DRY_RUN:
+            driver.dry_run_losses.append(loss)
         is_last = len(self._optimizers) == 1 and not keywords
         driver.run_backward(loss / self.gradient_accumulation_steps, is_last=is_last, **keywords)
 

@@ -56,6 +56,8 @@ class EpochDriver:
         self.phase = BodyPhase.UNDONE
         self.is_last_micro_batch = True
         self._loss = 0.0
+        self.dry_run_losses: list[Tensor] = []
+        """The arguments of the dry run's `backward` calls."""
         self._epoch = 0
         self._is_epoch_complete = self._is_exit_undone = False
         self._trigger_step: int | None = None
@@ -251,6 +253,7 @@ class EpochDriver:
         try:
             if phase is BodyPhase.DRY_RUN:
                 self._dry_run.close()
+                self._restore_loss()
                 self.loop.record_state()  # A stale epoch also reverts the epilogue.
             else:
                 self._position = index, MAX_STEP, 0
@@ -264,6 +267,13 @@ class EpochDriver:
             raise
         for call in pending.deferred_calls:
             call()
+
+    def _restore_loss(self) -> None:
+        """Give the script's loss tensor the saved step's mean, unless that is a sum of several."""
+        losses, self.dry_run_losses = self.dry_run_losses, []
+        saved_loss = self.loop.replica.metrics.get("loss")
+        if len(losses) == 1 and not losses[0].is_leaf and saved_loss is not None:
+            losses[0].data = losses[0].new_full(losses[0].shape, saved_loss)
 
     def _mark_undone(self, index_before_jump: int | None) -> None:
         self._index_before_jump = index_before_jump

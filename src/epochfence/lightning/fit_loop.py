@@ -5,7 +5,7 @@ A Strategy has no hook that sets the loop's counters, so this module alone uses 
 
 import copy
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from typing import Any
@@ -48,7 +48,7 @@ class FitDriver:
             vars(callback)["_save_topk_checkpoint"] = save
         optimization = self._epoch_loop.automatic_optimization
         optimization._optimizer_step = partial(self._run_step_hook, optimization._optimizer_step)
-        self._is_submission_undone = False
+        self._is_submission_undone = self._is_epilogue_repeated = False
 
     @property
     def is_dry_run(self) -> bool:
@@ -63,6 +63,14 @@ class FitDriver:
         """False while loggers would get a step for the second time, or one that is discarded."""
         is_repeated = self.loop.is_repeated and not self._batches
         return not (self.is_dry_run or self.loop.is_warmup or is_repeated)
+
+    def omit_dry_run_values(self, metrics: Mapping[str, Any]) -> Mapping[str, Any]:
+        """The hooks of a repeated epilogue get the batch and the outputs of its dry run."""
+        if not self._is_epilogue_repeated:
+            return metrics
+        if self._trainer.lightning_module._current_fx_name == "on_train_batch_end":
+            return {}
+        return {k: v for k, v in metrics.items() if k not in self._logged.epilogue_names}
 
     def _get_callback_states(self) -> dict[str, Any]:
         states = {
@@ -202,6 +210,8 @@ class FitDriver:
                 epoch_loop.advance(self)
         except StopIteration:
             refuse_feature(True, "ending an epoch early", "set limit_train_batches")
+        finally:
+            self._is_epilogue_repeated = False
         if self._is_stopped_by_request and not (self.done or epoch_loop._should_check_val_fx(self)):
             self._trainer.should_stop = True  # Validate, as the group that requested the stop did.
         is_validating = epoch_loop._should_check_val_fx(self)
@@ -275,7 +285,7 @@ class FitDriver:
         self._check_accumulation()
         self._logged.is_recording, self._batches = False, []
         if dry_run := self._dry_run:
-            self._dry_run = None
+            self._dry_run, self._is_epilogue_repeated = None, True
             dry_run.close()
             self._logged.discard_step()
         else:

@@ -60,6 +60,8 @@ class LoggedValues:
         self._records: dict[str, list[tuple[float, int]]] = {}
         self._submitted_rows: dict[str, list[Any]] = {}
         self._last_values: dict[str, float] = {}
+        self.epilogue_names: set[str] = set()
+        """The loggers' names of the values that hooks have logged after an optimizer step."""
 
     @property
     def _table(self) -> dict[str, list[Any]]:
@@ -84,6 +86,8 @@ class LoggedValues:
             f"sync_dist=True for {name!r} in {hook}, which is outside a step's all-reduce",
             "log it in training_step with on_epoch=True, or omit sync_dist if groups agree on it",
         )
+        if hook in _EPILOGUE_HOOKS and options["on_step"] and not self.is_recording:
+            self.epilogue_names.add(f"{name}_step" if options["on_epoch"] else name)
         if not (self.is_recording or (hook in _EPILOGUE_HOOKS and options["on_epoch"])):
             self._log(hook, name, value, **options)
             return

@@ -95,7 +95,9 @@ class EpochfenceStrategy(SingleDeviceStrategy):
                 logger._name = os.path.join(logger.name, f"group_{self._options.settings.group}")
             vars(logger)["log_metrics"] = partial(self._log_metrics, logger.log_metrics)
 
-    def _log_metrics(self, log: Callable[..., None], *arguments: Any, **keywords: Any) -> None:
+    def _log_metrics(
+        self, log: Callable[..., None], metrics: Any, *arguments: Any, **keywords: Any
+    ) -> None:
         driver = self._driver
         if (
             driver
@@ -103,7 +105,8 @@ class EpochfenceStrategy(SingleDeviceStrategy):
             and not (driver.is_reporting and driver.loop.confirm_step())
         ):
             return
-        log(*arguments, **keywords)
+        if metrics := driver.omit_dry_run_values(metrics) if driver else metrics:
+            log(metrics, *arguments, **keywords)
 
     def process_dataloader(self, dataloader: Any) -> object:
         trainer = self._trainer

@@ -37,9 +37,10 @@ class LogHistory:
         for path in sorted(self._directory.iterdir(), key=lambda p: p.name.rpartition("-")[2]):
             for line in path.read_bytes().splitlines():
                 try:
-                    job_id, entry, term = [*json.loads(line), None][:3]
+                    job_id, entry, *rest = json.loads(line)
                 except ValueError:  # Incomplete, or damaged by a power loss.
                     continue
+                term = rest[0] if rest else None
                 if term and find_term(terms, entry["step"]) not in (term, None):
                     continue  # A restored backup has abandoned its step.
                 owners = [owner for step_index, owner in lineage if step_index <= entry["step"]]
