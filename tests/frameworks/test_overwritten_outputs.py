@@ -1,9 +1,13 @@
 """Outputs after a rollback or a restored backup, and the copies that are retained for those."""
 
+import os
 import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
-from frameworks.script_job import ScriptJob
+from frameworks.script_job import ScriptJob, wait_for_file
 from frameworks.test_accelerate_scripts import Training
 from frameworks.test_lightning_scripts import Module, describe_checkpoints, fit_module
 from frameworks.test_trainer_scripts import Model, create_trainer
@@ -73,3 +77,31 @@ def test_former_best_checkpoints_in_subdirectories_expire(tmp_path):
     job = ScriptJob(tmp_path, fit_best, retained_checkpoints=0)
     job.run_groups(max_epochs=5, improves_after=0, filename="{step}/model")
     assert len(list(tmp_path.rglob("*.retained"))) == 1
+
+
+def overwrite_after_takeover(script):
+    os.environ["EPOCHFENCE_QUORUM"], standby = os.environ["EPOCHFENCE_QUORUM"].split(",")
+    training = Training(script, step_count=2)
+    for epoch in training.iter_epochs(8):
+        training.run_epoch()
+        training.accelerator.save_model(training.model, "last")
+        if epoch == 0:
+            executor = training.accelerator._driver.loop.replica._core._executor
+            while standby not in map(str, executor.standbys):
+                time.sleep(0.02)
+            Path("ready").touch()
+            wait_for_file("killed")
+
+
+def test_retained_outputs_expire_after_a_takeover_by_an_unlisted_standby(tmp_path):
+    def kill_service():
+        wait_for_file(tmp_path / "ready")
+        job.cluster.kill(job.cluster.services[0])
+        (tmp_path / "killed").touch()
+
+    job = ScriptJob(tmp_path, overwrite_after_takeover, standby_count=1, checkpoint_interval=100)
+    with ThreadPoolExecutor() as executor:
+        injection = executor.submit(kill_service)
+        job.run_groups()
+        injection.result()
+    assert len(list(tmp_path.rglob("*.retained"))) <= 3

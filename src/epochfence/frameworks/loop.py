@@ -114,7 +114,8 @@ class FrameworkLoop:
         self._loader = self.replica.create_loader(source, micro_batch_count=micro_batch_count)
         self._join_time = time.time()
         self.replica.__enter__()
-        self._is_open = True
+        self._is_open, runtime = True, self.replica._core._get_runtime()
+        self._options.get_service_address = lambda: runtime.heartbeat_receiver
         try:
             self._steps = self.replica.iter_steps(final_step)
             self._begin_step()

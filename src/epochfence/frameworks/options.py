@@ -3,7 +3,7 @@
 import logging
 import math
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import AbstractContextManager, suppress
 from typing import Any
 
@@ -11,7 +11,7 @@ from epochfence.errors import ConfigurationError, EpochfenceError, RefusedError
 from epochfence.frameworks.preparation import get_preparation_lock
 from epochfence.frameworks.records import NO_JOB_ID
 from epochfence.member.settings import SettingKeywords, load_settings
-from epochfence.protocol.records import EpochRecord, HardState, get_lineage_id
+from epochfence.protocol.records import Address, EpochRecord, HardState, get_lineage_id
 from epochfence.protocol.status import Status
 from epochfence.storage import RecordFile
 from epochfence.transport.client import fetch_status
@@ -44,6 +44,8 @@ class JobOptions:
                 "process per group; use more groups, or epochfence.torch.Replica to shard a model"
             )
         self._stored_epoch: EpochRecord | None = None
+        self.get_service_address: Callable[[], Address | None] = lambda: None
+        """That of the Replica's service. After a takeover, `quorum` begins with a lost one."""
         status = self._wait_for_status()
         # A service without its log learns of the job only once the groups have joined.
         epoch = None if status.job_id else self.read_stored_epoch()
@@ -64,8 +66,9 @@ class JobOptions:
         return self._stored_epoch
 
     def _try_fetch_status(self) -> Status | None:
+        addresses = dict.fromkeys([self.get_service_address(), *self.settings.quorum])
         with suppress(OSError, EpochfenceError):
-            return fetch_status(self.settings.quorum, self.settings.token)
+            return fetch_status([*filter(None, addresses)], self.settings.token)
         return None
 
     def has_finished_group(self, step_index: int) -> bool:

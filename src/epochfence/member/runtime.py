@@ -32,6 +32,8 @@ class MemberRuntime:
     ) -> None:
         raise_file_limit()
         self._settings = settings
+        self.heartbeat_receiver: Address | None = None
+        """The last one, which for rank 0 is the active service."""
         with ExitStack() as resources:
             self._loop = uvloop.new_event_loop()
             resources.callback(self._loop.close)
@@ -83,6 +85,7 @@ class MemberRuntime:
             self._loop.call_soon_threadsafe(function)
 
     def _record_heartbeat(self, receiver: Address | None) -> None:
+        self.heartbeat_receiver = receiver or self.heartbeat_receiver
         message = KeepAlive(self._settings.group, self._settings.rank, self.client.process_id)
         self._watchdog.record_heartbeat(message, receiver)
 
