@@ -7,6 +7,7 @@ import time
 
 import pytest
 from launcher.commands import create_program_command, wait_for_steps
+from launcher.test_run_end import create_command
 
 from epochfence.group.dialer import DUPLICATE_TIMEOUT_SECONDS
 from epochfence.launcher.policy import FailureHistory, find_crash_loop
@@ -35,6 +36,14 @@ def test_recovering_service_does_not_turn_old_failures_into_start_failures():
         status = LauncherStatus("job", True, saved_step, 2, 1, 1, frozenset(), {})
         watcher._record_status(status, now)
         assert find_crash_loop([history], watcher.saved_step) is None
+
+
+def test_failures_at_the_start_of_a_resume_do_not_deny_its_saved_steps(workspace):
+    workspace.run_command("run", "--data-dir=data", *create_command([3]))
+    arguments = ("run", "--data-dir=data", "--", sys.executable, "-c", "raise OSError")
+    launcher = workspace.start_program(sys.executable, "-c", COMMAND_WITHOUT_BACKOFF, *arguments)
+    assert launcher.wait_for_exit() == 8
+    assert "times before the job had resumed" in launcher.stderr
 
 
 def test_service_is_restarted_until_its_directory_is_usable_again(workspace):

@@ -412,7 +412,8 @@ class Launcher:
             return False
         self._check_rendezvous(active)
         self._check_run_start(active)
-        if reason := find_crash_loop([group.failures for group in active], watcher.saved_step):
+        failures = [group.failures for group in active]
+        if reason := find_crash_loop(failures, watcher.saved_step, is_resuming=watcher.is_resuming):
             raise CommandError(f"giving up: {reason}", ExitCode.MEMBERS_FAILED)
         abandoned = self._find_groups(Outcome.ABANDONED)
         # A new job starts only once every group has reported.

@@ -105,7 +105,9 @@ class FailureHistory:
         return min(FIRST_BACKOFF_SECONDS * 2.0**exponent, MAX_BACKOFF_SECONDS)
 
 
-def find_crash_loop(histories: Sequence[FailureHistory], saved_step: int) -> str | None:
+def find_crash_loop(
+    histories: Sequence[FailureHistory], saved_step: int, *, is_resuming: bool = False
+) -> str | None:
     """Return why further restarts are useless."""
     for history in histories:
         if f"{ConfigurationError.__name__}: {UNSAVED_CHANGE_PREFIX}" in history.last_cause:
@@ -114,11 +116,12 @@ def find_crash_loop(histories: Sequence[FailureHistory], saved_step: int) -> str
     cause = histories[counts.index(max(counts))].last_cause
     if min(counts) and all(f"{ProgramRefusedError.__name__}: " in h.last_cause for h in histories):
         return f"the job refused every group; {cause}"
+    phase = "before the job had resumed" if is_resuming else "before any step was saved"
     if saved_step > 0:
         if min(counts) >= MAX_STALLED_FAILURES_OF_ALL:
             return f"every group failed {min(counts)} times after saved step {saved_step}; {cause}"
-    elif min(counts) >= MAX_START_FAILURES_OF_ALL:
-        return f"every group failed {min(counts)} times before any step was saved; {cause}"
+    elif min(counts) >= (MAX_STALLED_FAILURES_OF_ALL if is_resuming else MAX_START_FAILURES_OF_ALL):
+        return f"every group failed {min(counts)} times {phase}; {cause}"
     elif max(counts) >= MAX_START_FAILURES_OF_ONE:
-        return f"a group failed {max(counts)} times before any step was saved; {cause}"
+        return f"a group failed {max(counts)} times {phase}; {cause}"
     return None

@@ -43,6 +43,8 @@ class StatusWatcher:
         """The last status. It is kept while the service is unreachable."""
         self.saved_step = 0
         """The last one that a service reported. A recovering service reports none."""
+        self.is_resuming = False
+        """The job has a history, but no service has reported its last step since a recovery."""
         self.requested_at = -math.inf
         self._groups: tuple[int, ...] = ()
         self._connection: Connection[FromService] | None = None
@@ -157,8 +159,9 @@ class StatusWatcher:
                     "standbys of the quorum service: %s", ", ".join(answer.standbys) or "none"
                 )
             self.status, self.requested_at = answer, requested_at
+            self.is_resuming |= answer.is_resuming
             if answer.saved_step is not None:
-                self.saved_step = answer.saved_step
+                self.saved_step, self.is_resuming = answer.saved_step, False
             if answer.job_id and answer.has_epoch:
                 self.credentials.learn_job_id(get_lineage_id(answer.job_id))
             self.run.record_status(answer)

@@ -179,6 +179,7 @@ class LauncherStatus(Message, frozen=True, rename={
     "group_states": "g", "standbys": "b", "stopping_groups": "d",
     "has_run_ended": "o", "run_number": "r", "first_run_number": "i", "drained_groups": "c",
     "exporting_group": "x", "group_limit": "l", "waiting_group_limit": "w", "peers": "p",
+    "is_resuming": "u",
 }):  # fmt: skip
     """The part of a Status that concerns one launcher. Thousands get it, so its keys are short."""
 
@@ -204,6 +205,8 @@ class LauncherStatus(Message, frozen=True, rename={
     group_limit: int = 0
     waiting_group_limit: int = 0
     peers: PeerPrograms = field(default_factory=PeerPrograms)
+    is_resuming: bool = False
+    """The service is recovering, and its log has consumed batches."""
 
 
 def get_refresh_seconds(group_count: int) -> float:

@@ -120,6 +120,7 @@ class Subscriptions:
             waiting_group_limit=status.waiting_group_limit,
             exporting_group=status.exporting_group,
             peers=self._summarize_peers(connection),
+            is_resuming=status.stall_kind == "recovering" and status.batch_count > 0,
         )
 
     def remove_subscription(self, connection: int) -> None:
