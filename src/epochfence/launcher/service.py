@@ -81,13 +81,13 @@ class ServiceSupervisor:
             return await _wait_or_terminate(process, SERVICE_STOP_SIGNAL)
 
     async def supervise_service(self) -> None:
-        """Once the service has listened, restart it whenever it exits. Cancelling this stops it."""
+        """Restart the service if it is killed, or exits after listening. Cancelling stops it."""
         failures = FailureHistory()
         while True:
             started_at = time.monotonic()
             exit_code = await self._run_service()
             cause = f"the {self._name} {describe_exit(exit_code)}"
-            if not self.listening.is_set():
+            if not self.listening.is_set() and exit_code != -signal.SIGKILL:
                 raise CommandError(f"{cause} before it listened", max(exit_code, ExitCode.FAILURE))
             backoff = failures.record_failure(cause, time.monotonic() - started_at)
             logger.warning("%s; restarting in %g s", cause, backoff)
