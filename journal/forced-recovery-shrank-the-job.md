@@ -7,3 +7,8 @@ The model tester `history-check` resumed three groups without `--groups`, lost t
 **Fix.** It does so only if fewer groups than the recorded minimum respond, and enough for that of the options. The text that the operator confirms then names the size.
 
 **Test.** `tests/scenarios/test_forced_size.py`.
+
+## The second force was undocumented
+
+The model tester `quorum-check` resumed a resized job below its minimum. The first force ignores the options of such a job, which are usually stale,
+and nothing named the second one that applies them. The stall reason and the manual now do. Test: `resize/second-force-lowers-the-minimum`.

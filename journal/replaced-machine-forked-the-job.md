@@ -30,3 +30,19 @@ no fork and no reused epoch number. They found one without this rule, and one wi
 The walks are not exhaustive, and the model has neither exclusive services nor the rule for visibly old disks.
 
 **Tests.** `replaced-halves-do-not-fork`, `minority-with-replacements-is-no-quorum` and the simulator's `check_replacement`.
+
+## A copy of the service's log won the tie too
+
+The model tester `quorum-check` started the second side's service on a backup of the first one's directory, and both sides saved steps.
+
+**Cause.** The copy had the same `log_id`.
+
+**Fix.** The log stores a checksum of inode attributes that no file copy keeps, and clears `log_id` if it differs.
+A block-level clone has the same attributes and remains a known issue. Removing the tie-break would cover it, but would stall
+every job of two machines after one lost disk.
+
+**Cost.** After `cp -al`, `chown -R` or a move to another file system, the loss of half of the disks before the next epoch needs `recover --force`.
+
+**Not fixable.** The same tester lost one of two disks during an upgrade. The log of 0.4.0 cannot break that tie, since 0.4.0 let the other half continue without it.
+
+**Tests.** `tests/protocol/test_service_log.py`; expected failures in `test_known_losses.py` and `test_required_stalls.py`.

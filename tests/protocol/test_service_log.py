@@ -1,6 +1,8 @@
 """The service's log across restarts, corruption and concurrent use."""
 
+import os
 import random
+import shutil
 import sqlite3
 from contextlib import closing
 from pathlib import Path
@@ -155,3 +157,33 @@ def test_regular_file_as_data_directory_is_refused(tmp_path):
     (tmp_path / "file").touch()
     with pytest.raises(StorageError, match="cannot open data directory"):
         ServiceLog(tmp_path / "file")
+
+
+def read_log_id(directory):
+    with closing(ServiceLog(directory)) as log:
+        return next(r.log_id for r in log.initial_records if isinstance(r, TermRecord))
+
+
+@pytest.mark.parametrize("copy_function", [shutil.copy2, os.link])
+def test_copy_of_a_log_lacks_the_id_that_breaks_ties(tmp_path, copy_function):
+    original, copy = tmp_path / "original", tmp_path / "copy"
+    write_records(original, [TermRecord(Term(1, 7), log_id=7), *RECORDS[1:]])
+    assert [read_log_id(original), read_log_id(original)] == [7, 7]
+    shutil.copytree(original, copy, copy_function=copy_function)
+    assert [read_log_id(copy), read_log_id(copy)] == [0, 0]
+    with closing(ServiceLog(copy)) as log:
+        assert log.initial_records == [*RECORDS[1:], RECORDS[0]]
+
+
+def test_log_keeps_its_id_after_a_backup_and_a_rename(tmp_path):
+    write_records(tmp_path / "original", [TermRecord(Term(1, 7), log_id=7)])
+    shutil.copytree(tmp_path / "original", tmp_path / "copy")
+    assert read_log_id((tmp_path / "original").rename(tmp_path / "renamed")) == 7
+
+
+def test_log_that_is_moved_during_its_use_leaves_its_id_to_the_recreated_one(tmp_path):
+    with closing(ServiceLog(tmp_path / "original")) as log:
+        log.append_records([TermRecord(Term(1, 7), log_id=7)])
+        (tmp_path / "original").rename(tmp_path / "moved")
+        log.append_records([create_commit(1)])
+    assert [read_log_id(tmp_path / name) for name in ("original", "moved")] == [7, 0]

@@ -10,6 +10,8 @@ from scenarios.scripted_job import (
     recover_job,
 )
 
+from epochfence.testing.simulator.invariants import InvariantError
+
 
 def save_steps_without_groups(group_count, min_replicas, removed_groups):
     """Return the epoch of step 10, and the last step that the job saves after the removal."""
@@ -107,3 +109,44 @@ def test_machines_that_were_replaced_from_copies_save_no_step(groups):
         start B,{groups}
     """)
     check_no_step_is_saved(runner, 1)
+
+
+@parametrize_trigger("is_cloned", False, True, "a block-level clone has the log's inodes and id")
+def test_clone_of_the_service_disk_wins_no_tie(is_cloned):
+    runner = ScenarioRunner(seed=0)
+    runner.run_script(f"""
+        job group_count=2 min_replicas=2
+        start A,0,1
+        save-steps A 0,1
+        copy-disk A
+        replace-machine 1
+        start 1
+        wait A epoch>1
+        save-steps A 0,1 10
+        {"restore-disk" if is_cloned else "lose-disk"} A
+        lose-disk 0
+        restore-machine 1
+        abandon-history
+        start A,0,1
+        sleep 40
+    """)
+    status = runner.job.services[0].machine.get_status()
+    check_promise(status.counters["commits"] == 0, status.saved_step)
+
+
+@parametrize_trigger("groups", "3", "2,3", "two old disks look like two interrupted writes")
+def test_two_old_disks_beside_an_absent_holder_drop_no_saved_step(groups):
+    runner = ScenarioRunner(seed=0)
+    runner.run_script("job group_count=4 min_replicas=3\nstart A,0,1,2,3\nwait A saved_step=5")
+    runner.run_script("\n".join(f"copy-disk {group}" for group in groups.split(",")))
+    runner.run_script("sleep 0.05\nhold A 0,1,2,3 Directive\nwait A saved_step=6")
+    saved_value = runner.job.invariants.saved[6]
+    runner.run_script("lose-disk A\nrelease A\npower-off 0,1")
+    for group in "23":
+        runner.run_script(f"{'restore-disk' if group in groups else 'power-off'} {group}")
+    try:
+        runner.run_script("start A,0,2,3\nsave-steps A 0,2,3")
+    except InvariantError as error:
+        check_promise("step 6 is saved with two values" not in str(error), error)
+        raise
+    assert runner.job.invariants.saved[6] == saved_value

@@ -1,6 +1,8 @@
 """Stalls that contradict P5 or P7. In each, the reports equal those of a job with later steps."""
 
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
+from msgspec.structs import replace
 from scenarios.runner import ScenarioRunner
 
 THREE_GROUPS = "job group_count=3 min_replicas=2\nstart A,0,1,2\nsave-steps A 0,1,2\n"
@@ -30,6 +32,10 @@ CASES = {
         release A
         start A,0""",
         "A 'stall_reason~disks of group 0' stall_reason~--force",
+    ),
+    "lost disk and restarted service before two added groups have joined": (
+        THREE_GROUPS + "resize A 5 3\nwait-result 'is complete'\nlose-disk A,0\nstart A,0,3,4",
+        "A 'stall_reason~groups 0, 3, 4' stall_reason~--force",
     ),
     "one absent group and one lost disk of four": (
         """job group_count=4 min_replicas=3
@@ -95,3 +101,16 @@ def test_force_ends_the_stall_and_keeps_every_saved_step(name, groups):
     saved = dict(runner.job.invariants.saved)
     runner.run_script(f"force A\nsave-steps A {groups}")
     assert saved.items() < runner.job.invariants.saved.items()
+
+
+@parametrize_trigger("log_id", 1, 0, "under 0.4.0, the other half may have continued without a log")
+def test_half_of_the_disks_and_the_log_resume_after_an_upgrade(log_id):
+    runner = ScenarioRunner(seed=0)
+    runner.run_script("job group_count=2 min_replicas=2\nstart A")
+    state = runner.job.services[0].machine.state
+    state.history.set_term_record(replace(state.history.term_record, log_id=log_id))
+    state.append_record(state.history.term_record)
+    runner.run_script("start 0,1\nsave-steps A 0,1\nkill A,0\nlose-disk 1\nstart A,0,1\nsleep 10")
+    status = runner.job.services[0].machine.get_status()
+    assert status.counters["commits"] or "--force" in status.stall_reason
+    check_promise(status.counters["commits"], status.stall_reason)

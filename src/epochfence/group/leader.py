@@ -79,6 +79,7 @@ class Leader:
         self._execute_locally, self._refusals = execute_locally, refusals
         self._machine = GroupMachine(identity, *memory.load_records(), time.monotonic())
         self._context = self._machine.context
+        credentials.find_recorded_run_id = self._find_recorded_run_id
         self._dialer = Dialer(credentials, refusals)
         self._session_ids = itertools.count()
         self._sessions: dict[int, tuple[Connection[FromService], Address]] = {}
@@ -95,6 +96,10 @@ class Leader:
     def service_address(self) -> Address | None:
         session = self._machine.context.session
         return self._sessions[session][1] if session in self._sessions else None
+
+    def _find_recorded_run_id(self) -> str | None:
+        epoch = self._context.membership.epoch
+        return epoch.job.run_id if epoch else None
 
     def start(self, join: Join) -> None:
         if refusal := self._machine.handle_join(join, time.monotonic()):

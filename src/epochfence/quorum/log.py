@@ -13,12 +13,14 @@ from pathlib import Path
 from typing import get_args
 
 import msgspec
+from msgspec.structs import replace
 
 from epochfence.errors import StorageError
 from epochfence.protocol.records import (
     CommitRecord,
     EpochRecord,
     LogRecord,
+    TermRecord,
     TransferRecord,
 )
 from epochfence.quorum.log_reserve import LogReserve
@@ -29,6 +31,8 @@ logger = logging.getLogger(__name__)
 FORMAT_VERSION = 7
 """Every version has an odd number of set bits (1, 2, 4, 7), so a flipped bit yields no version."""
 LOG_FILE_NAME = "quorum.sqlite3"
+ORIGIN_FILE_NAME = "origin"
+"""An empty file that is never written. No copy of it has its inode's change time."""
 RETAINED_RECORD_COUNT = 100_000
 PRUNE_INTERVAL = 1000
 REOPEN_DELAY_SECONDS = 0.25
@@ -140,6 +144,15 @@ def _read_or_replace_log(path: Path) -> list[LogRecord]:
     return _read_log(path)
 
 
+def _compute_origin_checksum(path: Path) -> int:
+    """Return 31 bits that differ between the log at `path` and any copy of its files."""
+    origin_path = path.with_name(ORIGIN_FILE_NAME)
+    with suppress(FileExistsError):
+        origin_path.touch(0o600, exist_ok=False)
+    identity = (path.parent.stat().st_ino, path.stat().st_ino, origin_path.stat().st_ctime_ns)
+    return zlib.crc32(repr(identity).encode()) >> 1
+
+
 class ServiceLog:
     """Holds an exclusive lock on `directory` until closed."""
 
@@ -166,6 +179,7 @@ class ServiceLog:
                 )
                 self._database = stack.enter_context(closing(sqlite3.connect(self._path)))
                 self._reserve.retry_write(self._create_table)
+                self._reserve.retry_write(self._clear_copied_log_id)
                 self._file_status = self._path.stat()
             except (OSError, sqlite3.Error) as error:
                 raise StorageError(f"cannot open {self._path}: {error}") from error
@@ -185,6 +199,18 @@ class ServiceLog:
             """
         )
 
+    def _clear_copied_log_id(self) -> None:
+        """`log_id` breaks a tie between two halves of a job, so no two logs may share it."""
+        checksum = _compute_origin_checksum(self._path)
+        if self._database.execute("PRAGMA application_id").fetchone()[0] == checksum:
+            return
+        for index, record in enumerate(self.initial_records):
+            if isinstance(record, TermRecord) and record.log_id:
+                cleared = replace(record, log_id=0)
+                self._insert_payloads([(TermRecord.__name__, msgspec.msgpack.encode(cleared))])
+                self.initial_records[index] = cleared
+        self._database.execute(f"PRAGMA application_id = {checksum}")
+
     def _reopen_if_deleted(self) -> list[LogRecord]:
         """Return the records that a recreated log lacks. SQLite goes on writing a deleted file."""
         try:
@@ -195,6 +221,8 @@ class ServiceLog:
         except (OSError, ValueError, sqlite3.Error) as error:
             raise StorageError(f"cannot write {self._path}: {error}") from error
         logger.warning("%s was deleted; rewriting its current records", self._path)
+        with suppress(sqlite3.Error):  # If it was only moved, it is a copy from now on.
+            self._database.execute("PRAGMA application_id = 0")
         self.close()
         time.sleep(REOPEN_DELAY_SECONDS)
         self._open_log()

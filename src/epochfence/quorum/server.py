@@ -70,11 +70,15 @@ class QuorumServer:
         token: str = "",
         history_directory: Path | None = None,
         standby: StandbySettings | None = None,
-        run_id: str = "",
+        run_id: str | None = None,
     ) -> None:
-        """The port in `standby.address` is replaced with the one that the server listens on."""
+        """The port in `standby.address` is replaced with the one that the server listens on.
+
+        `run_id=None` serves any run, and `run_id=""` belongs to a run without an id.
+        """
         raise_file_limit()
-        self._token = Credentials(token, run_id or None, self._find_job_id)
+        self._given_run_id = run_id
+        self._token = Credentials(token, run_id, self._find_job_id)
         self._listener = listener
         self.address = Address(*self._listener.getsockname()[:2])
         self._log = ServiceLog(data_directory)
@@ -84,7 +88,7 @@ class QuorumServer:
             address = Address(standby.address.host, self.address.port)
             standby = StandbySettings(address, standby.quorum)
         self._machine = ServiceMachine(
-            dataclasses.replace(settings, run_id=run_id),
+            dataclasses.replace(settings, run_id=run_id or ""),
             self._log.initial_records,
             service_id,
             time.monotonic(),
@@ -252,7 +256,7 @@ class QuorumServer:
         machine = self._machine
         if effects := machine.take_effects():
             self._execute_batch(effects)
-        self._token.run_id = machine.run_id or None
+        self._token.run_id = machine.run_id or self._given_run_id
         if machine.wake_at < self._timer_at:
             if self._timer:
                 self._timer.cancel()

@@ -25,6 +25,7 @@ from epochfence.quorum.compression import suggest_compression
 from epochfence.quorum.initial_state import find_awaited_groups
 from epochfence.quorum.quarantine import describe_blocking_batch
 from epochfence.quorum.quorums import FORCE_COMMAND, find_missing_confirmation
+from epochfence.quorum.recovery import find_forced_size
 from epochfence.quorum.resizing import find_missing_resize_quorum, is_shrink_unfinished
 from epochfence.quorum.runs import get_run_number, is_waiting
 from epochfence.quorum.state import Group, JobState, format_groups
@@ -80,12 +81,17 @@ def _describe_shortage(state: JobState, healthy: set[int]) -> tuple[StallKind, s
     absent = set(range(state.settings.group_count)) - healthy - {group.id for group in learners}
     suffix = f"; waiting for {format_groups(absent)}" if absent else ""
     if text := _describe_missing_data(state, learners):
+        if absent and state.commit is None and state.is_adopted_step_claimed:
+            suffix += f", or for {FORCE_COMMAND}"
         return "missing_data", text + suffix
     # A grace period covers the members that have yet to reconnect to a new term.
     returning = [g for g in state.get_members() if g.id in absent and state.get_silence(g) < 0]
     if len(healthy) + len(learners) + len(returning) >= state.settings.min_replicas:
         pending = format_groups(group.id for group in (*learners, *returning))
         return "below_minimum", f"{STARTING_REASON} {pending}"
+    job = state.epoch.job if state.epoch and state.recovery.is_forced else None
+    if job and job.resize_epoch and (size := find_forced_size(state, job, is_recovered=True)):
+        suffix += f", or for a second {FORCE_COMMAND}, which sets min_replicas={size.min_replicas}"
     if learners:
         suffix += f"; {format_groups(group.id for group in learners)} healing or starting"
     subject = "group is" if len(healthy) == 1 else "groups are"

@@ -10,7 +10,7 @@ from epochfence.errors import ConfigurationError
 
 MAX_RUN_ID_BYTES = 127
 RUN_ID_VARIABLES = ("EPOCHFENCE_RUN_ID", "SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID")
-LABEL = struct.Struct(f"<33p?{MAX_RUN_ID_BYTES + 1}pq")
+LABEL = struct.Struct(f"<33p?{MAX_RUN_ID_BYTES + 1}pq?{MAX_RUN_ID_BYTES + 1}p")
 ENCRYPTION_VARIABLE = "EPOCHFENCE_ENCRYPTION"
 
 
@@ -24,7 +24,7 @@ def read_encryption_setting() -> bool:
 class Credentials:
     token: str = field(default="", repr=False)
     run_id: str | None = None
-    """None for an operator's command, which may address any run."""
+    """None for an operator's command or service, which may address any run."""
     find_job_id: Callable[[], str | None] = lambda: None
     job_id: str | None = None
     """The first job id that this process has learned. It never changes."""
@@ -34,6 +34,8 @@ class Credentials:
     """Both sides must agree. It has no effect without a token."""
     is_member_port: bool = False
     """The listener tells clients of the quorum service that they have a wrong address."""
+    find_recorded_run_id: Callable[[], str | None] = lambda: None
+    """Returns the run id in a leader's newest epoch record, which is that of the job's service."""
 
     def learn_job_id(self, job_id: str | None) -> None:
         self.job_id = self.job_id or job_id
@@ -42,7 +44,9 @@ class Credentials:
         self.job_id = self.job_id or self.find_job_id()
         has_run = self.run_id is not None
         job_id, run_id = (self.job_id or "").encode(), (self.run_id or "").encode()
-        return LABEL.pack(job_id, has_run, run_id, self.group)
+        recorded_run_id = self.find_recorded_run_id()
+        record_fields = (recorded_run_id is not None, (recorded_run_id or "").encode())
+        return LABEL.pack(job_id, has_run, run_id, self.group, *record_fields)
 
 
 Token = Credentials | str
@@ -67,14 +71,16 @@ class _Label(NamedTuple):
     job_id: str
     run_id: str | None
     is_member: bool
+    recorded_run_id: str | None
 
 
 def _parse_label(label: bytes) -> _Label:
-    job_id, has_run, run_id, group = LABEL.unpack(label)
+    job_id, has_run, run_id, group, has_record, recorded_run_id = LABEL.unpack(label)
     return _Label(
         job_id.decode(errors="replace"),
         run_id.decode(errors="replace") if has_run else None,
         group >= 0,
+        recorded_run_id.decode(errors="replace") if has_record else None,
     )
 
 
@@ -86,8 +92,10 @@ def find_label_conflict(client_label: bytes, server_label: bytes) -> str | None:
             f"this process or its data directory belongs to job {client.job_id}, but the remote "
             f"side runs job {server.job_id}"
         )
-    if not server.run_id or client.run_id in (None, server.run_id):
+    if server.run_id in (None, client.run_id, client.recorded_run_id) or client.run_id is None:
         return None
+    if not server.run_id and client.recorded_run_id != client.run_id:
+        return None  # No record shows that the service of the client's run has a run id.
     if not client.job_id:
         return (
             f"this process has run id {client.run_id!r}, but the service has {server.run_id!r}; "

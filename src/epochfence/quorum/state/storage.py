@@ -96,10 +96,13 @@ class Checkpoints:
         self._complete_holder_limit = self.synced_holder_limit = math.inf
 
     def record_failure(self, now: float) -> None:
-        self.needs_repair, self.failed_at = True, now
+        self.request_repair()
+        self.failed_at = now
 
     def request_repair(self) -> None:
+        """Until the repair is synced, removed groups may have a chunk's third copy."""
         self.needs_repair = True
+        self._complete_holder_limit = self.synced_holder_limit = math.inf
 
     def start_write(
         self, snapshot: Snapshot, holders: tuple[int, ...], now: float, *, is_intact: bool

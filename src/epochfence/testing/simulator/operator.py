@@ -116,9 +116,14 @@ class Operator(Process):
         if is_emptied or group in job.restored_groups:
             return False
         if (epoch := job.invariants.last_epoch) and group in epoch.groups:
-            # Only a resize waits for the syncs of its new members.
+            # Only a resize waits for the syncs of its new members. An empty disk learns
+            # `membership.epoch` from any later proposal, so that field shows no admission.
             is_resize = epoch.number == epoch.job.resize_epoch
-            if is_resize or epoch in (membership.epoch, *membership.proposals):
+            if (
+                is_resize
+                or membership.member_epoch == epoch.number
+                or epoch in membership.proposals
+            ):
                 return True
         return membership.has_participated_in(record.job, group)
 
@@ -170,6 +175,13 @@ class Operator(Process):
             return False
         # Only one disk, which may be old, shows that this step is unsaved.
         running = {member.group for member in self._job.iter_members()}
+        if epoch and adopted.value.step == 0 and set(epoch.groups) - running:
+            # No epoch starts without step 0, so no record names the refuting group.
+            members, disks = running.intersection(epoch.groups), self._job.disks
+            lacking = [group for group in members if not disks[group][0].progress.acknowledgement]
+            refuting = [group for group in lacking if disks[group][0].membership.has_participated]
+            if len(refuting) == 1 and not self._job.has_current_disk(refuting[0]):
+                return True
         return any(c.refuting_group is not None and set(c.groups) - running for c in adopted.claims)
 
     def _promote_standby(self, service: ServiceProcess) -> None:

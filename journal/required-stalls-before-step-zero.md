@@ -1,0 +1,12 @@
+# The simulated operator refused two required forces before step 0
+
+Each stall has a pair of scenarios in `tests/scenarios/recovery/` with equal reports. In the first, continuing would lose saved steps.
+
+**Seed 1876.** One of four groups never synced epoch 1, and another was lost. The operator took the empty disk as intact because it knew the epoch,
+which every empty disk learns with the next proposal. It now requires the synced proposal or the entry.
+Waiting for all syncs would not help: the silent group's proposal is dropped, and the job starts without it.
+Scenarios: `empty-group-hides-the-first-steps`, `group-never-synced-the-first-epoch`.
+
+**Seed 1000764.** Only one restarted disk refuted step 0, and an absent group had a missing chunk. The operator accepted that for later steps, from
+an epoch record that cannot exist here. The service's stall reason also lacked `recover --force`, and now names it.
+Scenarios: `absent-group-has-step-zero`, `absent-group-may-have-step-zero`.
