@@ -44,7 +44,8 @@ def train_stages(stages):
             record_event("opened", final_steps=final_steps)
             for final_step in final_steps:
                 wait_for_flag_removal(f"hold-loop-{final_step}")
-                for _ in replica.iter_steps(final_step):
+                for step in replica.iter_steps(final_step):
+                    wait_for_flag_removal(f"hold-gradient-{step.index}")
                     if has_flag("stop"):
                         replica.request_stop()
                     time.sleep(0.02)

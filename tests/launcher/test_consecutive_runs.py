@@ -7,6 +7,7 @@ import time
 from contextlib import closing
 
 import pytest
+from jobs.known_issues import check_promise, mark_known_issue
 from jobs.support import wait_for_result
 from launcher.commands import is_alive, wait_for_steps
 from launcher.test_job_end import find_process_tree, get_saved_step
@@ -36,6 +37,13 @@ def wait_for_status(quorum, predicate):
     """Also give the launchers time to receive that status."""
     wait_for_result(lambda: predicate(fetch_status(parse_addresses(quorum))), "a matching status")
     time.sleep(STATUS_DELIVERY_SECONDS)
+
+
+def kill_job(launcher):
+    pids = find_process_tree(launcher.process.pid)
+    send_signal(pids, signal.SIGSTOP)
+    send_signal(reversed(pids), signal.SIGKILL)
+    wait_for_result(lambda: not any(map(is_alive, pids)), "the end of all processes")
 
 
 def start_short_timeout_service(workspace, group_count):
@@ -365,13 +373,44 @@ def test_second_replica_with_another_update_is_resumed(workspace, flag):
     command = (*RUN, "--group-size=2", *create_command([3, 5], ENDLESS))
     launcher = workspace.start_command(*command)
     workspace.wait_for_event("saved", index=12)
-    pids = find_process_tree(launcher.process.pid)
-    send_signal(pids, signal.SIGSTOP)
-    send_signal(reversed(pids), signal.SIGKILL)
-    wait_for_result(lambda: not any(map(is_alive, pids)), "the end of all processes")
+    kill_job(launcher)
     launcher = workspace.start_command(*command)
     wait_for_steps(launcher.wait_for_address(), 0, 1, 2)
     workspace.set_flag("stop-1")
     assert launcher.wait_for_exit() == 0 and "ReplayMismatchError" not in launcher.stderr
     ends = workspace.get_events("loop_ended", final_step=ENDLESS[0])
     assert [event.index for event in ends] == [get_saved_step(workspace)] * 6
+
+
+@mark_known_issue("the first Replica has steps left, but the second one's update saved the others")
+def test_resume_within_the_first_stage_after_a_rollback_from_the_second(workspace):
+    workspace.set_flag("change-update")
+    options = ("run", "--data-dir=data", "--max-restarts=0", "--retained-checkpoints=64")
+    launcher = workspace.start_command(*options, *create_command([10], ENDLESS))
+    workspace.wait_for_event("saved", index=12)
+    workspace.set_flag("hold-gradient-8-0")
+    quorum = launcher.wait_for_address()
+    workspace.run_command("rollback", f"--quorum={quorum}", "--yes", "--to-step=0")
+    wait_for_events(workspace, "saved", 2, index=6)
+    kill_job(launcher)
+    remove_flag(workspace, "hold-gradient-8-0")
+    launcher = workspace.start_command(*options, *create_command([10], [20]))
+    exit_code = launcher.wait_for_exit()
+    check_promise("ReplayMismatchError" not in launcher.stderr)
+    assert exit_code == 0
+
+
+@mark_known_issue("only a final step shows that a Replica's stage has ended")
+def test_stopped_stage_does_not_train_in_the_next_run_after_a_restart(workspace):
+    launcher = workspace.start_command("run", "--data-dir=data", *create_command(ENDLESS, ENDLESS))
+    workspace.set_flag("stop-0")
+    workspace.set_flag(hold_flag := f"hold-step-{ENDLESS[0]}-0")
+    stop_step = workspace.wait_for_event("loop_ended").index
+    remove_flag(workspace, "stop-0")
+    remove_flag(workspace, hold_flag)
+    os.kill(workspace.wait_for_event("saved", index=stop_step + 2).pid, signal.SIGKILL)
+    wait_for_events(workspace, "started", 2)
+    pid = workspace.get_events("started")[-1].pid
+    wait_for_events(workspace, "saved", 3, pid=pid)
+    kill_job(launcher)
+    check_promise(len(workspace.get_events("opened", pid=pid)) == 2)
