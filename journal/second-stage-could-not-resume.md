@@ -1,15 +1,18 @@
 # A second Replica with another update could not resume
 
-**Found by.** The model tester `history-check`.
+**Found by.** The model testers `history-check`, and `stage-check` (an update that raises, and a rollback).
 
 **Symptom.** After a power loss in the second stage, every start ended in `ReplayMismatchError`.
 
 **Cause.** The restarted program's first Replica healed to the last step, and so replayed the second stage's updates
 with its own function.
 
-**Fix.** After a mismatch, an iteration whose final step is not above the snapshot ends on that snapshot. The next
-Replica replays the rest.
+**Fix.** After a mismatch or an exception, an earlier stage's iteration ends on the snapshot. The next Replica replays
+the rest. After a rollback, a checkpoint is written as soon as the job passes that stage's end again.
+
+**Open.** Before that step, the first Replica has steps left, and its update cannot rebuild the saved ones. Only a
+checkpoint of every step would avoid it: `test_resume_within_the_first_stage_after_a_rollback_from_the_second`.
 
 **Cost.** Its code after the loop sees that checkpoint instead of the last step.
 
-**Test.** `test_second_replica_with_another_update_is_resumed`.
+**Test.** `test_second_replica_with_another_update_is_resumed`, and the scenario `stage-gets-a-checkpoint-again-after-a-rollback`.
