@@ -391,6 +391,33 @@ def test_groups_enter_main_process_first_in_turn(tmp_path):
     assert ScriptJob(tmp_path, prepare_file, 2).run_groups() == ["complete"] * 2
 
 
+def prepare_during_training(script):
+    training = Training(script, step_count=2)
+    if script.restart_count:
+        with training.accelerator.main_process_first():
+            Path("preparing").touch()
+            wait_for_file("trained")
+        return
+    for _ in training.iter_epochs(1000):
+        training.run_epoch()
+        if script.group == 2 and training.accelerator.sync_gradients:
+            Path("killed").touch()
+            os.kill(os.getpid(), signal.SIGKILL)
+        if not Path("killed").exists():
+            continue
+        wait_for_file("preparing")
+        with training.accelerator.main_process_first():
+            Path("trained").touch()
+        training.accelerator.set_trigger()
+        training.accelerator.check_trigger()
+
+
+def test_preparation_of_a_restarted_group_blocks_no_training_group(tmp_path):
+    job = ScriptJob(tmp_path, prepare_during_training, 3, min_replicas=2)
+    job.run_groups(restart_limit=1)
+    assert sorted(job.exit_codes) == [-signal.SIGKILL, 0, 0, 0]
+
+
 def wait_for_spare(script):
     """One contributor leaves, and the other stays until the spare has replaced it."""
     Path(f"reached-{script.group}").touch()

@@ -24,6 +24,7 @@ from epochfence.frameworks.gradient_guard import GradientGuard
 from epochfence.frameworks.options import WORLD_SIZE_INPUT, JobOptions
 from epochfence.frameworks.output import OutputWriter
 from epochfence.frameworks.output_directories import OutputDirectories
+from epochfence.frameworks.preparation import PreparationLock
 from epochfence.protocol.steps import SavedStep, Step
 from epochfence.state.metrics import UNWEIGHTED_PREFIX, Metrics
 from epochfence.torch import Replica
@@ -116,6 +117,7 @@ class FrameworkLoop:
         self.replica.__enter__()
         self._is_open, runtime = True, self.replica._core._get_runtime()
         self._options.get_service_address = lambda: runtime.heartbeat_receiver
+        PreparationLock.extend_deadline = self.extend_deadline
         try:
             self._steps = self.replica.iter_steps(final_step)
             self._begin_step()
@@ -128,6 +130,7 @@ class FrameworkLoop:
             self._is_open, self.step = False, None
             self.is_interrupted, self.is_undone = error is not None, False
             self._directories.release_locks()
+            PreparationLock.extend_deadline = nullcontext  # The loop would keep the model alive.
             # Closing loads the saved step, but the script goes on with what its epilogue changed.
             with nullcontext() if error else self.undo_changes():
                 self.replica.__exit__(type(error) if error else None, error, None)
