@@ -1,4 +1,4 @@
-# The simulated operator refused two required forces before step 0
+# The simulated operator refused required forces before step 0
 
 Each stall has a pair of scenarios in `tests/scenarios/recovery/` with equal reports. In the first, continuing would lose saved steps.
 
@@ -10,3 +10,8 @@ Scenarios: `empty-group-hides-the-first-steps`, `group-never-synced-the-first-ep
 **Seed 1000764.** Only one restarted disk refuted step 0, and an absent group had a missing chunk. The operator accepted that for later steps, from
 an epoch record that cannot exist here. The service's stall reason also lacked `recover --force`, and now names it.
 Scenarios: `absent-group-has-step-zero`, `absent-group-may-have-step-zero`.
+
+**Seeds 1003745 and 1006729.** The same with two disks that look empty. Their scenarios end in `-beside-empty-disks`.
+
+**Seed 1006224**, at a later step. The service crashed before any group had entered the forced epoch, so the next term again saw a restarted
+bare majority. The operator allowed one force per restart of a member, and now also per restart of the service. Scenario: `service-crash-repeats-a-force`.

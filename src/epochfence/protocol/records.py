@@ -425,6 +425,7 @@ class Conflict(Record, frozen=True):
     group_steps: dict[int, int]
     """The last such step of each group that has one."""
     has_diverged_log: bool
+    job_id: str = ""
 
 
 class TermRecord(Message, frozen=True):

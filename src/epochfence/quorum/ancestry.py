@@ -89,17 +89,17 @@ def _has_diverged_log(state: JobState, epoch: EpochRecord, logged: Conflict) -> 
 
 def _update_conflict(state: JobState, epoch: EpochRecord) -> Conflict:
     """Log each change. A group's entry lasts until its next report, or a forced recovery."""
-    record, generation = state.history.term_record, epoch.job.generation
+    record, job_id, generation = state.history.term_record, epoch.job.job_id, epoch.job.generation
     logged, reports = record.conflict, state.recovery.get_latest_reports()
-    if logged is None or logged.generation != generation:
-        logged = Conflict(generation, {}, has_diverged_log=False)
+    if logged is None or (logged.job_id, logged.generation) != (job_id, generation):
+        logged = Conflict(generation, {}, has_diverged_log=False, job_id=job_id)
     steps = {group: step for group, step in logged.group_steps.items() if group not in reports}
     steps |= {
         group: commit.value.step
         for group, report in reports.items()
         if (commit := find_lost_commit(report, epoch))
     }
-    conflict = Conflict(generation, steps, _has_diverged_log(state, epoch, logged))
+    conflict = Conflict(generation, steps, _has_diverged_log(state, epoch, logged), job_id)
     if conflict != logged:
         state.history.set_term_record(record := replace(record, conflict=conflict))
         state.append_record(record)

@@ -4,6 +4,7 @@ from epochfence.quorum.hangs import remove_hung_groups
 from epochfence.quorum.links import is_reduce_advancing, remove_link_cover, review_links
 from epochfence.quorum.membership import get_ready_learners
 from epochfence.quorum.removal import remove_member
+from epochfence.quorum.runs import is_in_later_run
 from epochfence.quorum.state import Group, JobState
 
 GRACE_SECONDS = 2.0
@@ -65,6 +66,15 @@ def _extend_grace_period(state: JobState, members: list[Group]) -> None:
                 group.session.record_liveness(recovery.last_arrival_at + grace_seconds)
 
 
+def _count_replacements(state: JobState) -> int:
+    """Include the groups of the next run, which starts once a removal has ended a pending stop."""
+    groups = set(get_ready_learners(state))
+    if state.run_end.is_stop_pending:
+        later_groups = (g for g in state.configured_groups if is_in_later_run(state, g))
+        groups.update(g for g in later_groups if g.is_learner and state.is_responsive(g))
+    return len(groups)
+
+
 def _remove_silent_groups(state: JobState, members: list[Group], is_any_waiting: bool) -> None:
     _extend_grace_period(state, members)
     timeout = state.settings.heartbeat_timeout * state.suspicion.timeout_factor
@@ -86,10 +96,7 @@ def _remove_silent_groups(state: JobState, members: list[Group], is_any_waiting:
     if (
         not (silent and is_blocking)
         or is_reducing
-        or (
-            len(members) - len(silent) + len(get_ready_learners(state))
-            < state.settings.min_replicas
-        )
+        or (len(members) - len(silent) + _count_replacements(state) < state.settings.min_replicas)
     ):
         state.suspicion.cancel_removal()
         return

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from epochfence.protocol.records import EpochRecord, Term, TermRecord
+from epochfence.protocol.records import STRIPE_COPY_COUNT, EpochRecord, Term, TermRecord
 from epochfence.protocol.service_messages import CommandResult, Drain, Recover, Refusal
 from epochfence.quorum.state.group import Role
 from epochfence.testing.simulator.data_model import Disk
@@ -32,8 +32,8 @@ class Operator(Process):
         self.has_forced_recovery = False
         """The command was sent, although its answer may be lost."""
         self.destroyed_groups: set[int] = set()
-        self._forced_counts: dict[tuple[str, int], int] = {}
-        """`forced_recovery_count` at the first stall of each kind and count of started members."""
+        self._forced_counts: dict[tuple[str, int, ServiceProcess], int] = {}
+        """`forced_recovery_count` at the first stall of each kind, member count and service."""
         self._first_refused_steps: dict[tuple[int, Term], int] = {}
 
     def _send_command(
@@ -180,7 +180,8 @@ class Operator(Process):
             members, disks = running.intersection(epoch.groups), self._job.disks
             lacking = [group for group in members if not disks[group][0].progress.acknowledgement]
             refuting = [group for group in lacking if disks[group][0].membership.has_participated]
-            if len(refuting) == 1 and not self._job.has_current_disk(refuting[0]):
+            may_be_old = len(refuting) <= 1 and not any(map(self._job.has_current_disk, refuting))
+            if may_be_old and 0 < len(lacking) < STRIPE_COPY_COUNT:
                 return True
         return any(c.refuting_group is not None and set(c.groups) - running for c in adopted.claims)
 
@@ -206,7 +207,7 @@ class Operator(Process):
             else:
                 kind, is_required = "lost proof", self._is_proof_destroyed(service)
             if is_required:
-                key = (kind, len(self._job.members_by_address))
+                key = (kind, len(self._job.members_by_address), service)
                 first_count = self._forced_counts.setdefault(key, self.forced_recovery_count)
                 is_first = first_count == self.forced_recovery_count
                 require(is_first, "P5", f"a {kind} needs a second forced recovery")
