@@ -23,7 +23,6 @@ from epochfence.protocol.schedule import (
     select_warmup_batch,
 )
 from epochfence.quorum.quarantine import ATTEMPT_COUNT, apply_faults
-from epochfence.quorum.state.attempt import Attempt
 from epochfence.quorum.state.suspicion import Suspicion
 
 ALL_GROUPS = range(6)
@@ -254,7 +253,6 @@ def create_faulty_histories(draw):
             settings=SimpleNamespace(contributors=limit),
             change=SimpleNamespace(batch_faults=faults),
             suspicion=Suspicion(),
-            attempt=Attempt(),
         )
         requeued = {i for i in list_quarantined_batches(schedule) if random.random() < share}
         retained = set(list_quarantined_batches(schedule)) - requeued

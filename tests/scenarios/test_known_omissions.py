@@ -110,9 +110,8 @@ def test_status_shows_no_older_epoch_after_the_loss_of_the_service_log():
 
 
 @mark_known_issue("no step is left in which the batch could fail again")
-def test_batch_that_crashes_in_the_last_step_is_quarantined():
-    script = "bad-batches 33 exited\nrestart-hung-groups 30\nwait A saved_step=12"
-    runner = start_scenario("final_step=12", script)
+def test_batch_that_fails_in_the_last_step_is_quarantined():
+    runner = start_scenario("final_step=12", "bad-batches 33 non_finite\nwait A saved_step=12")
     assert 33 not in runner.job.invariants.branch.used_batches
     check_promise(get_status(runner).quarantined_batches)
 

@@ -2,8 +2,8 @@
 
 from bisect import bisect_left
 from collections import deque
-from collections.abc import Collection, Iterator, Sequence
-from itertools import chain, islice, product
+from collections.abc import Collection, Sequence
+from itertools import chain, product
 
 from msgspec.structs import replace
 
@@ -62,13 +62,9 @@ class _Assignment:
         self, suspect: FailedBatch, first_row_index: int, suspects: Collection[int]
     ) -> None:
         """Assign `suspect` to a group on which it has failed least, in a new row if necessary."""
-        rows, row_size = self.rows, len(self._contributors)
-        indexes = range(first_row_index, MAX_SUSPECT_ROW_COUNT)
-        if not (vacant := [i for i in indexes if i >= len(rows) or len(rows[i]) < row_size]):
-            return
-        fewest = min(map(suspect.groups.count, self._contributors))
+        rows, fewest = self.rows, min(map(suspect.groups.count, self._contributors))
         candidates = [g for g in self._contributors if suspect.groups.count(g) == fewest]
-        for index, group in product(vacant, candidates):
+        for index, group in product(range(first_row_index, MAX_SUSPECT_ROW_COUNT), candidates):
             rows += [{} for _ in range(len(rows), index + 1)]
             # A crash in a speculative computation may be attributed to the group's previous batch.
             neighbors = (row.get(group) for row in rows[max(0, index - 1) : index + 2])
@@ -220,20 +216,6 @@ def plan_schedule(
     )
 
 
-def _refill_row(
-    row: dict[int, int], pool: Iterator[int], kept: set[int], attempts: dict[int, tuple[int, ...]]
-) -> dict[int, int]:
-    """Replace the batches outside `kept`. Each avoids the groups of its failed `attempts`."""
-    row, groups = dict(sorted(row.items())), sorted(g for g in row if row[g] not in kept)
-    batches = list(islice(pool, len(groups)))
-    for batch in filter(attempts.__contains__, batches):
-        failed_groups = attempts[batch]
-        *_, group = min((failed_groups.count(g), g == failed_groups[-1], g) for g in groups)
-        groups.remove(group)
-        row[group] = batch
-    return row | dict(zip(groups, (b for b in batches if b not in attempts), strict=True))
-
-
 def close_final_gaps(
     schedule: Schedule,
     final_step: int,
@@ -261,8 +243,10 @@ def close_final_gaps(
         capacity = min_contributors * (final_step - schedule.first_step - index)
         if pending_count > capacity and (index or not is_first_row_fixed):
             pool = (batch for batch in movable if batch not in consumed)
-            attempts = {batch.batch_index: batch.groups for batch in schedule.suspects}
-            rows = tuple(_refill_row(r, pool, failed, attempts) for r in schedule.rows[index:])
+            rows = tuple(
+                {group: b if b in failed else next(pool) for group, b in sorted(later_row.items())}
+                for later_row in schedule.rows[index:]
+            )
             returned = (*pool, *(batch for batch in schedule.returned if batch in failed))
             return replace(schedule, rows=schedule.rows[:index] + rows, returned=returned)
         consumed |= batches

@@ -143,7 +143,6 @@ def plan_next_schedule(
     is_adopted = state.commit is not None and state.adopted is not None
     previous = _get_previous_schedule(state)
     min_replicas = (job or state.settings).min_replicas
-    revoked = quarantine.list_revoked_quarantines(state, previous, first_step, len(group_ids))
     schedule = plan_schedule(
         quarantine.apply_faults(state, previous, first_step + is_adopted, len(group_ids)),
         first_step,
@@ -154,14 +153,14 @@ def plan_next_schedule(
         admitted=admitted,
         rejected=state.attempt.rejected_groups,
         is_first_row_fixed=is_adopted,
-        requeued={*state.change.requeued_batches, *revoked},
+        requeued=state.change.requeued_batches,
     )
     final_steps = (state.groups[group_id].session.final_step for group_id in group_ids)
     schedule = close_final_gaps(
         schedule,
         heapq.nlargest(min_replicas, final_steps)[-1],
         min_contributors=min(min_replicas, len(schedule.contributors)),
-        failed=quarantine.list_deferred_batches(previous, schedule),
+        failed=quarantine.list_deferred_batches(state, previous, schedule),
         is_first_row_fixed=is_adopted,
     )
     table = state.checkpoints

@@ -6,6 +6,7 @@ from epochfence.protocol.records import BatchFault, FailedBatch, Schedule
 from epochfence.protocol.schedule import (
     find_suspect,
     get_batch_index,
+    get_batch_indexes,
     list_quarantined_batches,
 )
 from epochfence.protocol.service_messages import CommandResult, LogWarning, RequeueBatches
@@ -51,52 +52,19 @@ def record_fault(state: JobState, group: Group, fault: BatchFault) -> bool:
     return False
 
 
-def get_max_range_length(schedule: Schedule) -> float:
-    """Return how many consecutive bad batches the quarantine could hold."""
-    return min(MAX_FAILED_SHARE * schedule.next_index, MAX_CAPACITY)
-
-
-def _get_capacity(schedule: Schedule, suspect_count: int) -> float:
-    capacity = MAX_FAILED_SHARE * schedule.next_index - suspect_count
-    return min(max(MIN_CAPACITY, capacity), MAX_CAPACITY)
-
-
-def _get_suspect_limit(group_count: int) -> int:
-    return max(MIN_SUSPECTS_PER_STEP, 4 * group_count)
-
-
-def has_widespread_failures(
-    state: JobState, schedule: Schedule, step: int, group_count: int
-) -> bool:
-    """Return whether so many batches have failed in `step` that the state may be at fault."""
-    failed = {b.batch_index for b in (*schedule.suspects, *schedule.quarantined) if b.step == step}
-    limit = min(_get_suspect_limit(group_count), _get_capacity(schedule, len(schedule.suspects)))
-    return len(failed.union(state.attempt.rejected_batch_counts)) > limit
-
-
-def list_revoked_quarantines(
-    state: JobState, schedule: Schedule, step: int, group_count: int
-) -> list[int]:
-    """Return the batches that retries within `step` quarantined before most others failed too."""
-    if not has_widespread_failures(state, schedule, step, group_count):
-        return []
-    counts = state.attempt.rejected_batch_counts
-    return [batch.batch_index for batch in schedule.quarantined if counts[batch.batch_index] > 1]
-
-
 def apply_faults(state: JobState, schedule: Schedule, step: int, group_count: int) -> Schedule:
     """Return `schedule` with a failed attempt on the batch that each failed group has in `step`."""
     suspects = {batch.batch_index: batch for batch in schedule.suspects}
     for hung_index, hung_groups in state.suspicion.list_hung_batches().items():
         suspects.setdefault(hung_index, FailedBatch(hung_index, hung_groups, step - 1, "hung"))
     if sum(batch.step == step for batch in suspects.values()) > max(
-        _get_suspect_limit(group_count), get_max_range_length(schedule)
+        MIN_SUSPECTS_PER_STEP, 4 * group_count
     ):
         # Every batch fails in this step, so the state or the program is at fault.
         suspects = {i: b for i, b in suspects.items() if b.step != step or b.is_blocking}
     quarantined = list(schedule.quarantined)
-    capacity = _get_capacity(schedule, len(suspects))
-    is_widespread = has_widespread_failures(state, schedule, step, group_count)
+    capacity = MAX_FAILED_SHARE * schedule.next_index - len(suspects)
+    capacity = min(max(MIN_CAPACITY, capacity), MAX_CAPACITY)
     required_group_count = min(
         ATTEMPT_COUNT, group_count, state.settings.contributors or group_count
     )
@@ -107,12 +75,9 @@ def apply_faults(state: JobState, schedule: Schedule, step: int, group_count: in
         if (index := get_batch_index(schedule, step, group)) is None:
             continue
         previous = suspects.get(index)
-        # An attempt is evidence against its batch only if other batches complete that step. A
-        # rejected batch is repeated within one step if no later step has room for it.
+        # An attempt is evidence against its batch only if other batches complete that step.
         if previous and previous.step >= step:
-            if previous.is_blocking or fault != "non_finite":
-                continue
-            previous = None if is_widespread else previous
+            continue
         groups = (*(previous.groups if previous else ()), group)
         batch = suspects[index] = FailedBatch(index, groups, step, fault)
         is_diverse = len(set(groups)) >= required_group_count
@@ -125,17 +90,16 @@ def apply_faults(state: JobState, schedule: Schedule, step: int, group_count: in
     return replace(schedule, suspects=tuple(suspects.values()), quarantined=tuple(quarantined))
 
 
-def list_deferred_batches(previous: Schedule, schedule: Schedule) -> set[int]:
+def list_deferred_batches(state: JobState, previous: Schedule, schedule: Schedule) -> set[int]:
     """Return the batches that could keep the last steps from being saved if they moved there.
 
     A first exit is usually the machine's fault, so its batch may move once.
     """
     known = {batch.batch_index for batch in previous.suspects}
-    return {
-        b.batch_index
-        for b in schedule.suspects
-        if b.is_blocking or b.fault == "hung" or (b.fault == "exited" and b.batch_index in known)
-    }
+    row = get_batch_indexes(previous, schedule.first_step)
+    return {index for group, index in row.items() if group in state.attempt.rejected_groups}.union(
+        b.batch_index for b in schedule.suspects if b.fault != "exited" or b.batch_index in known
+    )
 
 
 def announce_quarantine(state: JobState, schedule: Schedule) -> None:

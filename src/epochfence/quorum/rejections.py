@@ -14,12 +14,7 @@ from epochfence.quorum.membership import (
     get_ready_learners,
     plan_next_schedule,
 )
-from epochfence.quorum.quarantine import (
-    announce_quarantine,
-    get_max_range_length,
-    has_widespread_failures,
-    record_fault,
-)
+from epochfence.quorum.quarantine import announce_quarantine, record_fault
 from epochfence.quorum.removal import remove_member, require_epoch_change
 from epochfence.quorum.state import Counter, Group, JobState
 from epochfence.quorum.state.epoch_change import Hold
@@ -32,10 +27,9 @@ def handle_rejected_gradient(state: JobState, group: Group, message: GradientRej
         return
     step = state.saved_step + 1
     state.count_events(Counter.REJECTED_GRADIENTS)
-    batch_index = get_batch_index(state.schedule, step, group.id)
-    state.attempt.record_rejection(group.id, batch_index, state.now)
+    state.attempt.record_rejection(group.id, state.now)
     cause = f"had {'an outlying' if message.is_outlier else 'a non-finite'} gradient in step {step}"
-    state.add_notice(f"{cause}, on batch {batch_index}", group)
+    state.add_notice(f"{cause}, on batch {get_batch_index(state.schedule, step, group.id)}", group)
     state.add_incident("rejected_gradient", cause, group)
     if not record_fault(state, group, "outlier" if message.is_outlier else "non_finite"):
         group.steps.set_rejection_count(group.steps.rejected_gradient_count + 1)
@@ -44,22 +38,14 @@ def handle_rejected_gradient(state: JobState, group: Group, message: GradientRej
     required_count = min(settings.min_replicas, settings.contributors or settings.min_replicas)
     contributors = get_batch_indexes(state.schedule, step)
     is_scarce = len(members) - len(suspects) < required_count
-    is_scarce |= state.attempt.rejected_groups.issuperset(contributors)
-    if is_scarce:
+    if is_scarce or state.attempt.rejected_groups.issuperset(contributors):
         # The data or the shared state is at fault, or no removal would leave enough gradients.
         for suspect in suspects:
             suspect.steps.set_rejection_count(1)
-    # Until it returns to a batch, the step may only be passing through a range of bad ones.
-    is_repeated = state.attempt.rejected_batch_counts[batch_index] > 1
-    is_exhausted = is_repeated and has_widespread_failures(
-        state, state.schedule, step, len(members)
-    )
-    if is_scarce or is_exhausted:
         if state.attempt.failure_streak:
             text = f"step {step} has too few finite gradients; retrying with other batches"
             state.attempt.report_stall("non_finite_gradients", text)
-            if is_exhausted or state.attempt.failure_streak > get_max_range_length(state.schedule):
-                state.change.delay_until(state.now + get_retry_delay(state))
+            state.change.delay_until(state.now + get_retry_delay(state))
         state.attempt.count_failure()
     if group.steps.rejected_gradient_count >= MAX_REJECTED_GRADIENTS:
         remove_member(state, group, f"had {MAX_REJECTED_GRADIENTS} non-finite gradients in a row")

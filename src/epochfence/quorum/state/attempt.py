@@ -28,8 +28,6 @@ class Attempt:
         self.tally = Tally()
         self.rejected_groups: set[int] = set()
         self.rejections = Debounce()
-        self.rejected_batch_counts: Counter[int | None] = Counter()
-        """The rejections of each batch in this step."""
         self.failed_links: dict[tuple[int, int], str] = {}
         self.retry_at: float | None = None
         self.failure_streak = 0
@@ -52,7 +50,6 @@ class Attempt:
     def start_step(self) -> None:
         self.start_attempt(self.number)
         self._link_failure_counts.clear()
-        self.rejected_batch_counts.clear()
         self.failure_streak, self.stall, self.is_adopted_step_irreproducible = 0, None, False
 
     def record_result(self, group: int, value: StepValue) -> None:
@@ -70,9 +67,8 @@ class Attempt:
     def revoke_acknowledgement(self, group: int) -> None:
         self.tally.acknowledgers.discard(group)
 
-    def record_rejection(self, group: int, batch_index: int | None, now: float) -> None:
+    def record_rejection(self, group: int, now: float) -> None:
         self.rejected_groups.add(group)
-        self.rejected_batch_counts[batch_index] += 1
         self.rejections.record_change(now)
 
     def clear_rejections(self) -> None:
