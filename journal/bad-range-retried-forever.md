@@ -7,8 +7,8 @@
 **Cause.** After 16 failures in one step, the state counted as faulty. The suspects were forgotten and returned to
 the front of the pool.
 
-**Fix.** That limit is now the quarantine's capacity, a fifth of the issued batches or 10,000, and the retries back
-off only after as many failures. A diverged state therefore tries that many batches before it slows down. It still
-quarantines none.
+**Withdrawn attempt.** With the quarantine's capacity as that limit, all 300 batches were quarantined. But a state that was
+not finite for 60 s then passed over hundreds of good batches, and the job [ended without them](rejected-batches-left-pending.md).
+A stall is the smaller harm. A fix must bound the pending batches by the whole run, whose end the service does not know.
 
-**Tests.** `tests/scenarios/batches/range-of-bad-batches.txt`.
+**Test.** The expected failure `test_range_of_bad_batches_is_quarantined`.

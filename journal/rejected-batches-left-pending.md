@@ -7,18 +7,11 @@ batches. A single non-finite batch in the last steps also stayed pending.
 
 **Cause.** A step tried new batches up to the quarantine's capacity, and `close_final_gaps` exempted rejected ones.
 
-**Fix.** They are no longer exempt, so a step returns to its lowest batches once the remaining steps have no room.
-Each goes to the group on which it has failed least. These attempts count, since one bad batch would otherwise block
-the final step. Widespread failures in the step revoke such quarantines.
+**Fix.** The [higher limit](bad-range-retried-forever.md) is withdrawn. A batch that fails in the last steps still stays pending.
 
-**Cost.** A long range of bad batches at the end of a loop stalls the job. A fault of all groups in the last steps
-that ends before 16 batches have failed can quarantine good ones.
+**Withdrawn attempt.** A step returned to its lowest batches once the loop's remaining steps had no room, and these attempts
+counted. The model tester `batch-check` showed three regressions: a range of 18 bad batches stalled a program with several
+`iter_steps` calls, a short fault in a loop's last step quarantined good batches, and a restart of the service kept such
+quarantines. Counting repeated crashes within one step likewise quarantined six good batches in a simulation.
 
-**Still open.** A batch that hangs, or crashes twice, in the last steps stays pending. Three hangs in one step would
-exceed P5's 60 s.
-
-**Failed attempt.** Counting repeated crashes within one step quarantined six good batches in a simulated job whose
-program crashed on every batch of its last step for two seconds.
-
-**Tests.** `tests/scenarios/test_last_steps.py`, and the expected failure
-`test_batch_that_crashes_in_the_last_step_is_quarantined`.
+**Tests.** `tests/scenarios/test_last_steps.py`, and the expected failure `test_batch_that_fails_in_the_last_step_is_quarantined`.
