@@ -15,3 +15,6 @@ Scenarios: `absent-group-has-step-zero`, `absent-group-may-have-step-zero`.
 
 **Seed 1006224**, at a later step. The service crashed before any group had entered the forced epoch, so the next term again saw a restarted
 bare majority. The operator allowed one force per restart of a member, and now also per restart of the service. Scenario: `service-crash-repeats-a-force`.
+
+**Seed 1009415**, at a later step. The operator added the log's tie-break to an old disk's half vote, although the other two originals are a majority.
+It now breaks only a tie of intact disks. `old-disk-breaks-no-tie` has the same reports and later steps.

@@ -114,3 +114,43 @@ def test_half_of_the_disks_and_the_log_resume_after_an_upgrade(log_id):
     status = runner.job.services[0].machine.get_status()
     assert status.counters["commits"] or "--force" in status.stall_reason
     check_promise(status.counters["commits"], status.stall_reason)
+
+
+def test_operator_forces_one_intact_disk_beside_an_old_and_an_empty_one():
+    """The reports equal those of recovery/old-disk-breaks-no-tie.txt, which has later steps."""
+    runner = ScenarioRunner(seed=0)
+    runner.run_script("job group_count=3 min_replicas=3\nstart A,0,1,2\nsave-steps A 0,1,2")
+    old_disk = runner.job.disks[0][0].copy_disk()
+    runner.run_script("save-steps A 0,1,2 5\npower-off 0\nlose-disk 1")
+    runner.job.replace_disk(0, 0, old_disk)
+    runner.run_script("""
+        start 0,1
+        sleep 20
+        expect A 'stall_reason~only 1 groups that remember the job synced it'
+        resolve-stall A
+        wait A epoch>1
+        save-steps A 0,1,2
+    """)
+
+
+@parametrize_trigger("holders", "0,1", "0,1,2", "no heal reads the memory of a removed group")
+def test_removed_group_restores_a_lost_checkpoint_from_its_memory(holders):
+    runner = ScenarioRunner(seed=0)
+    runner.run_script("""
+        job group_count=3 min_replicas=2 checkpoint_interval=8
+        start A,0,1,2
+        save-steps A 0,1,2 70
+        drop 0,1 A CheckpointWritten
+        resize A 2 2
+        save-steps A 0,1 4
+        power-off A,0,1
+        release 0,1
+    """)
+    for group in map(int, holders.split(",")):
+        runner.job.invariants.disk_losses.record_loss(group, 0)
+    for step in runner.job.invariants.saved:
+        runner.run_script(f"delete-checkpoint {holders} {step}")
+    runner.run_script("start A,0,1\nsleep 30")
+    status = runner.job.services[0].machine.get_status()
+    assert status.counters["commits"] or "cannot be rebuilt" in status.stall_reason
+    check_promise(status.counters["commits"], status.stall_reason)

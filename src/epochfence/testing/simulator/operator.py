@@ -145,7 +145,8 @@ class Operator(Process):
         if len(running) < record.job.min_replicas:
             return True
         voter_count = len(intact) - may_have_old_disk
-        has_majority = voter_count + len(intact | old) + wins_tie > len(groups)
+        has_majority = voter_count + len(intact | old) > len(groups)
+        has_majority |= wins_tie and 2 * len(intact) == len(groups)
         has_majority |= running == groups and job.has_exclusive_service
         return not has_majority or len(groups) - voter_count >= record.job.min_replicas
 
