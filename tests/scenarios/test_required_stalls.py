@@ -37,6 +37,16 @@ CASES = {
         THREE_GROUPS + "resize A 5 3\nwait-result 'is complete'\nlose-disk A,0\nstart A,0,3,4",
         "A 'stall_reason~groups 0, 3, 4' stall_reason~--force",
     ),
+    "restart of a minority that trains alone": (
+        """job group_count=3 min_replicas=1
+        start A,0,1,2
+        save-steps A 0,1,2
+        kill 0,2
+        save-steps A 1
+        kill 1
+        start 1""",
+        "A 'stall_reason~for groups 0, 2' stall_reason~--force",
+    ),
     "one absent group and one lost disk of four": (
         """job group_count=4 min_replicas=3
         start A,0,1,2,3
