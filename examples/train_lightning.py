@@ -52,4 +52,5 @@ trainer = lightning.Trainer(
 )
 trainer.fit(Module(), DataLoader(training, 8, shuffle=True), DataLoader(validation, 64))
 best = trainer.checkpoint_callback
-print(f"validation loss {best.best_model_score:.4f} in {best.best_model_path}")
+if best.best_model_path:  # A short run ends before its first validation.
+    print(f"validation loss {best.best_model_score:.4f} in {best.best_model_path}")

@@ -32,3 +32,9 @@ def test_trainer_example_trains_an_adapter(tmp_path):
     assert losses[-3:] == losses[-1:] * 3
     assert losses[-1] < losses[0] - 0.1
     assert Path(tmp_path, "fine-tuned", "adapter_model.safetensors").exists()
+
+
+def test_lightning_example_may_end_before_its_first_validation(tmp_path):
+    assert "validation loss" not in run_example(
+        tmp_path, OPTIONS, "train_lightning.py", "--steps=2"
+    )

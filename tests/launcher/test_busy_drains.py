@@ -24,6 +24,7 @@ with Replica(state, lambda *_: None) as replica:
     finally:
         if is_selected:
             time.sleep(6)
+            assert not os.path.exists("fail-cleanup")
             print("cleanup has ended")
 """
 
@@ -56,3 +57,10 @@ def test_cleanup_of_a_rank_may_outlast_its_drained_leader(workspace):
     workspace.set_flag("resume")
     assert run.wait_for_exit() == 0
     assert "cleanup has ended" in run.stdout
+
+
+def test_exception_in_the_cleanup_of_a_drained_group_is_reported(workspace):
+    workspace.set_flag("fail-cleanup")
+    run = drain_busy_group(workspace, "rank")
+    workspace.set_flag("resume")
+    assert run.wait_for_exit() == 8

@@ -61,6 +61,18 @@ def test_abandoned_steps_lower_the_goodput():
     assert 0.1 < summary.goodput < 0.3
 
 
+@mark_known_issue("all abandoned steps count with the last step time")
+def test_goodput_after_a_rollback_allows_for_a_changed_step_time():
+    scenario = TrackedScenario()
+    job = scenario.runner.job
+    usual_seconds, job.compute_seconds = job.compute_seconds, 1.0
+    scenario.observe_script("", 15)
+    job.compute_seconds = usual_seconds
+    scenario.observe_script("", 5)
+    summary = scenario.observe_script("roll-back A 0", 5)
+    check_promise(summary.goodput < 0.3, summary.goodput)
+
+
 def test_hang_is_charged_to_its_rank():
     scenario = TrackedScenario("group_size=2")
     scenario.runner.job.members[2][1].is_hung = True

@@ -1,6 +1,7 @@
 """Admissions of a learner that is slower than the job, and by a service with a slow disk."""
 
 import pytest
+from jobs.known_issues import check_promise, mark_known_issue
 from msgspec.structs import replace
 from scenarios.scripted_job import create_value, recover_job
 from scenarios.test_service_messages import start_learner
@@ -123,3 +124,15 @@ def test_hold_covers_two_updates_although_several_arrive_together():
             job.run_tick()
         steps.append(job.next_step)
     assert 7 <= steps[1] - steps[0] <= 10  # Each hold takes 3 s and two updates of 2 s.
+
+
+@mark_known_issue("holds start only after the lag has grown, and then gain one step each")
+def test_learner_behind_a_slow_link_is_admitted_or_leaves_the_job_its_speed():
+    cluster = SlowLinkJob(4)
+    job, steps = cluster.job, []
+    for deadline in (150, 180):
+        while job.now < deadline and LEARNER not in job.epoch.groups:
+            cluster.advance_groups()
+            job.run_tick()
+        steps.append(job.next_step)
+    check_promise(LEARNER in job.epoch.groups or (steps[1] - steps[0]) * STEP_SECONDS > 15, steps)

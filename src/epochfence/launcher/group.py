@@ -318,7 +318,7 @@ class GroupSupervisor:
         is_drained_early = self._is_drained and any(
             each.finished_step is None for each in self._read_programs()
         )
-        if self.is_failure_final and not is_drained_early:
+        if self.is_failure_final and (self.has_raised or not is_drained_early):
             self._log_event(logging.WARNING, f"{cause}; not restarting, since the job has finished")
             return Outcome.FAILED_AFTER_LEAVING if self._has_left_run else Outcome.MISSED_RUN_END
         if self._is_drained:
