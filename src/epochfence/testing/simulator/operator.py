@@ -2,6 +2,8 @@
 
 import re
 from collections.abc import Callable
+from functools import reduce
+from operator import or_
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -9,7 +11,7 @@ from msgspec.structs import replace
 from epochfence.protocol.records import STRIPE_COPY_COUNT, EpochRecord, Term, TermRecord
 from epochfence.protocol.service_messages import CommandResult, Drain, Recover, Refusal
 from epochfence.quorum.state.group import Role
-from epochfence.testing.simulator.data_model import Disk
+from epochfence.testing.simulator.data_model import ALL_CHUNKS, Disk
 from epochfence.testing.simulator.invariants import require
 from epochfence.testing.simulator.service import ServiceProcess
 from epochfence.testing.simulator.world import Process, connect_processes
@@ -182,7 +184,12 @@ class Operator(Process):
             lacking = [group for group in members if not disks[group][0].progress.acknowledgement]
             refuting = [group for group in lacking if disks[group][0].membership.has_participated]
             may_be_old = len(refuting) <= 1 and not any(map(self._job.has_current_disk, refuting))
-            if may_be_old and 0 < len(lacking) < STRIPE_COPY_COUNT:
+            has_missing_chunk = any(
+                reduce(or_, (disks[g][rank].chunks.get(checksum, 0) for g in running), 0)
+                != ALL_CHUNKS
+                for rank, checksum in enumerate(adopted.value.checksums)
+            )
+            if has_missing_chunk and may_be_old and 0 < len(lacking) < STRIPE_COPY_COUNT:
                 return True
         return any(c.refuting_group is not None and set(c.groups) - running for c in adopted.claims)
 
