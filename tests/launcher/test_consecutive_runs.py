@@ -2,9 +2,10 @@
 
 import os
 import signal
+import subprocess
 import sys
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 from jobs.known_issues import check_promise, mark_known_issue
@@ -414,3 +415,71 @@ def test_stopped_stage_does_not_train_in_the_next_run_after_a_restart(workspace)
     wait_for_events(workspace, "saved", 3, pid=pid)
     kill_job(launcher)
     check_promise(len(workspace.get_events("opened", pid=pid)) == 2)
+
+
+def check_exit(command):
+    with suppress(subprocess.TimeoutExpired):
+        command.process.wait(30)
+    check_promise(command.process.returncode == 0, command.stderr)
+
+
+@mark_known_issue("its release names no run, so the launcher serves the current one")
+def test_service_launcher_exits_after_it_has_repeated_an_earlier_command(workspace):
+    options = ("run", "--groups=2", "--group=0", "--data-dir=data", "--standbys=0")
+    launcher = workspace.start_command(*options, "--listen=127.0.0.1:0", *create_command([5]))
+    quorum = launcher.wait_for_address()
+    assert start_machine(workspace, quorum, 1, [5]).wait_for_exit() == 0
+    assert launcher.wait_for_exit() == 0
+    options += (f"--listen={quorum}",)
+    launcher = workspace.start_command(*options, *create_command([20]))
+    workspace.set_flag("hold-gradient-12-0")
+    peer = start_machine(workspace, quorum, 1, [20])
+    workspace.wait_for_event("saved", index=10)
+    kill_job(launcher)
+    remove_flag(workspace, "hold-gradient-12-0")
+    check_exit(workspace.start_command(*options, *create_command([5])))
+    workspace.run_command(*options, *create_command([20]))
+    assert peer.wait_for_exit() == 0 and get_saved_step(workspace) == 20
+
+
+LOST_RELEASE_PROGRAM = """
+import math, os, runpy, sys
+from epochfence.rank import client
+
+handle_command = client.MemberClient._handle_command
+
+def drop_first_release(self, command):
+    if isinstance(command, client.Release):
+        client.MemberClient._handle_command = handle_command
+    else:
+        handle_command(self, command)
+
+if os.environ["EPOCHFENCE_RANK"] == "1":
+    client.MemberClient._handle_command = drop_first_release
+    client.LEAVE_WITHOUT_LEADER_SECONDS = math.inf
+del sys.argv[0]
+sys.path.insert(0, os.path.dirname(sys.argv[0]))
+runpy.run_path(sys.argv[0], run_name="__main__")
+"""
+
+
+@mark_known_issue("the rank repeats its Leave to the next leader")
+def test_rank_that_missed_its_release_does_not_close_the_next_replica(workspace):
+    command = (sys.executable, "-c", LOST_RELEASE_PROGRAM, *create_command([5], [10])[2:])
+    launcher = workspace.start_command("run", "--groups=1", "--group-size=2", "--", *command)
+    check_exit(launcher)
+    check_promise(get_saved_step(workspace) == 10)
+    assert len(workspace.get_events("completed", restart_count=0)) == 2
+
+
+@mark_known_issue("a group without records that waits for the last run's final step counts as late")
+def test_replaced_machine_waits_for_the_other_groups_of_an_extended_job(workspace):
+    _, quorum = start_short_timeout_service(workspace, 2)
+    launchers = [start_machine(workspace, quorum, group, [5]) for group in range(2)]
+    assert [launcher.wait_for_exit() for launcher in launchers] == [0, 0]
+    early = start_machine(workspace, quorum, 0, [5, 10], directory="empty")
+    workspace.wait_for_event("opened", final_steps=[5, 10])
+    time.sleep(3 * RERUN_SECONDS)
+    check_promise("arrived after the job had finished" not in early.stderr)
+    assert start_machine(workspace, quorum, 1, [5, 10]).wait_for_exit() == 0
+    assert early.wait_for_exit() == 0 and get_saved_step(workspace) == 10
