@@ -132,7 +132,7 @@ class QuorumMachine:
     def get_status(self) -> Status:
         """Return a status that is cached for longer in larger jobs, so watching costs little."""
         state = self.state
-        max_age = STATUS_CACHE_SECONDS_PER_GROUP * len(state.groups)
+        max_age = STATUS_CACHE_SECONDS_PER_GROUP * state.group_limit
         if self._status is None or state.now - self._status[0] >= max_age:
             self._status = (state.now, status.create_status(state))
         return self._status[1]
