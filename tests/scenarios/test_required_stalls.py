@@ -37,6 +37,10 @@ CASES = {
         THREE_GROUPS + "resize A 5 3\nwait-result 'is complete'\nlose-disk A,0\nstart A,0,3,4",
         "A 'stall_reason~groups 0, 3, 4' stall_reason~--force",
     ),
+    "lost disk before two added groups have joined": (
+        THREE_GROUPS + "resize A 5 3\nwait-result 'is complete'\nlose-disk 2\nstart 2,3,4",
+        "A 'stall_reason~groups 2, 3, 4' stall_reason~--force",
+    ),
     "restart of a minority that trains alone": (
         """job group_count=3 min_replicas=1
         start A,0,1,2
@@ -104,6 +108,7 @@ def test_healthy_minimum_resumes_without_an_operator(name):
         ("bare majority after a power loss", "0,1"),
         ("one absent group and one lost disk of three, with a running service", "0,1"),
         ("one absent group and one lost disk of four", "0,1,2"),
+        ("lost disk before two added groups have joined", "0,1,2,3,4"),
     ],
 )
 def test_force_ends_the_stall_and_keeps_every_saved_step(name, groups):

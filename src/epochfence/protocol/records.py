@@ -137,8 +137,6 @@ class JobRecord(Record, frozen=True):
     """By group, a later epoch that admitted it with a restarted disk, which may be a copy."""
     log_id: int = 0
     """That of the service which proposed the epoch."""
-    unadmitted_groups: tuple[int, ...] = ()
-    """Those that a growth has added and no epoch since has admitted, so that they have no disk."""
 
     @property
     def fork_epoch(self) -> int:

@@ -73,13 +73,8 @@ def record_disks(state: JobState, job: JobRecord, groups: Set[int], number: int)
         # It may have started, so two machines of these groups may each have a current disk.
         admissions = (*proposal.job.disk_epochs.items(), *proposal.job.restart_epochs.items())
         restart_epochs |= {g: number for g, first in admissions if first > state.epoch_number}
-    return replace(
-        job,
-        disk_epochs=disk_epochs,
-        restart_epochs=restart_epochs,
-        log_id=state.history.term_record.log_id,
-        unadmitted_groups=tuple(group for group in job.unadmitted_groups if group not in groups),
-    )
+    log_id = state.history.term_record.log_id
+    return replace(job, disk_epochs=disk_epochs, restart_epochs=restart_epochs, log_id=log_id)
 
 
 def _has_enough_disks(state: JobState, job: JobRecord, participant_count: int) -> bool:
@@ -126,13 +121,6 @@ def _is_resize_proposal(record: EpochRecord | Configuration, epoch: EpochRecord)
 def _find_restarted_groups(state: JobState, groups: Set[int]) -> set[int]:
     """Return those of `groups` whose disks may be old copies."""
     return {group for group in groups if not state.recovery.reports[group].has_current_disk}
-
-
-def _has_admitted_majority(state: JobState, job: JobRecord, participants: set[int]) -> bool:
-    """Return whether every quorum of the admitted disks has a current one of `participants`."""
-    admitted = set(range(job.group_count)).difference(job.unadmitted_groups)
-    current = admitted & participants - _find_restarted_groups(state, participants)
-    return len(admitted - current) < min(job.min_replicas, len(current))
 
 
 def _find_old_groups(
@@ -192,7 +180,6 @@ def _find_missing_sync(
     has_few_lost_disks = (
         bool(participants) if is_exclusive else _has_enough_disks(state, old, len(intact))
     )
-    has_few_lost_disks = has_few_lost_disks or _has_admitted_majority(state, old, intact)
     has_all_syncs = len(synced) == old.group_count
     # Without a commit, `recovery.review_job_id` has given the proposal a new id.
     if has_all_syncs and (has_few_lost_disks or state.commit is None):

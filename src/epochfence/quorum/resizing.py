@@ -12,14 +12,12 @@ def resize_job(job: JobRecord, command: Resize, epoch_number: int) -> JobRecord:
     additions = tuple(entry for entry in job.additions if entry[0] < command.group_count)
     if command.group_count > job.group_count:
         additions += ((job.group_count, epoch_number),)
-    unadmitted = (*job.unadmitted_groups, *range(job.group_count, command.group_count))
     return replace(
         job,
         group_count=command.group_count,
         min_replicas=command.min_replicas,
         resize_epoch=epoch_number,
         additions=additions,
-        unadmitted_groups=tuple(group for group in unadmitted if group < command.group_count),
     )
 
 
