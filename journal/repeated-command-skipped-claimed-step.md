@@ -8,11 +8,17 @@ export failed every time. Without the service's disk, its loops ended below a st
 **Cause.** Every Replica with an earlier run's final step left the claimed step to its program's next Replica. These
 programs had none.
 
-**Open. Drafted fix, not applied.** The commit's `is_later_stage` records that the run's programs had closed a Replica before. Only then is a
-repeated one excluded. Otherwise it saves the step, and its close does not count as a member's.
+**Fix.** Such a Replica is admitted for the claimed step again, and its close does not count as a member's. Its leader
+acknowledges only the claimed result. After another result or an exception, it leaves the epoch, and reports
+`has_other_update`. Only then does its iteration end below the step.
 
-**Limits.** The flag describes the killed programs. If a job of several Replicas per program is resumed with the first
-one alone, that still ends on the last commit. If commands have different updates and the last commit has a checkpoint,
-the repeated one applies the claimed step with its own update, as before d6a04e2. Both follow from the code; neither was run.
+**Rejected.** A flag `is_later_stage` in `Hello`, `CommitRecord` and `OpenTransfer`, so that only programs that had closed
+a Replica skipped the step. It stalled on a checksum mismatch if the two commands' updates differed.
 
-**Test.** The expected failure `test_repeated_command_saves_a_claimed_step`.
+**Cost.** The repeated Replica waits for `min_replicas` groups. With another update, it costs one epoch and one removal.
+
+**Open.** A command with another `apply_update` has no code that can rebuild the later steps, so its loop ends on an
+earlier saved one. Refusing it would keep the script from reaching the later command.
+
+**Tests.** `test_repeated_stage_saves_a_claimed_step_only_if_it_reproduces_it`, and the three `claimed-step` scenarios in
+`tests/scenarios/test_runs.py`. Open: `test_repeated_command_with_another_update_ends_on_the_claimed_step`.

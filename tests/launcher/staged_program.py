@@ -45,6 +45,7 @@ def train_stages(stages):
             for final_step in final_steps:
                 wait_for_flag_removal(f"hold-loop-{final_step}")
                 for step in replica.iter_steps(final_step):
+                    record_event("computing", index=step.index)
                     wait_for_flag_removal(f"hold-gradient-{step.index}")
                     if has_flag("stop"):
                         replica.request_stop()

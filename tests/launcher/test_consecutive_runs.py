@@ -23,7 +23,8 @@ from launcher.test_run_end import (
 from member.test_orphans import RERUN_SECONDS, SERVICE_PROGRAM
 
 from epochfence.launcher.job import LATE_GROUP_SECONDS
-from epochfence.protocol.records import parse_addresses
+from epochfence.protocol.records import ProgressRecord, parse_addresses
+from epochfence.storage import RecordFile
 from epochfence.system.run_file import LauncherRun, RunFile
 from epochfence.transport.client import fetch_status
 
@@ -417,13 +418,41 @@ def test_stopped_stage_does_not_train_in_the_next_run_after_a_restart(workspace)
     check_promise(len(workspace.get_events("opened", pid=pid)) == 2)
 
 
+def count_acknowledgements(workspace, step):
+    paths = workspace.directory.glob("*/group-*/rank-0")
+    records = (RecordFile(p / "progress", ProgressRecord, is_read_only=True).load() for p in paths)
+    return sum(record.acknowledgement.value.step == step for record in records)
+
+
 def check_exit(command):
     with suppress(subprocess.TimeoutExpired):
         command.process.wait(30)
     check_promise(command.process.returncode == 0, command.stderr)
 
 
-@mark_known_issue("its release names no run, so the launcher serves the current one")
+@pytest.mark.parametrize("flag", ["same-update", "change-update", "raise-in-replay"])
+def test_repeated_stage_saves_a_claimed_step_only_if_it_reproduces_it(workspace, flag):
+    workspace.set_flag(flag)
+    workspace.set_flag("hold-gradient-6-0")
+    options = ("--listen=127.0.0.1:0", "--data-dir=service", "--groups=2")
+    service = workspace.start_command("serve", *options)
+    quorum = service.wait_for_address()
+    launchers = [start_machine(workspace, quorum, group, [5], [10]) for group in range(2)]
+    wait_for_events(workspace, "computing", 2, index=6)
+    wait_for_status(quorum, lambda status: status.saved_step == 5)
+    service.process.send_signal(signal.SIGSTOP)
+    remove_flag(workspace, "hold-gradient-6-0")
+    wait_for_result(lambda: count_acknowledgements(workspace, 6) == 2, "two acknowledgements")
+    for command in (*launchers, service):
+        kill_job(command)
+    quorum = workspace.start_command("serve", *options).wait_for_address()
+    launchers = [start_machine(workspace, quorum, group, [5], [10]) for group in range(2)]
+    assert [launcher.wait_for_exit() for launcher in launchers] == [0, 0]
+    ends = workspace.get_events("loop_ended", final_step=5)[2:]
+    assert [event.index for event in ends] == [6 if flag == "same-update" else 5] * 2
+    assert len(workspace.get_events("loop_ended", index=10, restart_count=0)) == 2
+
+
 def test_service_launcher_exits_after_it_has_repeated_an_earlier_command(workspace):
     options = ("run", "--groups=2", "--group=0", "--data-dir=data", "--standbys=0")
     launcher = workspace.start_command(*options, "--listen=127.0.0.1:0", *create_command([5]))

@@ -69,6 +69,39 @@ SCRIPTS = {
         resume 4
         wait-finished 4 60
     """,
+    "repeated-command-saves-a-claimed-step": """
+        job group_count=2 min_replicas=2 final_step=5
+        start A,0,1
+        wait-finished 0,1 5
+        start-run 0,1 30
+        wait A saved_step=10
+        hold 0,1 A Acknowledge
+        wait-held 0,1
+        kill A,0,1
+        release 0,1
+        start A
+        start-run 0,1 5
+        wait-finished 0,1 11
+        expect A ended_run_count=2 checkpoint_step=11
+    """,
+    "repeated-stage-that-saves-a-claimed-step-ends-no-run": """
+        job group_count=2 min_replicas=2 final_step=5
+        start A,0,1
+        wait-finished 0,1 5
+        start-run 0,1 30
+        wait A saved_step=10
+        hold 0,1 A Acknowledge
+        wait-held 0,1
+        kill A,0
+        release 0,1
+        start A
+        start-run 0 5
+        wait-sent 0 A Leave
+        sleep 2
+        expect A ended_run_count=1 saved_step=11
+        start-run 0 30
+        wait-finished 0,1 30
+    """,
     "repeated-stage-does-not-save-a-claimed-step": """
         job group_count=2 min_replicas=2 final_step=5
         start A,0,1
@@ -82,6 +115,7 @@ SCRIPTS = {
         reset-counts
         start A
         start-run 0 5
+        change-update 0
         wait-sent 0 A Leave
         sleep 2
         expect-sent 0 A Acknowledge 0
@@ -258,6 +292,11 @@ class ProgramRunner(ScenarioRunner):
         for group in groups.split(","):
             self.job.members[int(group)][0].has_exited_cleanly = False
         self._run_start(groups)
+
+    def _run_change_update(self, groups):
+        """The current processes get another result for each step that they apply in an epoch."""
+        for member in self._get_processes(groups):
+            member.on_apply = lambda member: member.flip_state_bit()
 
     def _run_close_after_drain(self, groups):
         for member in self._get_processes(groups):

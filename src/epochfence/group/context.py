@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
 from epochfence.protocol.rank_messages import Computed, Finish, RankCommand, RankReply
-from epochfence.protocol.records import NO_STEP, HardState, ProgressRecord, Record
+from epochfence.protocol.records import NO_STEP, CommitRecord, HardState, ProgressRecord, Record
 from epochfence.protocol.service_messages import Stop, ToService
 
 ReplyT = TypeVar("ReplyT", bound=RankReply)
@@ -96,6 +96,8 @@ class GroupContext:
         self.finished_step = NO_STEP
         self.stop = Stop()
         self.has_computed = self.knows_saved_step = False
+        self.has_other_update = False
+        """Its `apply_update` has failed to reproduce a step of a later stage."""
         self.compute_times = ComputeTimes()
         self.stall_reason: str | None = None
         """The service's last one."""
@@ -110,6 +112,11 @@ class GroupContext:
     @property
     def is_finished(self) -> bool:
         return 0 <= self.final_step <= self.finished_step
+
+    def is_in_earlier_stage(self, commit: CommitRecord | None) -> bool:
+        """Return whether Replicas before those that saved `commit` reached the final step."""
+        last_step = min(commit.stage_start_step, commit.value.step) if commit else NO_STEP
+        return 0 <= self.final_step <= last_step
 
     def finish_at(self, step: int) -> None:
         """End the ranks' iteration if their state, saved step `step`, is far enough."""

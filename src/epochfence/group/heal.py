@@ -99,7 +99,7 @@ class HealDriver:
 
     def _restart_at_snapshot(self) -> None:
         """A snapshot below the target is saved, so the iteration may end on it."""
-        self._has_replay_mismatch = True
+        self._has_replay_mismatch = self._context.has_other_update = True
         newest = self._newest_target, self._is_target_saved
         self._stop_ranks(restores_initial_state=False)
         self._newest_target, self._is_target_saved = newest
@@ -162,12 +162,16 @@ class HealDriver:
         self._context.broadcast_command(command)
         return True
 
+    @property
+    def _skips_claimed_step(self) -> bool:
+        context = self._context
+        return context.has_other_update and 0 <= context.final_step <= self._stage_start_step
+
     def advance(self) -> None:
         context, newest = self._context, self._newest_target
         if not self._rollback.is_complete:
             return
-        is_in_earlier_stage = 0 <= context.final_step <= self._stage_start_step
-        min_final_step = 0 if is_in_earlier_stage else self._min_final_step
+        min_final_step = 0 if self._skips_claimed_step else self._min_final_step
         final_step = max(context.final_step, min_final_step)
         if self._opening and newest and not context.is_finished:
             if not self._is_started:
@@ -200,6 +204,7 @@ class HealDriver:
             not (self._warmup or self._is_warmup_due),
             max(position.replay_seconds for position in self._positions.values()),
             is_mixed=not (is_initial or is_at_target),
+            has_other_update=self._context.has_other_update,
         )
         if position != self._reported and self._context.is_synchronized:
             self._reported = position

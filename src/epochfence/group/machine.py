@@ -30,6 +30,7 @@ from epochfence.protocol.inputs import Declaration, InputsAccepted, ReplacementN
 from epochfence.protocol.records import (
     LAST_CHECKPOINT_TIMEOUT_SECONDS,
     NO_STEP,
+    CommitRecord,
     EpochEnd,
     EpochRecord,
     HardState,
@@ -76,6 +77,8 @@ class GroupMachine:
         self._ping: tuple[float, str | None] = (now, None)
         self._is_broken = False
         """The role belongs to an earlier incarnation."""
+        self._admission_commit: CommitRecord | None = None
+        """The last commit before this leader's first epoch."""
         self._leave: Leave | None = None
         self._pending_drain: messages.PendingDrain | None = None
         self._checkpoints = GroupCheckpoints(self.context)
@@ -321,6 +324,8 @@ class GroupMachine:
         if isinstance(role, HealDriver) and role.get_checksums() != head.value.checksums:
             self._break_group(f"does not hold saved step {head.value.step}")
             return
+        if not self.service.was_member:
+            self._admission_commit = directive.commit
         self.service.record_admission()
         is_continued = membership.has_participated_in(epoch.job, context.group)
         first_epoch = (membership.first_epoch if is_continued else 0) or epoch.number
@@ -394,6 +399,8 @@ class GroupMachine:
         # These are nearly all replies, and only the last rank's can advance the step.
         if type(reply) in _STEP_REPLIES and type(role) is StepDriver and not self._is_broken:
             if role.gather_reply(rank, reply, now):
+                if role.has_stage_mismatch:
+                    self._break_group(f"repeats a stage with another update than step {role.step}")
                 self._advance_role()
             return
         if type(reply) is ranks.StateVerified and reply.is_intact:
@@ -462,7 +469,10 @@ class GroupMachine:
     def _handle_leave(self, leave: Leave) -> None:
         if self._leave is None or (self._leave.can_step and not leave.can_step):
             is_drain = leave.can_step or self._leave is not None
-            leave = replace(leave, is_drain=is_drain, was_member=self.service.was_member)
+            # A repeated stage is admitted only to save a claimed step, and does not join the run.
+            is_repeated = self.context.is_in_earlier_stage(self._admission_commit)
+            was_member = self.service.was_member and not is_repeated
+            leave = replace(leave, is_drain=is_drain, was_member=was_member)
             self._leave = leave
             if self.context.is_finished:  # The checkpoint's timeout excludes earlier outages.
                 self._synchronized_at = max(

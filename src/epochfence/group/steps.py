@@ -85,6 +85,8 @@ class StepDriver:
         self._value: StepValue | None = None
         """The result of the applied step, once every rank has its checksum."""
         self._outcome: ToService | None = None
+        self.has_stage_mismatch = False
+        """It has not reproduced a later stage's adopted step, and must leave the epoch."""
         self._enter_epoch(epoch, directory, directive)
 
     @property
@@ -113,6 +115,10 @@ class StepDriver:
     def _get_adopted_value(self) -> StepValue | None:
         adopted = self.epoch.adopted
         return adopted.value if adopted and adopted.value.step == self.step else None
+
+    @property
+    def _is_step_of_later_stage(self) -> bool:
+        return bool(self._get_adopted_value()) and self._context.is_in_earlier_stage(self.commit)
 
     def _get_batch_index(self, step: int) -> int | None:
         return get_batch_index(self._schedule, step, self._context.group)
@@ -364,7 +370,9 @@ class StepDriver:
         self._is_applied = True
         stripe = find_stripe(self.epoch.holders, context.group)
         group_sum = _add_summands(summands) if summands else None
-        context.broadcast_command(ranks.Apply(self._applied.request_id, step, stripe, group_sum))
+        may_fail = self._is_step_of_later_stage
+        command = ranks.Apply(self._applied.request_id, step, stripe, group_sum, may_fail)
+        context.broadcast_command(command)
         batch_index = self._get_batch_index(step + 1)
         if step < context.final_step and batch_index is not None:
             self._next_gradient = self._start_compute(step + 1, batch_index)
@@ -375,7 +383,10 @@ class StepDriver:
             tuple(reply.checksum for reply in replies),
             tuple(reply.update_checksum for reply in replies),
         )
-        if value.step and not all(value.update_checksums):
+        if self._is_step_of_later_stage and value != self._get_adopted_value():
+            # Equal acknowledgements of this result could outvote the right one.
+            self.has_stage_mismatch = self._context.has_other_update = True
+        elif value.step and not all(value.update_checksums):
             self._start_rollback()
             self._phase = AttemptPhase.COMPUTING
             if not self._get_adopted_value():

@@ -111,6 +111,15 @@ class GroupSupervisor:
     def is_in_loop(self) -> bool:
         return any(each.is_open and each.finished_step is None for each in self._read_programs())
 
+    @property
+    def has_repeated_run(self) -> bool:
+        return any(each.has_repeated_run and not each.is_open for each in self._read_programs())
+
+    @property
+    def has_closed_replica(self) -> bool:
+        """A Replica without steps left can open and close between two statuses."""
+        return self.replicas.has_finished or self.has_repeated_run or self.count_left_runs() > 0
+
     def count_left_runs(self) -> int:
         """Return the number of runs whose last step the current processes no longer need."""
         programs = self._read_programs()

@@ -538,7 +538,7 @@ class Launcher:
         """Return whether all groups have exited after their last Replica, without a drain."""
         succeeded = self._find_groups(Outcome.SUCCEEDED)
         return all(
-            (group in succeeded and group.replicas.has_finished)
+            (group in succeeded and group.has_closed_replica)
             or (task.done() and not group.is_restartable)
             for group, task in self._groups.items()
         )
@@ -563,6 +563,8 @@ class Launcher:
             is_later_run = 0 < (left_run_count or 0) <= status.run_number or bool(
                 self._find_resumable_groups() and status.run_number > watcher.run.needed_number
             )
+            if left_run_count is not None:
+                is_later_run |= any(group.has_repeated_run for group in self._groups)
             if left_run_count and not is_later_run and watcher.saved_step > completed_step:
                 left_run_count = 0  # They left early, so the other programs may have more stages.
             if not all(task.done() for task in self._groups.values()):

@@ -201,6 +201,7 @@ class Replica:
         release, standbys = runtime.executor.release, runtime.executor.standbys
         changes: dict[str, object] = {"is_open": False, "standbys": tuple(map(str, standbys))}
         changes["has_missed_run_end"] = release is not None and release.has_missed_run_end
+        changes["has_repeated_run"] = release is not None and release.has_repeated_run
         if release and release.left_run_number is not None:
             changes["left_run_number"] = changes["awaited_run_number"] = release.left_run_number
             changes["has_left"] = not release.has_missed_run_end

@@ -107,6 +107,8 @@ class Apply(Message, frozen=True):
     step: int
     stripe: Stripe | None
     group_sum: float | None = None
+    may_fail: bool = False
+    """An exception of `apply_update` is then answered with empty checksums."""
 
 
 class StoreStep(Message, frozen=True, tag="Reaffirm"):

@@ -280,6 +280,8 @@ class Position(Message, frozen=True):
     replay_seconds: float = 0.0
     is_mixed: bool = False
     """The ranks may hold parts of different initial states, so this cannot become step 0."""
+    has_other_update: bool = False
+    """Its `apply_update` has failed to reproduce a step of a later stage."""
 
 
 class LinksProbed(Message, frozen=True):
@@ -436,9 +438,8 @@ class OpenTransfer(Message, frozen=True):
     """By rank. Empty before the job's first gradient."""
     id_number: int = 0
     min_final_step: int = 0
-    stage_start_step: int = NO_STEP
-    """`min_final_step` applies only to a final step above this."""
     """The iteration does not end below this step, which may have been saved."""
+    stage_start_step: int = NO_STEP
 
 
 class Follow(Message, frozen=True):
@@ -513,6 +514,8 @@ class Release(Message, frozen=True):
     has_missed_run_end: bool = False
     """The group cannot obtain the last step, so its code after the loop does not run."""
     is_drain: bool = False
+    has_repeated_run: bool = False
+    """Its final step is that of an earlier run, so it has not left the current one."""
 
 
 # Operator commands. Each is the first message of its connection.

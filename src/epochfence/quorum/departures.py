@@ -128,7 +128,8 @@ def release_group(state: JobState, group: Group) -> None:
     number = min(group.run.number or 0, state.run_end.number) if has_left_run else None
     is_late = group.removal_cause == LATE_CAUSE and needs_last_step(state, group)
     is_drain = group.departure.is_drain and group.id < state.group_limit
-    state.send_message([group], Release(text, commit, number, is_late, is_drain))
+    is_repeated = needs_run and state.run_end.number > 0 and not (has_left_run or is_drain)
+    state.send_message([group], Release(text, commit, number, is_late, is_drain, is_repeated))
     if group.departure.drain_connections:
         group.run.confirm_drain()
     answer_drains(state, group, CommandResult(True, text))

@@ -77,6 +77,7 @@ class ApplyUpdate(Struct, frozen=True):
     stripe: Stripe | None
     is_single_group: bool = False
     """No other group's checksum will verify the result."""
+    may_fail: bool = False
 
 
 class StoreUpdate(Struct, frozen=True):

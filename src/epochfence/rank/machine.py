@@ -270,7 +270,9 @@ class RankMachine:
         self._applied = _AppliedStep(command.request_id, update)
         is_single_group = len(self.epoch.peers) == 1
         self._effects.append(
-            work.ApplyUpdate(command.request_id, update, link, command.stripe, is_single_group)
+            work.ApplyUpdate(
+                command.request_id, update, link, command.stripe, is_single_group, command.may_fail
+            )
         )
         self._await_completion(work.StateHashed, command.request_id, self._record_result)
         self._await_completion(work.UpdateStored, command.request_id, self._record_result)

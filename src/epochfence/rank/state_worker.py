@@ -139,10 +139,18 @@ class StateWorker:
         held: HeldUpdate = effect.update
         link, request_id = held.get_link(effect.link), effect.request_id
         reproduced = None
-        if effect.is_single_group:
-            result, apply_seconds, reproduced = self._apply_until_reproduced(held.update, link)
-        else:
-            result, apply_seconds = self._apply_timed(held.update, link)
+        try:
+            if effect.is_single_group:
+                result, apply_seconds, reproduced = self._apply_until_reproduced(held.update, link)
+            else:
+                result, apply_seconds = self._apply_timed(held.update, link)
+        except Exception as error:
+            if not effect.may_fail:
+                raise
+            logger.info("apply_update raised %r in step %d of a later stage", error, link.step)
+            self._complete(work.StateHashed(request_id, ""))
+            self._complete(work.UpdateStored(request_id, "", 0, None))
+            return
         # Hashed later, they could include a write of the loop that no replay repeats.
         exposed_digests = self._applied_digests = self._shard.hash_exposed_chunks(reproduced)
         # With several contributors, the service identifies a write by its equal digests.

@@ -26,6 +26,8 @@ class ProgramState(msgspec.Struct, frozen=True):
     """Its last Replica was released without the run's last step."""
     has_left: bool = False
     """The last Replica was closed, and thereby left run `left_run_number`."""
+    has_repeated_run: bool = False
+    """The last Replica was closed with the final step of a run before the current one."""
     left_run_number: int | None = None
     """The last run that any Replica has left, even before a restart."""
     awaited_run_number: int = 0

@@ -257,7 +257,9 @@ class JobState:
             return True
         is_iterating = session.final_step >= 0 and not session.heartbeat.has_finished_iteration
         is_claimed = self.min_final_step > self.saved_step
-        return is_iterating and is_claimed and not self.is_in_earlier_stage(group)
+        if group.position and group.position.has_other_update and self.is_in_earlier_stage(group):
+            return False
+        return is_iterating and is_claimed
 
     def get_members(self) -> list[Group]:
         return [group for group in self.groups if group.is_member]
