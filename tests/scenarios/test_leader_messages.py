@@ -179,9 +179,10 @@ def test_new_final_step_follows_a_report_that_waits_for_its_sync():
 
 def test_learner_with_another_checksum_does_not_enter_the_epoch(leader):
     leader.start_heal(checksum="other state")
+    assert leader.get_messages(messages.Position)[-1].checksums == ("other state",)
     transfer = TransferRecord("transfer", 1, 0, COMMIT.value.snapshot, (1,))
     leader.receive_message(messages.OpenTransfer(transfer, "job", {}, COMMIT.value, CHECKPOINT, {}))
-    assert leader.get_messages(messages.Position)[-1].checksums == ("other state",)
+    assert leader.get_messages(messages.Position)[-1].checksums == ()
     leader.enter_epoch()
     assert leader.get_messages(messages.GroupBroken) and not leader.get_messages(ranks.EnterEpoch)
 

@@ -56,9 +56,12 @@ class HealDriver:
         return self._opening.transfer if self._opening else None
 
     def get_checksums(self) -> Checksums:
+        """Return the checksums of the ranks' state, or () if a heal may still replace it."""
         if not self._rollback.is_complete:
             return ()
         checksums = tuple(self._positions[rank].checksum for rank in sorted(self._positions))
+        if self._target and checksums != self._target.checksums:
+            return ()  # Even after an abort, the ranks install the data that they have fetched.
         return checksums if all(checksums) else ()
 
     def repeat_position(self) -> None:
@@ -70,6 +73,15 @@ class HealDriver:
         self._is_target_saved = message.checkpoint is not None
         self._min_final_step = message.min_final_step
         self._stage_start_step = min(message.stage_start_step, message.target.step)
+        self._discard_stale_positions(message.target)
+
+    def _discard_stale_positions(self, new_target: StepValue) -> None:
+        """Restart the heal if a rank has reported `new_target`, but is healing to another state."""
+        if (target := self._target) and any(
+            position.checksum == new_target.checksums[rank] != target.checksums[rank]
+            for rank, position in self._positions.items()
+        ):
+            self._restart_heal()
 
     def abort_transfers(self, transfer_ids: tuple[str, ...]) -> None:
         if self.transfer and self.transfer.transfer_id in transfer_ids:
@@ -79,6 +91,7 @@ class HealDriver:
         if self._newest_target is None or message.target.step >= self._newest_target.step:
             self._newest_target, self._is_target_saved = message.target, True
             self._warmup_request = message.warmup
+            self._discard_stale_positions(message.target)
 
     def handle_reply(self, rank: int, reply: ranks.RankReply) -> None:
         match reply:
@@ -100,6 +113,9 @@ class HealDriver:
     def _restart_at_snapshot(self) -> None:
         """A snapshot below the target is saved, so the iteration may end on it."""
         self._has_replay_mismatch = self._context.has_other_update = True
+        self._restart_heal()
+
+    def _restart_heal(self) -> None:
         newest = self._newest_target, self._is_target_saved
         self._stop_ranks(restores_initial_state=False)
         self._newest_target, self._is_target_saved = newest
