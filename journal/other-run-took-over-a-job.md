@@ -20,5 +20,18 @@ own job, whose launchers had resumed in another allocation.
 
 **Fix.** Leaders also present the run id of their epoch record. It admits a service with that id. If it is their own, it excludes the service of a launcher without one.
 
-**Open.** Two runs without ids look like one run that has replaced a machine, and a `serve` without `--run-id` serves any run.
-A replacement with another run id looks like the service of another run, so it waits.
+## A `serve` without a run id
+
+It was exempt from that rule, and adopted any job. It is now treated like the service of a launcher without a run id.
+
+**Cost.** If the job has recorded its members' run id, a `serve` with an empty log needs that `--run-id`, which the refusal names.
+
+**Test.** `test_empty_service_adopts_a_running_job_only_with_its_run_id`.
+
+## Why two runs without ids cannot be separated
+
+1. The service's machine loses its disk, and repeats its command, which has no run id. P5 and P7 require it to recover the job.
+2. The machine is given to another run without an id, which starts the same command with the same token on an empty disk.
+
+Every process has the same arguments, environment, disk and messages in both, so it recovers the job in the second too. A generated id is lost
+with the disk in the first, and one derived from the command is equal in the second. For the same reason, a replacement with another run id waits.

@@ -94,3 +94,18 @@ def test_launcher_waits_for_its_service_while_another_job_has_a_listed_address(w
     time.sleep(REFUSAL_TIMEOUT_SECONDS + 1)
     workspace.start_service(1, f"--listen={own}", "--run-id=own", "--data-dir=own-service")
     assert launcher.wait_for_exit() == 0
+
+
+def test_empty_service_adopts_a_running_job_only_with_its_run_id(workspace):
+    service, quorum = workspace.start_service(1, "--run-id=own")
+    options = (f"--quorum={quorum}", "--run-id=own", "--data-dir=data")
+    launcher = workspace.start_command("run", *options, *create_program_command())
+    job_id = wait_for_steps(quorum, 0).job_id
+    service.process.kill()
+    service.wait_for_exit()
+    service, _ = workspace.start_service(1, f"--listen={quorum}", "--data-dir=other-service")
+    launcher.wait_for_matches("the service has no job and run id ''")
+    service.process.kill()
+    service.wait_for_exit()
+    workspace.start_service(1, f"--listen={quorum}", "--run-id=own", "--data-dir=replacement")
+    assert wait_for_steps(quorum, 0).job_id == job_id

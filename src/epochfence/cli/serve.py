@@ -94,8 +94,8 @@ def run_service(
     http_address = None if http is None else parse_address(http)
     tls_context = load_tls_context(certificate_file, key_file, has_http=http is not None)
     configure_logging(log_format.value)
-    # The service of launcher 0 belongs to that launcher's run, even if the run has no id.
-    run_id = find_run_id(run_id, {}) or ("" if is_supervised and not is_standby else None)
+    # Without --run-id, a standby inherits its service's, and a service is of a run without an id.
+    run_id = find_run_id(run_id, {}) or (None if is_standby else "")
     # This machine reaches such a name on loopback, and its peers on another interface.
     host = "0.0.0.0" if is_loopback_alias(address.host, token) else address.host
     # The groups' retry delays and TCP handshakes overlap with the imports and the log's check.
