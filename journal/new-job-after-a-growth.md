@@ -18,5 +18,11 @@ An empty launcher with the current `--groups` exited with 2, since it took the s
 report its highest group, and the service creates no job without that one. A mistyped new job therefore waits with that reason,
 unless the launcher has all groups. `tests/launcher/test_outdated_group_count.py` shows both.
 
-**Open.** If no command was updated, the service and at least three empty groups have exactly the inputs of the job's first start.
-Only a command for creating a job could separate them, which would stall every documented first start.
+## Why unchanged commands start a new job
+
+1. A service with `--groups 3` and groups 0 to 2 start on empty disks for the first time. All are healthy, so P5 requires a step within 60 s.
+2. That job has grown. Those four machines lose their disks and repeat their commands, and the added groups' messages are delayed for over 60 s.
+
+The four have the same arguments, disks and messages in both, so they start a job in the second too. No record of the growth helps, since every
+disk that could have it is empty or unreachable. A mandatory command for creating a job would break P5 in the first. The second loses three groups'
+disks, which exceeds P7. The new job has another id, and the added groups keep their data.

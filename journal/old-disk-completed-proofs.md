@@ -40,3 +40,12 @@ An old copy is a state that its disk really had. If no reachable record is newer
 Discounting a restarted group also when all are present would stall three groups after one lost machine and a restart, and
 `scenarios/power-loss-lost-disks.toml`. A job with `min_replicas` 1 could never resume. `tests/scenarios/test_known_losses.py` and
 `test_two_old_disks_lose_no_step` are the expected failures.
+
+For the second row, take three groups:
+
+1. All machines lose power at step s. Disk 0 and the service's are lost. P7 covers that and all groups are healthy, so P5 requires step s + 1.
+2. Only group 2 loses power at step s, when disk 1 is copied. Groups 0 and 1 save further steps. Then disk 0 and the service's are lost, and disk 1 is restored.
+
+All disks have equal bytes in both, and no process survives, so the second computes step s + 1 again. For the first row, restore `min_replicas` disks
+to step s and keep the others absent. For the third, replace the copy by a snapshot with memory, and the power loss by a pause. Clocks may jump, so they
+show nothing. Only a counter that no restore resets could separate the executions, and the fault model has no such storage.

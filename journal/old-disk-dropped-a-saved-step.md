@@ -16,5 +16,12 @@ which leave incomplete updates.
 ## Two old disks (open)
 
 Seed 1001147 restored two of four disks to the step before the newest, and destroyed a third group and the service's log. The recovery dropped that step.
-The reports equal those of a power loss before two groups had written it, with one absent machine. Waiting for a third refutation would stall that
-ordinary case, and the seed has lost every copy of a chunk. `test_known_losses.py` has the expected failure.
+No rule can keep it. Let groups 1 to 3 hold a chunk of update s, with `min_replicas=3`:
+
+1. All machines lose power after groups 0 and 1 have written update s, and before groups 2 and 3 have. Machine 1 and the service's disk never return.
+   Three groups are healthy, so P5 requires a step. No reachable disk has the chunk, so step s must be computed again.
+2. Disks 2 and 3 are copied at that instant. All groups write the update, and the service saves step s but announces it to nobody. The same faults
+   follow, and both copies are restored.
+
+Groups 0, 2 and 3 have equal disks in both, so the second computes step s again too. Waiting for a third refutation would stall the first forever.
+The second has lost three groups' copies, which exceeds P7. `test_known_losses.py` has the expected failure.

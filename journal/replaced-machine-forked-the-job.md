@@ -46,3 +46,18 @@ every job of two machines after one lost disk.
 **Not fixable.** The same tester lost one of two disks during an upgrade. The log of 0.4.0 cannot break that tie, since 0.4.0 let the other half continue without it.
 
 **Tests.** `tests/protocol/test_service_log.py`; expected failures in `test_known_losses.py` and `test_required_stalls.py`.
+
+## Why a block-level clone wins the tie
+
+Take four groups with `min_replicas=3`.
+
+1. All machines lose power, and groups 2 and 3 return with empty disks. P7 covers these faults and all groups are healthy, so P5 requires a step.
+2. The same happens with groups 0 and 1 in their place.
+3. After the power loss the network is partitioned. One side has disks 0 and 1, two empty disks and the service's disk. The other has disks 2 and 3,
+   two empty disks and a clone of the service's disk.
+
+The sides of the third read the same bytes and inode attributes as the first and the second, so both save steps. The boot id changes in all three, and
+host or device identifiers also change when a volume moves to a replacement machine. Only an external lease could separate them.
+
+**Attempt.** With the tie-break disabled, as a boot id in the checksum would do after a power loss, the simulated first execution saved no step in 61 s.
+Nor did two groups with one lost disk. Both resume with it.
