@@ -1,9 +1,11 @@
-# A retried step removes a healthy group (open)
+# A retried step removed a healthy group
 
 In seeds 1011457 and 1013277, a bad batch made a step repeat, and a group was removed as hung although each computation took about half of `progress_timeout`.
+Those seeds had stopped reaching the case before the fix.
 
-**Cause.** `Group.blocking_since` is reset by a commit or a heartbeat that shows the group waiting, but not by a new attempt.
+**Cause.** Only a commit or a heartbeat that showed the group waiting reset `Group.blocking_since`. So a first computation
+that ended after `progress_timeout`, within its own limit, could also be hung before its next heartbeat.
 
-**Untried fix.** Reset it when the group finishes a computation. A reset at every attempt would let another group's retries hide a real hang.
+**Fix.** A finished computation resets it. A reset at every attempt would let another group's retries hide a real hang.
 
-**Test.** An expected failure in `tests/scenarios/test_known_retry_timeouts.py`.
+**Tests.** `tests/scenarios/test_ended_computations.py`.

@@ -15,3 +15,8 @@ lease expired, so slow fetches now run two at a time. Tests: `tests/scenarios/te
 
 Another model tester saw one step per 30 s behind a link that needs 4 s per update. Several updates arrive together,
 and the hold took that interval for one update. It now uses the mean per update.
+
+The others still saved only 2 steps per 30 s instead of 55 behind a link of 1 Mbit/s, and as a member that group would slow every
+all-reduce as much. A fetch above both 3 s and three unthrottled steps now throttles nothing. The same case then saved 56, 38, 1
+and 45 steps in four intervals, so one slow period remains. Such a learner is not admitted while the others can train, as in
+0.4.0. That is an expected failure in the same file.

@@ -44,6 +44,19 @@ def test_cancelled_repetition_blocks_no_other_operation():
     assert job.get_status().operation is None
 
 
+def test_waiting_repetition_blocks_no_other_operation():
+    job = recover_job(4, 2)
+    job.send_message(COMMAND_CONNECTION, messages.Resize(4, 2))
+    job.send_message(COMMAND_CONNECTION + 1, messages.RollBackJob("job", 5, (0, 0)))
+    (refusal,) = job.get_messages(messages.CommandResult)
+    assert "step 5 has no retained checkpoint" in refusal.text
+    job.send_message(COMMAND_CONNECTION + 2, messages.Resize(4, 3))
+    (result,) = job.get_messages(messages.CommandResult, COMMAND_CONNECTION)
+    assert not result.is_successful
+    job.acknowledge_step()
+    job.wait_until(lambda: job.epoch.job.min_replicas == 3)
+
+
 def test_standby_refuses_a_manual_takeover_beside_a_working_service():
     standby = create_standby()
     standby.handle_peer_answer(ADDRESS, ServiceInfo(Term(1, 1), "job", True, True, (), {}), 0.0)

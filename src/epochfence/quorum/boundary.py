@@ -22,6 +22,8 @@ STEADY_LAG_SECONDS = 10.0
 MAX_STEADY_CATCH_UP_SECONDS = 10.0
 MAX_HOLD_DOUBLINGS = 3
 THROTTLE_HOLD_SECONDS = 3.0
+MAX_FETCH_STEPS = 3
+"""No job is throttled for a fetch that exceeds both this many steps and THROTTLE_HOLD_SECONDS."""
 MAX_LEARNER_ITERATIONS = 2
 """After this many `iter_steps` calls of a learner have ended, a boundary waits for its program."""
 DEFERRAL_COST_STEPS = 4.0
@@ -112,8 +114,11 @@ def _plan_learner_hold(state: JobState, group: Group, members: list[Group]) -> f
     update_seconds = max(replay_seconds, heal.get_mean_update_seconds())
     throttle_seconds = THROTTLE_HOLD_SECONDS + 2 * update_seconds
     is_replaying = state.now - heal.marker_changed_at < THROTTLE_HOLD_SECONDS + 2 * interval_seconds
-    # As a member, a group with a longer update would be removed as hung.
-    if is_replaying and heal.get_mean_update_seconds() < state.settings.progress_timeout:
+    heal.record_step_time(state.history.get_step_seconds() or 0.0)
+    max_fetch_seconds = max(THROTTLE_HOLD_SECONDS, MAX_FETCH_STEPS * heal.unthrottled_step_seconds)
+    # As a member, a group with a longer update would slow every all-reduce, or be removed as hung.
+    max_update_seconds = min(replay_seconds + max_fetch_seconds, state.settings.progress_timeout)
+    if is_replaying and heal.get_mean_update_seconds() < max_update_seconds:
         heal.sample_lag(lag, state.now)
     else:
         heal.reset_lag_samples()

@@ -95,12 +95,16 @@ def _remove_blocking_groups(state: JobState, members: list[Group], waiting: set[
     for group in blocking:
         if group.id in state.suspicion.suspects:
             continue
-        seconds = state.now - group.mark_blocking(state.now)
+        blocking_since = group.mark_blocking(state.now)
+        seconds = state.now - blocking_since
+        # An earlier heartbeat may be of a long computation that all groups have just ended.
+        is_current = group.session.heartbeat_at >= blocking_since
+        is_late = is_current and _is_late(state, group, slowest_seconds)
         timeout = state.settings.progress_timeout * state.suspicion.get_start_factor(group.id)
         timeout = max(timeout, AWAITED_COMPUTATION_COUNT * slowest_seconds)
         if seconds > timeout and not _is_within_start_limit(state, group):
             _remove_busy_group(state, group, seconds, Role.HUNG)
-        elif can_continue and (seconds > timeout or _is_late(state, group, slowest_seconds)):
+        elif can_continue and (seconds > timeout or is_late):
             _remove_busy_group(state, group, group.session.get_busy_seconds(), Role.LATE)
 
 

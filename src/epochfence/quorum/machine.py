@@ -304,6 +304,7 @@ class QuorumMachine:
                 state.request_advance()
             case messages.GradientLayouts():
                 group.session.record_gradient_layouts(message.layouts)
+                group.record_computation(message.first_compute_seconds, is_first=True)
                 state.suspicion.record_first_computation(message.first_compute_seconds)
                 state.suspicion.reset_start_factor(group.id)
             case messages.GradientMismatch():
@@ -364,6 +365,7 @@ class QuorumMachine:
         timeout = state.settings.heartbeat_timeout
         if not group.session.record_heartbeat(heartbeat, state.now, timeout):
             return
+        group.record_computation(heartbeat.last_compute_seconds, is_first=False)
         if heartbeat.final_step != group.session.final_step:
             group.session.set_final_step(heartbeat.final_step)
             state.request_advance()

@@ -72,7 +72,7 @@ def handle_command(state: JobState, connection: int, command: Resize | RollBackJ
         if running.connection is not None:
             state.add_effect(Close(running.connection))
         running.set_connection(connection)
-    elif running:
+    elif running and running.repeated_step is None:
         error = f"another operation is running: {running.command}"
     elif not state.is_recovered:
         error = f"the service is recovering: {state.recovery.reason}"
@@ -89,6 +89,9 @@ def handle_command(state: JobState, connection: int, command: Resize | RollBackJ
     if error:
         result = CommandResult(False, error, is_retryable=not state.is_recovered)
         state.send_reply(connection, result)
+    elif running and running is not state.operation and running.connection is not None:
+        text = f"a {command} was requested before a saved step confirmed the {running.command}"
+        state.send_reply(running.connection, CommandResult(False, text))
     state.request_advance()
 
 

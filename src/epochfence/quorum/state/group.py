@@ -218,6 +218,8 @@ class Group:
         self.last_commit: CommitRecord | None = None
         """The last one that it may have been part of."""
         self.blocking_since: float | None = None
+        self._compute_seconds = {True: 0.0, False: 0.0}
+        """The last reported duration of a first computation, and of a later one."""
         self.steps = StepStatistics()
         self.disk = DiskHealth()
         self.failures = FailureBackoff()
@@ -301,6 +303,12 @@ class Group:
         """Return since when the other groups have waited for this one."""
         self.blocking_since = now if self.blocking_since is None else self.blocking_since
         return self.blocking_since
+
+    def record_computation(self, seconds: float, *, is_first: bool) -> None:
+        """A new duration is progress. Heartbeats and reconnections repeat the previous one."""
+        if seconds != self._compute_seconds[is_first]:
+            self._compute_seconds[is_first] = seconds
+            self.reset_blocking_timer()
 
     def reset_blocking_timer(self) -> None:
         self.blocking_since = None

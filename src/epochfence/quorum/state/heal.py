@@ -34,6 +34,9 @@ class HealState:
         self._smallest_lag = math.inf
         self.is_throttling = False
         """Its lag did not fall while it replayed, so the job is slowed until it has caught up."""
+        self.unthrottled_step_seconds = 0.0
+        """The job's step time until the first throttling, whose holds lengthen it."""
+        self._has_throttled = False
         self._lag_sample: tuple[float, int] | None = None
         self._is_from_log = False
         self._missing, self._missing_until = "", -math.inf
@@ -100,6 +103,11 @@ class HealState:
     def record_lag(self, lag_steps: int, now: float) -> None:
         if not 0 <= lag_steps - self._smallest_lag <= STEADY_LAG_STEPS:
             self._smallest_lag, self.steady_since = lag_steps, now
+
+    def record_step_time(self, seconds: float) -> None:
+        self._has_throttled |= self.is_throttling
+        if not self._has_throttled:
+            self.unthrottled_step_seconds = seconds
 
     def sample_lag(self, lag_steps: int, now: float) -> None:
         sampled_at, sampled_lag = self._lag_sample = self._lag_sample or (now, lag_steps)
