@@ -4,10 +4,12 @@ import tracemalloc
 
 import msgspec
 from msgspec.structs import replace
+from scenarios.runner import ScenarioRunner
 from scenarios.scripted_job import CHECKPOINT, create_epoch, create_report, recover_job
 
 from epochfence.protocol import service_messages as messages
 from epochfence.quorum.machine import QuorumMachine
+from epochfence.quorum.operations import fail_operation
 from epochfence.quorum.sessions import expand_report
 from epochfence.quorum.settings import QuorumSettings
 
@@ -46,3 +48,21 @@ def test_reports_share_their_old_epoch_records():
         tracemalloc.stop()
     assert all(report.membership == membership for report in reports)
     assert retained_bytes < 1 << 20
+
+
+def test_dropped_growth_leaves_only_connected_groups_in_the_table():
+    runner = ScenarioRunner(seed=0)
+    runner.run_script("""
+        job group_count=3 min_replicas=2
+        start A,0,1,2
+        save-steps A 0,1,2
+        resize A 200 101
+        start 3
+        wait A group_limit=200
+        save-steps A 0,1,2 10
+    """)
+    machine = runner.job.services[0].machine
+    assert len(machine.get_status().group_details) == 200
+    fail_operation(machine.state, "the operator's command has ended")
+    runner.run_script("wait A group_limit=3\nsave-steps A 0,1,2")
+    assert len(machine.state.groups) == 4

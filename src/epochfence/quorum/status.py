@@ -314,7 +314,7 @@ def create_status(state: JobState) -> Status:
                 is_launcher_stopping=group.run.is_launcher_stopping,
                 is_drain_confirmed=group.run.is_drain_confirmed,
             )
-            for group in state.groups
+            for group in (*state.groups, *map(Group, range(len(state.groups), state.group_limit)))
             if group.id < state.group_limit or group.session.connection is not None
         ),
         recent_epochs=tuple(

@@ -92,7 +92,7 @@ class JobState:
             self.adopt_size(self.epoch.job)
 
     def add_groups(self, group_count: int) -> None:
-        """`groups` covers every configuration that this term has seen, and never shrinks."""
+        """`groups` covers this term's recorded sizes and connected groups, and never shrinks."""
         self.groups += map(Group, range(len(self.groups), group_count))
 
     def adopt_size(self, job: JobRecord) -> None:
@@ -111,7 +111,6 @@ class JobState:
 
     def set_operation(self, operation: JobOperation | None) -> None:
         self.operation = operation
-        self.add_groups(self.group_limit)
 
     @property
     def requested_resize(self) -> Resize | None:
