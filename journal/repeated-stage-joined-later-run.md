@@ -8,13 +8,13 @@ code 0. If the stages had different updates, the job stalled on a checksum misma
 **Cause.** `min_final_step` admitted the restarted program's first Replica to save the adopted step. It applied that
 step with its own update, and its close counted as a member's. Nothing recorded where a stage had ended.
 
-**Fix.** Commit records have `stage_start_step`, and `JobState.is_in_earlier_stage` excludes such a Replica.
+**Fix.** Commit records have `stage_start_step`, and `JobState.is_in_earlier_stage` identifies such a Replica. Its close
+does not count, and it saves a claimed step [only if it reproduces it](repeated-command-skipped-claimed-step.md).
 
 **Rejected.** Never replaying, and never counting the close. Until it exits, a one-Replica resume with a lower final
 step looks the same, and it must reach the last step and end the run. Replays are verified, so they are still tried.
 
-**Cost.** If that resume's final step is in an earlier run and a step is adopted, it ends on the last commit and leaves
-the run open. A stage that began before this field existed is not recognized.
+**Cost.** A stage that began before this field existed is not recognized.
 
 **Open.** A stage that ended by `request_stop` or `break` has steps left, like a resume of that stage. Counting a
 program's Replicas would misplace one that skips finished stages.

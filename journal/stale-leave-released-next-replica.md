@@ -7,5 +7,6 @@
 **Cause.** Rank 1 missed its release, found the new leader, and repeated its `Leave` there.
 
 **Open. Drafted fix, not applied.** A closing rank releases itself if the service names another leader.
+It should exclude drains. By reading, it misses a rank that joins the next leader before its own close.
 
 **Test.** The expected failure `test_rank_that_missed_its_release_does_not_close_the_next_replica`.
