@@ -13,6 +13,7 @@ from scenarios.scripted_job import (
 
 from epochfence.protocol.records import Term, get_lineage_id
 from epochfence.protocol.service_messages import Recover
+from epochfence.quorum.forced_recovery import handle_recover
 
 
 def test_forced_recovery_starts_a_new_job_id():
@@ -61,3 +62,11 @@ def test_report_of_a_forced_history_stalls_a_service_that_has_saved_other_steps(
     job.send_message(OTHER_CONNECTION, Recover(force=True))
     job.wait_until(lambda: job.get_status().stall_kind != "recovering")
     assert job.get_status().job_id != epoch.job.full_id and job.commit == COMMIT
+
+
+def test_risk_of_a_forced_recovery_names_the_groups_with_empty_disks():
+    job, epoch = ScriptedJob(3, 2), create_epoch(3, 2)
+    for group in range(3):
+        job.connect_group(group, EMPTY_REPORT if group < 2 else create_report(epoch))
+    job.run_for(1)
+    assert "disks of groups 0, 1." in handle_recover(job._machine.state, Recover()).risk

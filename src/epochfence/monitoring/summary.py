@@ -64,7 +64,8 @@ def _describe_phase(status: Status, active_count: int) -> tuple[JobPhase, str]:
     if status.is_finished or status.has_run_ended:
         step = "its last step" if status.saved_step is None else f"step {status.saved_step}"
         return "finished", f"The run has ended, and {step} is saved"
-    if all(group.state == "drained" for group in status.group_details):
+    is_drained = all(group.state == "drained" for group in status.group_details)
+    if is_drained and status.stall_kind != "standby":  # A standby's roster may be outdated.
         return "stopped", "All groups were drained; start them again to resume the job"
     if (status.stall_reason or "").startswith(STARTING_REASON):
         return "starting", "Enough groups are starting or healing"

@@ -36,7 +36,9 @@ def _describe_risk(state: JobState) -> str:
     absent = [group.id for group in state.groups if not state.is_responsive(group)]
     if epoch and not state.is_recovered:
         reports = state.recovery.get_latest_reports().items()
-        absent = list({*absent, *(g for g, report in reports if find_lost_commit(report, epoch))})
+        empty = {g for g, report in reports if not report.membership.has_participated}
+        ahead = {g for g, report in reports if find_lost_commit(report, epoch)}
+        absent = list({*absent, *ahead, *empty.intersection(range(epoch.job.group_count))})
     holders = format_groups(absent) if absent else "groups outside this service's --groups"
     if epoch is None:
         return f"A new job starts at step 0, and abandons any job on the disks of {holders}."
@@ -45,7 +47,8 @@ def _describe_risk(state: JobState) -> str:
         position += f" with min_replicas={size.min_replicas} and groups={size.group_count}"
     return (
         f"Job {epoch.job.full_id} continues from epoch {epoch.number} and {position}, and may "
-        f"abandon any later saved step on the disks of {holders}. It gets a new id."
+        f"abandon any later saved step on the current or former disks of {holders}. "
+        "It gets a new id."
     )
 
 
