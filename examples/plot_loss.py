@@ -70,9 +70,10 @@ def run_job(directory: Path, step_count: int, kill_steps: Sequence[int]) -> Run:
         for path in (directory / "history").glob("*.jsonl")
         for line in path.read_text().splitlines()
     ]
-    saved = {e["body"]["index"]: e["body"] for e in events if e.get("kind") == "saved"}
+    runs = {e["body"]["index"]: e["body"]["batch_runs"] for e in events if e.get("kind") == "saved"}
     batches = {
-        step: sorted(saved[step]["batch_indexes"].values()) for step in range(1, step_count + 1)
+        step: sorted(first + offset for _, first, length in runs[step] for offset in range(length))
+        for step in range(1, step_count + 1)
     }
     means = [
         statistics.mean(losses[step, batch] for batch in indexes if (step, batch) in losses)
@@ -89,7 +90,7 @@ def train_plain_loop(
     order = SampleOrder(len(dataset), BATCH_SIZE, 0, 1, seed=0, shuffle=True, first_batch_index=0)
     losses = []
     for indexes in batch_indexes:
-        samples = [sample for index in indexes for sample in order.get_sample_indexes(index)]
+        samples = [sample for index in indexes for sample in order.read_part(index)]
         loss = model(*dataset[samples[::-1] if is_reversed else samples])
         loss.backward()
         torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0)

@@ -6,7 +6,7 @@
 
 **Cause.** Neither the loop's generator nor an `atexit` function sees the exit code, so any exit counts as a crash.
 
-**Fix.** While an epoch runs, `sys.exit`, `exit` and `quit` are wrapped, and a call with code 0 counts as a `break`.
+**Fix.** While an epoch runs, `sys.exit`, `exit` and `quit` are wrapped, as are the calling modules' imports of `sys.exit`, and a call with code 0 counts as a `break`.
 
 **Open.** `raise SystemExit(0)` calls nothing. Counting each exception as a clean end would let a handled failure finish the job.
 

@@ -24,3 +24,7 @@ A second model tester found four more cases. Their tests are there and in `tests
 | A hung rank 1 kept its launcher running. | Rank 0 had exited, so nothing reported the hang. | The launcher kills it, unless its program file shows an extension or `MemberReleased`. |
 | A rank that was disconnected during a drain waited forever. | Only its leader forwarded the release. | The service releases it once the leader has exited. |
 | The launcher exited with 8. | A kill after the job's end counted as a failure after the loop. | A drain inside the loop takes precedence. |
+
+The exemption for `request_drain` also covered a member's SIGTERM, which makes no program leave its loop. `Leave` now marks that
+drain, and it is treated like the command's. Test: `test_hung_group_is_ended_after_a_sigterm`. For `request_drain`, the iterator's
+lifetime would not show a `break`, since a progress bar or a variable may still reference it.

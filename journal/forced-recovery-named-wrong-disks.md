@@ -9,3 +9,6 @@
 **Fix.** It lists them too.
 
 **Test.** `test_risk_of_a_forced_recovery_names_the_groups_with_empty_disks`.
+
+The model tester `change-check` got the same text from a service that had kept running, since only a recovery listed them.
+Test: `test_risk_names_the_empty_disks_to_a_running_service`.

@@ -12,3 +12,9 @@ The model tester `history-check` resumed three groups without `--groups`, lost t
 
 The model tester `quorum-check` resumed a resized job below its minimum. The first force ignores the options of such a job, which are usually stale,
 and nothing named the second one that applies them. The stall reason and the manual now do. Test: `resize/second-force-lowers-the-minimum`.
+
+## The new size excluded the remaining groups
+
+In seed 1055625 at d65e36f, only group 3 was left, and the service had `--groups 3 --min-replicas 1`. The force counted that group, adopted a size
+without it, and offered the same force again. It now takes the options' size only if their minimum of groups responds within it.
+Test: `test_force_adopts_no_size_that_excludes_the_remaining_groups`.

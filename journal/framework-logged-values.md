@@ -28,4 +28,41 @@ new names. Entries were compared by keys that a repeated epilogue lacks. `eval_o
 **Open.** Lightning's epoch totals of that hook, and other values that Accelerate logs after `mean_loss` or an evaluation.
 
 **Failed attempt.** Accelerate logged only the values that equal `mean_loss`. That dropped correct learning rates, and failed `test_faults.py`.
-A dry run on the saved step's own batch was not built: it would log a loss that is biased low.
+A dry run on the saved step's own batch corrected a value that depends only on the batch, in a job of one group. Both Accelerate cases still failed, since
+the loss came from weights that had trained on that batch. It was dropped: a resume would also read consumed data, which a program may have replaced on purpose.
+
+## Values of a repeated epoch start
+
+**Found by.** A model tester.
+
+**Symptom.** A counter that `on_train_epoch_start` increments and logs was 2 instead of 1 after a kill or a rollback.
+
+**Cause.** The dry run calls the hook on the model of a later step, and its values were kept.
+
+**Fix.** The hook's first 32 values are saved with the step, and replace those of a dry run.
+
+**Test.** `test_values_of_an_epoch_start_survive_a_fault`.
+
+## Entries that a Trainer callback logs
+
+**Found by.** The model tester `adapter-programs`. Reading the code for it showed the second case.
+
+**Symptom.** After a resume, `log_history` had one of three entries with equal step and keys. Loggers got a callback's entry of a step that was never saved.
+
+**Cause.** Entries were merged by step and keys, also within one process's file. Only the Trainer's own calls of `log` waited for the step's outcome.
+
+**Fix.** An entry's identity includes its occurrence in the file, and entries keep their order. Every call of `log` waits.
+
+**Test.** `test_entries_with_equal_keys_survive_a_kill_in_their_order`, `test_loggers_get_no_entry_of_a_callback_for_an_unsaved_step`.
+
+## Logging after the backward pass crashed an undone step
+
+**Found by.** The model tester `hook-check`.
+
+**Symptom.** With `log` in `on_pre_optimizer_step` or `compute_loss`, a paused group exited with "weight=0.0 must be set before the step's first partial gradient".
+
+**Cause.** The call learned that the previous step was undone. The step in progress was then discarded with weight 0, although parts of its gradient had been streamed.
+
+**Fix.** They are withdrawn first.
+
+**Test.** `test_log_after_a_streamed_gradient_survives_an_undone_step`.

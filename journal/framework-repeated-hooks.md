@@ -13,3 +13,54 @@ repeated entries. A `break` leaves the job at once.
 
 **Test.** `test_restart_does_not_freeze_a_parameter_again`, `test_repeated_callbacks_change_the_saved_state_once`, and the tests of buffers in
 `tests/frameworks/test_*_scripts.py`.
+
+## A repeated `on_step_end` had no `on_step_begin`
+
+**Found by.** A model tester.
+
+**Symptom.** A Trainer callback that reads in one hook what it set in the other failed in each resume.
+
+**Cause.** Only the epilogue was repeated.
+
+**Fix.** A dry run of `on_step_begin` precedes it. That and the one of `on_epoch_begin` log, write and stop nothing.
+`on_pre_optimizer_step` is not repeated: it would report a gradient of 0.
+
+**Test.** `test_repeated_step_end_follows_a_step_begin_without_effect`.
+
+## A repeated epoch start had the counters of a later step
+
+**Found by.** The model tester `adapter-programs`.
+
+**Symptom.** A value that `on_epoch_begin` derives from `state.epoch` was the next epoch's in a repeated evaluation. A spare got `num_train_epochs`.
+
+**Cause.** The hook ran with the counters of the saved step. So did Lightning's, for `global_step`.
+
+**Fix.** Both run with the counters with which the epoch began.
+
+**Test.** `test_repeated_epoch_begin_gets_the_counters_of_its_epoch`, `test_repeated_epoch_start_gets_the_counters_of_its_epoch`.
+
+## Undoing a dry run wrote into the program's tensor
+
+**Found by.** The model tester `adapter-programs`, in the adapter.
+
+**Symptom.** A hook assigned an element of a table to a buffer. After a resume, that element had the saved value.
+
+**Fix.** The integrations restore buffers with the adapter's code, which never writes into assigned memory.
+
+**Test.** `test_dry_run_does_not_write_into_an_assigned_buffer`.
+
+The model tester `hook-check` found it again for a tensor that the Trainer's first `on_epoch_begin` assigns, which precedes the Replica.
+The Trainer now records that call's assignments (`test_resume_does_not_write_into_a_buffer_of_the_first_epoch_begin`).
+
+## A repeated start hook overwrites its own file
+
+**Found by.** The model tester `hook-check`.
+
+**Symptom.** `on_train_epoch_start` called `torch.save` with `global_step` in the name. After a kill, that file had the weights of a later step.
+
+**Cause.** The repeated hook has the counters of its original call, but those weights exist no more. Only the framework's writers are skipped.
+
+**Open.** With the saved step's counters, a value that the hook derives from them trains the rest of the epoch wrongly, which is worse. Without the call,
+the module lacks what it assigns. A script's own write passes through no call of the integration.
+
+**Test.** `test_file_of_an_epoch_start_survives_a_kill`, whose trigger is an expected failure.

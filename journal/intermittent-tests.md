@@ -30,5 +30,41 @@ a handler instead, which is not inherited.
 their count; that test now waits for it. After only one link failure, the next epoch shows no stall for about a
 second; that test now waits for the second failure.
 
+**A signal to a member and its launcher.** The drain should wait for a paused step. If the previous step was not yet saved, it
+ended at that boundary, before the launcher's signal, and so was a member's own drain. The test now waits for that commit.
+The model tester `takeover-check` found it as strict, and showed the other order with 10 ms steps and signals 0.3 s apart. The group's other
+launchers then exit, since nothing yet distinguishes that from a signal to the member alone.
+
+**A crash of rank 0 after a stage.** The expected failure passed if the other group was released in the 30 ms before the kill. The test
+now pauses the rank first. Its control omits the kill, since the default scope showed the same wait in some runs.
+
+**`heal-mixed-failures`.** The service should be killed at 70% of group 4's copy, a second after the paused source's removal. Any learner
+could reach that breakpoint, and the killed bystander, which restarts with its disk, sometimes did so a second early. The service then
+died before an epoch without the paused source, which thus missed no step and needed no heal. The system was right, and no record was lost, as
+first suspected. Increasing fractions now refer to one learner; the scenario's file is unchanged. Test:
+`test_increasing_copy_fractions_refer_to_one_learner`. The model tester `fraction-check` found the scenario as strict. It showed that the
+first rule also caught a fault that waits for a later heal, so the rule now excludes faults with another trigger. With syncs of 0.8 s,
+but not 0.5 s, the service still dies before that epoch.
+
+**A rollback during an update.** `roll_back_during_update` released its step once the rollback was requested. The service first
+checkpoints the head, and could save that step meanwhile. With a checkpoint delayed by 0.3 s, a model made
+`test_loggers_get_no_entry_of_a_callback_for_an_unsaved_step` fail. The helper now waits until the groups load the checkpoint.
+
+**Drains of a busy group.** The flag `busy` could be set between the checks of a group's two ranks, so that only one blocked. With
+rank 1 delayed by 0.3 s, a model made `test_drained_group_that_is_killed_after_the_end_of_the_job_is_no_failure` fail, since the launcher
+ended a single rank, not a hung group. The first rank's check now decides for both.
+
+**Bytes of a heal from a damaged saved copy.** Under load, one request was overdue and was duplicated, as designed, so eight chunks
+were counted twice. The test's program now sends no duplicates, and the expected counts remain exact.
+
+**A forced start.** The model tester `admission-check` saw the test match the previous service's log line, and send its command before the new
+service listened. It now waits for the same text in the status.
+
+**Rollbacks of framework scripts.** The retention depends on time, and the nine target steps took under half of its interval. After a slow start, none
+of them was retained, so the rollback never began. Those steps now last long enough for each second checkpoint among them to be due.
+
+**Open: `test_error_does_not_grow_with_the_group_count`.** With 37 members in one process, it takes 0.5 s, or over 10 s while about 250 threads
+connect on one CPU. It exceeded its 60 s once, on a loaded machine. A longer switch interval or challenge timeout did not help. The test is unchanged.
+
 **See also.** `missing-holders-shown-as-starting.md` and `gloo-abort-at-exit.md`, whose causes were not in the
 tests.

@@ -46,3 +46,10 @@ client that would have closed silently after the challenge.
 
 It is an HMAC of the token, so it needs no storage, and standbys accept the same one. The token is refused
 on that port: if it still worked, scrapers would keep sending it in cleartext.
+
+## The burst test fails on a starved core
+
+`test_burst_of_valid_clients_above_the_handshake_limit_is_admitted` failed in helpers' runs with several workers per core. Its one event loop
+connects all clients before any sends its preamble, so the service evicts the idle half and admits about 300 per round: 5 to 7 of the
+test's 10 rounds on one core. With a third of that core, a round takes longer than the 5 s handshake timeout, and none completes.
+Members are separate processes and retry without a limit. The test and its limits are unchanged; it needs about one core.

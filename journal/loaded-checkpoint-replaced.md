@@ -8,4 +8,8 @@ that refuses or prefers one of them does the same to that program. PyTorch's ver
 further evidence: a `Linear` has 1, and 2 after `load_state_dict`, but 0 with `assign=True`. The higher counter
 can therefore be the random weights, and preferring it would discard a checkpoint that group 0 loads.
 
+Equal states of torch's generator would suggest a seeded program, whose two states should then be equal, and so justify a refusal. But
+`transformers.Trainer` seeds it in its constructor, after an unseeded model was created, so that would refuse its usual script.
+Observing `load_state_dict` needs a patch of `nn.Module` before the Replica exists, and misses `from_pretrained` and `copy_`.
+
 Expected failure: `tests/member/test_ambiguous_initial_state.py`.

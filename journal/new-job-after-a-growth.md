@@ -20,9 +20,19 @@ unless the launcher has all groups. `tests/launcher/test_outdated_group_count.py
 
 ## Why unchanged commands start a new job
 
-1. A service with `--groups 3` and groups 0 to 2 start on empty disks for the first time. All are healthy, so P5 requires a step within 60 s.
+This is a chosen trade-off, not an impossibility. Compare two executions:
+
+1. A service with `--groups 3` and groups 0 to 2 start on empty disks for the first time.
 2. That job has grown. Those four machines lose their disks and repeat their commands, and the added groups' messages are delayed for over 60 s.
 
-The four have the same arguments, disks and messages in both, so they start a job in the second too. No record of the growth helps, since every
-disk that could have it is empty or unreachable. A mandatory command for creating a job would break P5 in the first. The second loses three groups'
-disks, which exceeds P7. The new job has another id, and the added groups keep their data.
+The four have the same arguments, disks and messages in both, so no rule on reports separates them. Two changes of the interface would, and P5,
+which covers only a resumption, forbids neither. Both were rejected untried:
+
+| Change | Cost |
+|---|---|
+| Every first start needs `recover --new-job`. | Every start command of 0.4.0 stalls. A script that includes the new command has the same loss. |
+| `find_growth_error` refuses every growth beyond the service's `--groups`. | The documented `resize` of a running job fails until the service restarts: at each growth, not once in an upgrade. If a launcher with an index runs the service, `--groups` also determines its groups. The loss remains if the replacement machine gets the original command. |
+
+The second execution loses three groups' disks, which exceeds P7. The new job has another id, and the added groups keep their data.
+
+Simulator seed 1267559 reaches it with two lost group disks, since the third group had never joined.

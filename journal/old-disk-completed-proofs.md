@@ -46,6 +46,11 @@ For the second row, take three groups:
 1. All machines lose power at step s. Disk 0 and the service's are lost. P7 covers that and all groups are healthy, so P5 requires step s + 1.
 2. Only group 2 loses power at step s, when disk 1 is copied. Groups 0 and 1 save further steps. Then disk 0 and the service's are lost, and disk 1 is restored.
 
-All disks have equal bytes in both, and no process survives, so the second computes step s + 1 again. For the first row, restore `min_replicas` disks
+After a block-level restore, all disks have equal bytes in both, and no process survives, so the second computes step s + 1 again. For the first row, restore `min_replicas` disks
 to step s and keep the others absent. For the third, replace the copy by a snapshot with memory, and the power loss by a pause. Clocks may jump, so they
 show nothing. Only a counter that no restore resets could separate the executions, and the fault model has no such storage.
+
+That proves a conflict between P5 and P7, not that the loss is unavoidable: a stall in both executions would keep the steps. Resuming is a chosen
+trade-off, since the first execution has only ordinary faults, and would need `recover --force`.
+
+The proof does not cover file-level restores, which [leaders detect](file-level-restores-lost-steps.md).

@@ -16,8 +16,7 @@ step looks the same, and it must reach the last step and end the run. Replays ar
 
 **Cost.** A stage that began before this field existed is not recognized.
 
-**Open.** A stage that ended by `request_stop` or `break` has steps left, like a resume of that stage. Counting a
-program's Replicas would misplace one that skips finished stages.
+**Open.** A stage that ended by `request_stop` or `break` [trains again](stopped-stage-trained-after-restart.md).
 
 **Tests.** The scenarios `repeated-stage-does-not-save-a-claimed-step` and
-`repeated-stage-is-known-without-a-recorded-run-end`. Open: `test_stopped_stage_does_not_train_in_the_next_run_after_a_restart`.
+`repeated-stage-is-known-without-a-recorded-run-end`.

@@ -59,5 +59,8 @@ Take four groups with `min_replicas=3`.
 The sides of the third read the same bytes and inode attributes as the first and the second, so both save steps. The boot id changes in all three, and
 host or device identifiers also change when a volume moves to a replacement machine. Only an external lease could separate them.
 
+That proves a conflict between P5 and P7, not that the fork is unavoidable: without the tie-break, all three executions stall. Keeping it is a chosen
+trade-off, since the first two have only ordinary faults, and the third needs a cloned disk, a partition and replacements on both sides.
+
 **Attempt.** With the tie-break disabled, as a boot id in the checksum would do after a power loss, the simulated first execution saved no step in 61 s.
 Nor did two groups with one lost disk. Both resume with it.

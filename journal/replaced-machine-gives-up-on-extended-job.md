@@ -8,7 +8,8 @@ as its first `iter_steps` target. `run` exits with 8 after six failures. No step
 **Cause.** Without a stored `left_run_number`, it looks like a group that missed the last run's end. The service releases
 it every 20 s, and the launcher counts each release as a failure.
 
-**Untested idea.** `orphans._has_missed_final_step` could exclude a leader that has a launcher, no job id and not the ended
-run's number. A replacement that arrives after the job's last run would then wait instead of exiting with 8.
+**Rejected by reading.** `orphans._has_missed_final_step` could exclude a leader that has a launcher, no job id and not the ended
+run's number. A replacement that arrives after the job's last run sends the same messages, and would then wait forever. That case
+is the more common one. Only the end of the loop tells them apart, and that needs the data of the absent groups.
 
 **Test.** The expected failure `test_replaced_machine_waits_for_the_other_groups_of_an_extended_job`.

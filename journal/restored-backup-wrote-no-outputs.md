@@ -24,3 +24,20 @@ records seemed to be of a running group. Log lines had only the job's id.
 **Fix.** The retained copy is restored, or else the score is dropped with a warning. A process that has entered no epoch has no current term. Log lines have their step's term.
 
 **Test.** `tests/frameworks/test_overwritten_outputs.py`.
+
+## A directory that it did not write again kept an abandoned step's weights
+
+**Found by.** A model tester.
+
+**Symptom.** A callback had called `save_model` at step 2, and at step 7 of the abandoned run. The restored job ended with step 7's file.
+
+**Cause.** Only the framework's checkpoint directory was restored. The others were spared, since the restored job may write to new ones.
+
+**Fix.** All directories of the job are restored. The abandoned files, which may be the only copy of their step, stay in `.epochfence-writes/*.replaced`.
+
+**Cost.** One copy of each restored output, until it is deleted by hand.
+
+**Open.** Once the retained copy has expired, the backup's version exists nowhere. The abandoned files cannot be moved away either: a record does not list
+the files of a `save_model`, whose directory may have others. Nor can the copy be kept for backups, of which the job knows nothing.
+
+**Test.** `test_restored_backup_restores_the_directory_of_a_callback`, and an expected failure beside it.

@@ -10,8 +10,8 @@ with its own function.
 **Fix.** After a mismatch or an exception, an earlier stage's iteration ends on the snapshot. The next Replica replays
 the rest. After a rollback, a checkpoint is written as soon as the job passes that stage's end again.
 
-**Open.** Before that step, the first Replica has steps left, and its update cannot rebuild the saved ones. Only a
-checkpoint of every step would avoid it: `test_resume_within_the_first_stage_after_a_rollback_from_the_second`.
+**Open.** Before that step, the first Replica has steps left, and its update cannot rebuild the saved ones.
+[Signatures](stopped-stage-trained-after-restart.md) fixed that, but were withdrawn: `test_resume_within_the_first_stage_after_a_rollback_from_the_second`.
 
 **Cost.** Its code after the loop sees that checkpoint instead of the last step.
 

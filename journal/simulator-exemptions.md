@@ -52,3 +52,23 @@ Seed 700180 was a documented stall: no running group knew that a resize had save
 
 A model that reviewed these bounds found two new excuses. A restored disk counted as lost beside the one disk that may be old, and an
 exclusive service needed a majority. Both are removed (`test_operator_excuses_*` in `tests/simulator/test_invariants.py`).
+
+## False failures at d65e36f
+
+| Seeds | What the simulator demanded | Now |
+|---|---|---|
+| 1026135, 1009210, 1012651 | A proof from a disk that only an epoch admitted whose start no running disk or log records. It equals an empty disk beside a dropped proposal. | That disk counts for earlier epochs only if the start is recorded. |
+| 1027930 | A proof from three restarted groups of five, beside one absent group and one old disk. The product also distrusts one member of each proposal. One old disk does not require that, but it is the documented stall of a restarted bare majority, and the proof was not weakened. | An old disk outside a record's members does not vouch for those. |
+| 1034123, 1029845, 1017756 | A step within 60 s, although four required forces each waited 15 s for the simulated operator. | The second to ninth force of one wait each add 15 s. |
+| 1028820, 1050347 | An answer from a service that another one had displaced. | An operation follows the active service. After a takeover, a drain needs only its clean exit. |
+
+The first two rows are cases in `tests/scenarios/test_required_stalls.py`.
+
+## Seeds that fail for the simulator's reasons
+
+At f39ee6f, two seeds report a stall that the simulator should have classed as unrecoverable. Its checks are unchanged.
+
+| Seed | Cause |
+|---|---|
+| 1075245 | With `min_replicas=1`, the disks of single-group epochs were lost, so a forced recovery has no data. |
+| 1079563 | The only group saved a flipped bit. A simulated member applies an update once, while a real one would have applied it twice. |

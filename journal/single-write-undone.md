@@ -12,5 +12,7 @@ costs one pass over the state in such steps, and a burst of memory errors ends s
 Other writes are still undone. One that equals a few flipped bits, or a write in only some of several
 contributors, leaves the same bytes as the corruption that a job must survive. Read-only NumPy arrays would
 tell the two apart, but Cython, ctypes and DLPack refuse them in correct programs, and PyTorch ignores the flag.
+`mprotect` works on whole pages, which a small tensor shares with unrelated heap objects, and the state is the program's own memory.
+Repeating the step does not repeat a write that depends on the process or follows `submit_gradients`.
 
 Test: `tests/member/test_single_group.py`.

@@ -16,7 +16,15 @@ lease expired, so slow fetches now run two at a time. Tests: `tests/scenarios/te
 Another model tester saw one step per 30 s behind a link that needs 4 s per update. Several updates arrive together,
 and the hold took that interval for one update. It now uses the mean per update.
 
-The others still saved only 2 steps per 30 s instead of 55 behind a link of 1 Mbit/s, and as a member that group would slow every
-all-reduce as much. A fetch above both 3 s and three unthrottled steps now throttles nothing. The same case then saved 56, 38, 1
-and 45 steps in four intervals, so one slow period remains. Such a learner is not admitted while the others can train, as in
-0.4.0. That is an expected failure in the same file.
+**Open.** The others still save only 2 steps per 30 s instead of 55 behind a link of 1 Mbit/s, until the learner has caught up.
+That is an expected failure in the same file.
+With `tbf` at that rate and updates of 480 kB, the job went from 2 steps per second to one per 12 s, admitted the learner after 800 s,
+and then saved one step per 6 s. A lag of over 100 steps builds up first, since no boundary is held until the learner reports that it is ready.
+
+**Failed attempt.** A fetch above both 3 s and three unthrottled steps throttled nothing. Such a learner was then never admitted,
+which failed `test_learner_with_a_very_slow_link_or_update_gains_on_the_job`, and one slow period remained on real processes. It was undone.
+A learner that replays 15 updates per minute cannot gain on a job that keeps half of its 300 steps per minute, so no rule passes both
+tests, unless it admits the learner in their last seconds. A slow job loses no group, and a drain restores its speed.
+
+`is_falling_behind` compared the learner with the step time that its own holds had lengthened. It is now also set while the learner
+throttles the job: `test_status_marks_the_learner_whose_link_slows_the_job`.

@@ -6,7 +6,9 @@
 
 **Cause.** Rank 1 missed its release, found the new leader, and repeated its `Leave` there.
 
-**Open. Drafted fix, not applied.** A closing rank releases itself if the service names another leader.
-It should exclude drains. By reading, it misses a rank that joins the next leader before its own close.
+**Fix.** A released leader records the process ids of its ranks. The program's next leader answers their Join with a Release.
 
-**Test.** The expected failure `test_rank_that_missed_its_release_does_not_close_the_next_replica`.
+**Rejected.** A closing rank that releases itself if the service names another leader. That misses a rank that joins
+the next leader before its own close.
+
+**Test.** `test_rank_that_missed_its_release_does_not_close_the_next_replica`.

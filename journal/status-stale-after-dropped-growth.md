@@ -6,3 +6,6 @@ follows the current group limit.
 
 The table's size also lengthened the service's ticks and timeouts. A request no longer enlarges it: an added group enters it when it connects,
 or with the resize's epoch. Test: `test_dropped_growth_leaves_only_connected_groups_in_the_table`.
+
+The model tester `change-check` found that `drain` then called an absent group of a pending growth "outside" the job. It now compares
+with the group limit. Test: `test_drain_of_an_absent_added_group_names_its_absence`.

@@ -1,6 +1,7 @@
 """A run fails when it should, and the commands report it."""
 
 import json
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -8,8 +9,8 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from epochfence.testing.chaos.fault_schema import Drain, Kill, Partition
-from epochfence.testing.chaos.runner import run_scenario
+from epochfence.testing.chaos.fault_schema import Drain, Kill, Partition, Pause
+from epochfence.testing.chaos.runner import Observer, run_scenario
 from epochfence.testing.chaos.scenario import ClusterSettings, Scenario
 from epochfence.testing.demo import DEMO_SCENARIO, run_demo_scenario
 from epochfence.testing.workload import WorkloadSettings
@@ -37,6 +38,25 @@ def test_fault_that_is_not_injected_fails_the_run(faults, message: str, tmp_path
     assert not result.is_passed
     assert message in result.failures[0]
     assert result.report is not None
+
+
+def test_increasing_copy_fractions_refer_to_one_learner(tmp_path: Path) -> None:
+    # The second learner reaches 0.5 while the first is paused.
+    faults = (
+        Kill(target=(3, 4), disk="empty"),
+        Pause(target="joiner", copy_fraction=0.1, duration=2.0),
+        Kill(target="joiner", copy_fraction=0.5),
+    )
+    scenario = Scenario(
+        cluster=ClusterSettings(groups=5, copy_seconds=2.0),
+        workload=msgspec.structs.replace(WORKLOAD, state_bytes=4 << 20),
+        faults=faults,
+    )
+    events = []
+    result = run_scenario(scenario, tmp_path, Observer(events.append))
+    assert result.is_passed, result.failures
+    paused, killed = re.findall(r"(\S+) \(joiner\)", "\n".join(events))
+    assert killed == paused
 
 
 def test_command_lists_unmet_expectations(tmp_path: Path) -> None:

@@ -15,6 +15,7 @@ from epochfence.group.heal import HealDriver
 from epochfence.protocol.rank_messages import RankPosition
 from epochfence.quorum import commit, membership, removal, transfers
 from epochfence.quorum.state import Counter, Group, JobState
+from epochfence.rank.state_worker import StateWorker
 from epochfence.state import GradientBuffer, Shard
 
 
@@ -71,7 +72,11 @@ def admit_without_checksum_match() -> None:
             driver._is_started = True
         original(driver)
 
+    def accept_own_checksum(original: Any, worker: StateWorker, step: int, _: str) -> None:
+        original(worker, step, worker._shard.position[1])
+
     wrap_function(HealDriver, "advance", claim_target)
+    wrap_function(StateWorker, "save_healed_state", accept_own_checksum)
 
 
 def skip_batch() -> None:

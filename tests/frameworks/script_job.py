@@ -46,7 +46,10 @@ def roll_back_during_update(weight, step_index):
             settings = load_settings()
             read_status = partial(fetch_status, settings.quorum, settings.token)
             commands.append(start_rollback(os.environ["EPOCHFENCE_QUORUM"], 0))
-            while not ((status := read_status()).operation or status.parent_job_id):
+            # A requested rollback still lets this step be saved, until the head has a checkpoint.
+            while not (status := read_status()).parent_job_id:
+                if status.stall_kind == "rolling_back":
+                    break
                 assert not commands[0].poll()
                 time.sleep(0.02)
 
@@ -78,7 +81,10 @@ class Script:
         if saved.index in self.kill_steps[self.restart_count :][:1]:
             os.kill(os.getpid(), signal.SIGKILL)
         if self.rollback and not Path("rollback-done").exists():
-            time.sleep(1 if saved.index >= self.rollback[0] else 0.05)
+            trigger_step, targets = self.rollback
+            # Among the targets, checkpoints must be over `retention_interval` apart to be retained.
+            seconds = 0.3 if saved.index in targets else 0.05
+            time.sleep(1 if saved.index >= trigger_step else seconds)
 
 
 def run_function(function_name, script, directory, environment, keywords):

@@ -9,8 +9,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
+import pytest
 from frameworks.script_job import TIMEOUT_SECONDS, ScriptJob, wait_for_file
 from frameworks.test_accelerate_scripts import Training
+from jobs.known_issues import check_promise, parametrize_trigger
+
+from epochfence.member.settings import load_settings
+from epochfence.transport.client import fetch_status
 
 OBSERVATION_SECONDS = 1.0
 """In which a barrier that opens too early would open."""
@@ -134,3 +139,82 @@ def read_files_during_shrink(script):
 
 def test_group_that_a_shrink_removes_waits_for_the_main_process(tmp_path):
     assert ScriptJob(tmp_path, read_files_during_shrink, 3).run_groups()[0] == [0]
+
+
+def read_file_in_main_process_first(script):
+    def exchange_file():
+        time.sleep(0 if script.group else OBSERVATION_SECONDS / 2)
+        with accelerator.main_process_first():
+            path = Path(f"output-{len(results)}")
+            if accelerator.is_main_process:
+                path.touch(exist_ok=False)
+            results.append(path.exists())
+
+    training, results = Training(script, step_count=2), []
+    accelerator = training.accelerator
+    for _ in training.iter_epochs(3):
+        training.run_epoch()
+        exchange_file()
+    exchange_file()
+    return results
+
+
+def test_main_process_runs_its_block_first(tmp_path):
+    assert ScriptJob(tmp_path, read_file_in_main_process_first, 2).run_groups() == [[True] * 4] * 2
+
+
+def measure_computations(script, call):
+    def wait_for_main_process():
+        if accelerator.completed_steps == 2:
+            time.sleep(0 if script.group else 4 * OBSERVATION_SECONDS)
+            accelerator.wait_for_everyone() if call == "barrier" else accelerator.is_main_process
+
+    training, settings = Training(script, step_count=3), load_settings()
+    accelerator = training.accelerator
+    for _ in training.iter_epochs(1):
+        training.run_epoch(run_before_step=wait_for_main_process)
+        accelerator.wait_for_everyone()
+        groups = fetch_status(settings.quorum, settings.token).group_details
+        accelerator.wait_for_everyone()
+    return [group.compute_seconds for group in groups]
+
+
+@pytest.mark.parametrize("call", ["barrier", "main"])
+def test_wait_for_another_group_is_no_computation(tmp_path, call):
+    """The limits for a hang are multiples of the slowest computation."""
+    job = ScriptJob(tmp_path, measure_computations, 2)
+    (main_seconds, waiting_seconds), _ = job.run_groups(call=call)
+    assert waiting_seconds < main_seconds / 2
+
+
+def hang_on_main_process(script, reads_after_hang):
+    def hang_once():
+        if accelerator.is_main_process and accelerator.completed_steps > 2 and not hung.exists():
+            hung.touch()
+            deadline = time.monotonic() + (8 if reads_after_hang else TIMEOUT_SECONDS / 2)
+            while not continued.exists() and time.monotonic() < deadline:
+                time.sleep(0.02)
+            Path("result").write_text(str(continued.exists()))
+        if reads_after_hang:
+            print(accelerator.is_main_process)
+
+    def record_step(_):
+        if hung.exists() and accelerator.sync_gradients:
+            steps.add(accelerator.completed_steps)
+        if len(steps) > 2:
+            continued.touch()
+        if Path("result").exists():
+            accelerator.set_trigger()
+        accelerator.check_trigger()
+
+    training, steps = Training(script, step_count=100_000), set()
+    accelerator, hung, continued = training.accelerator, Path("hung"), Path("continued")
+    for _ in training.iter_epochs(1):
+        training.run_epoch(hang_once, record_step)
+
+
+@parametrize_trigger("reads_after_hang", False, True, "the detector counts no waiting script")
+def test_hung_main_process_is_removed_as_late(tmp_path, reads_after_hang):
+    job = ScriptJob(tmp_path, hang_on_main_process, 3, min_replicas=2)
+    job.run_groups(reads_after_hang=reads_after_hang)
+    check_promise((tmp_path / "result").read_text() == "True")

@@ -673,3 +673,84 @@ def test_paused_main_process_is_replaced(tmp_path, has_checked):
     ScriptJob(tmp_path, pause_main_process, 3, min_replicas=2).run_groups(has_checked=has_checked)
     names = {path.name for path in tmp_path.glob("step-[24]-group-[01]")}
     check_promise(names == {"step-2-group-1", "step-4-group-1"}, names)
+
+
+def read_gradients_after_step(script):
+    def corrupt_gradient(gradient):
+        return gradient * (factors.pop() if factors and training.weight == 5 else 1)
+
+    def record_gradient(_):
+        gradients.setdefault(training.weight, training.model.weight.grad.item())
+
+    training, gradients, factors = Training(script), {}, [torch.nan] * (script.group is not None)
+    training.model.weight.register_hook(corrupt_gradient)
+    for _ in training.iter_epochs(1):
+        training.run_epoch(run_after_step=record_gradient)
+    return [*gradients.items()], factors
+
+
+def test_gradients_are_readable_until_zero_grad(tmp_path):
+    job = ScriptJob(tmp_path, read_gradients_after_step)
+    assert job.run_groups() == [job.run_plain()]
+
+
+def train_with_two_losses(script):
+    accelerator = (
+        accelerate.Accelerator(cpu=True) if script.group is None else Accelerator(cpu=True)
+    )
+    model = torch.nn.Linear(1 << 15, 1, bias=False)  # Large enough to be streamed.
+    optimizer = torch.optim.SGD([torch.nn.init.zeros_(model.weight)], lr=1.0)
+    loader = DataLoader(torch.ones(6 * accelerator.num_processes, 1 << 15))
+    model, optimizer, loader = accelerator.prepare(model, optimizer, loader)
+    for _ in getattr(accelerator, "iter_epochs", range)(1):
+        for batch in loader:
+            for factor in (1, 2) if model.weight[0, 0] >= 2 else (1,):
+                accelerator.backward(-factor * model(batch).sum())
+            optimizer.step()
+            optimizer.zero_grad()
+    return model.weight.unique().tolist()
+
+
+def test_batch_may_have_several_backward_calls(tmp_path):
+    job = ScriptJob(tmp_path, train_with_two_losses, 2)
+    assert job.run_groups() == [job.run_plain()] * 2
+
+
+def train_with_chained_scheduler(script):
+    training, schedulers = Training(script), torch.optim.lr_scheduler
+    parts = [schedulers.ExponentialLR(training.optimizers[0].optimizer, 0.9) for _ in range(2)]
+    scheduler = training.accelerator.prepare(schedulers.ChainedScheduler(parts))
+    for _ in training.iter_epochs(1):
+        training.run_epoch(run_after_step=lambda _: scheduler.step())
+    return training.weight
+
+
+def test_chained_scheduler_steps(tmp_path):
+    job = ScriptJob(tmp_path, train_with_chained_scheduler)
+    assert job.run_groups(kill_steps=(4,)) == [job.run_plain()]
+
+
+def save_through_link(script):
+    Path("link").symlink_to("target")
+    Training(script).accelerator.save(7, "link")
+    return Path("link").is_symlink(), Path("target").exists() and torch.load("target")
+
+
+def test_save_writes_the_target_of_a_symbolic_link(tmp_path):
+    job = ScriptJob(tmp_path, save_through_link)
+    assert job.run_groups() == [job.run_plain()]
+
+
+def save_state_in_volume(script):
+    (volume := Path("root", "volume").absolute()).mkdir(parents=True)
+    access = os.access  # Permissions do not restrict the superuser.
+    os.access = lambda path, *arguments, **keywords: (
+        path != volume.parent and access(path, *arguments, **keywords)
+    )
+    Training(script).accelerator.save_state(volume)
+    return os.listdir(volume.parent), (volume / "model.safetensors").exists()
+
+
+def test_save_state_writes_nothing_into_a_read_only_parent(tmp_path):
+    job = ScriptJob(tmp_path, save_state_in_volume)
+    assert job.run_groups() == [job.run_plain()]

@@ -5,11 +5,14 @@ import os
 import sys
 from contextlib import suppress
 from pathlib import Path
+from sys import exit as exit_process
 
 import pytest
+import torch
 from frameworks.script_job import ScriptJob
 from frameworks.test_accelerate_scripts import SavedValues, Training
 from frameworks.test_lightning_scripts import Module, fit_module
+from jobs.known_issues import check_promise, parametrize_trigger
 
 from epochfence.frameworks.options import JobOptions
 
@@ -80,6 +83,8 @@ def exit_in_loop(script, statement):
                 break
             if statement == "raise":
                 raise SystemExit(0)
+            if statement == "alias":
+                exit_process(0)
             sys.exit(0 if statement == "exit" else 1)
     atexit._run_exitfuncs()
 
@@ -94,7 +99,8 @@ UNKNOWN_EXIT_CODE = pytest.mark.xfail(
 
 
 @pytest.mark.parametrize(
-    "statement", ["break", "exit", "failure", pytest.param("raise", marks=UNKNOWN_EXIT_CODE)]
+    "statement",
+    ["break", "exit", "alias", "failure", pytest.param("raise", marks=UNKNOWN_EXIT_CODE)],
 )
 def test_exit_with_code_zero_ends_the_run(tmp_path, statement):
     ScriptJob(tmp_path, exit_in_loop).run_groups(statement=statement)
@@ -127,3 +133,22 @@ NO_EPILOGUE = pytest.mark.xfail(
 def test_each_epoch_has_an_applied_step(tmp_path, aborted_step):
     (counts,) = ScriptJob(tmp_path, count_applied_steps).run_groups(aborted_step=aborted_step)
     assert 0 not in counts
+
+
+def save_in_epoch_start(script, uses_trainer):
+    class SavingModule(Module):
+        def on_train_epoch_start(self):
+            if uses_trainer:
+                self.trainer.save_checkpoint(f"step-{self.global_step}")
+            else:
+                torch.save({"state_dict": self.state_dict()}, f"step-{self.global_step}")
+
+    fit_module(script, SavingModule(), max_epochs=2)
+    return torch.load("step-10")["state_dict"]["weight"].item()
+
+
+@parametrize_trigger("uses_trainer", True, False, "a repeated hook sees a later step's weights")
+def test_file_of_an_epoch_start_survives_a_kill(tmp_path, uses_trainer):
+    job = ScriptJob(tmp_path, save_in_epoch_start)
+    weights = job.run_groups(kill_steps=(14,), uses_trainer=uses_trainer)
+    check_promise(weights == [job.run_plain(uses_trainer=uses_trainer)], weights)

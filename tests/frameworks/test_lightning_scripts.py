@@ -10,7 +10,13 @@ import pytest
 import torch
 import torchmetrics
 from frameworks.script_job import ScriptJob, roll_back_during_update, wait_for_file
-from lightning.pytorch.callbacks import EarlyStopping, LambdaCallback, ModelCheckpoint
+from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
+from lightning.pytorch.callbacks import (
+    EarlyStopping,
+    LambdaCallback,
+    LearningRateMonitor,
+    ModelCheckpoint,
+)
 from lightning.pytorch.loggers import CSVLogger
 from lightning.pytorch.plugins.io import TorchCheckpointIO
 from torch.utils.data import DataLoader
@@ -38,7 +44,7 @@ class Module(lightning.LightningModule):
         return torch.optim.SGD(self.parameters(), lr=1.0)
 
 
-def fit_module(script, module, sample_count=10, **arguments):
+def fit_module(script, module, sample_count=10, ckpt_path=None, **arguments):
     trainer = lightning.Trainer(
         strategy="auto" if script.group is None else EpochfenceStrategy(**script.options),
         enable_progress_bar=False,
@@ -46,7 +52,8 @@ def fit_module(script, module, sample_count=10, **arguments):
         num_sanity_val_steps=0,
         **{"logger": False} | arguments,
     )
-    trainer.fit(module, DataLoader(torch.arange(float(sample_count))), DataLoader(torch.ones(1)))
+    loaders = DataLoader(torch.arange(float(sample_count))), DataLoader(torch.ones(1))
+    trainer.fit(module, *loaders, ckpt_path=ckpt_path)
     return trainer
 
 
@@ -439,3 +446,266 @@ def log_batch_after_step(script):
 def test_logger_gets_no_value_of_a_dry_run(tmp_path):
     expected = [[3, "before", 3], *([4, name, 4] for name in ("after", "before", "direct"))]
     assert ScriptJob(tmp_path, log_batch_after_step).run_groups(kill_steps=(4,)) == [expected]
+
+
+def log_epoch_start(script):
+    class CountingModule(Module):
+        def on_train_epoch_start(self):
+            self.log("epoch_count", self.epoch_count.add_(1).item())
+            self.log(f"weight_{self.weight.item()}", self.weight.item())
+
+    module = CountingModule()
+    module.register_buffer("epoch_count", torch.zeros(()))
+    trainer = fit_module(script, module, max_epochs=3)
+    return {
+        name: value.item()
+        for name, value in trainer.logged_metrics.items()
+        if name not in ("weight_0.0", "weight_10.0")  # Those of an earlier process's epochs.
+    }
+
+
+@pytest.mark.parametrize("fault", [{"kill_steps": (24,)}, {"rollback": (12, range(1, 10))}])
+def test_values_of_an_epoch_start_survive_a_fault(tmp_path, fault):
+    job = ScriptJob(tmp_path, log_epoch_start)
+    assert job.run_groups(**fault) == [job.run_plain()]
+
+
+def log_gradients(script, batches_per_group):
+    class RecordingLogger(CSVLogger):
+        def log_metrics(self, metrics, step):
+            if "gradient" in metrics:
+                gradients[step] = metrics["gradient"]
+
+    class GradientModule(Module):
+        def training_step(self, batch, _):
+            return -self.weight * batch.item()
+
+        def on_train_batch_end(self, *_):
+            self.log("gradient", self.weight.grad.item())
+
+    gradients, arguments = {}, {"logger": RecordingLogger("logs"), "log_every_n_steps": 1}
+    arguments["accumulate_grad_batches"] = batches_per_group
+    fit_module(script, module := GradientModule(), 20, max_epochs=1, **arguments)
+    return module.weight.item(), sorted(gradients.values(), reverse=True)
+
+
+def test_batch_end_hook_sees_the_mean_gradient(tmp_path):
+    job = ScriptJob(tmp_path, log_gradients, 2)
+    assert job.run_groups(batches_per_group=1) == [job.run_plain(batches_per_group=2)] * 2
+
+
+def test_repeated_batch_end_hook_can_read_gradients_and_logs_none(tmp_path):
+    job = ScriptJob(tmp_path, log_gradients)
+    weight, gradients = job.run_plain(batches_per_group=2)
+    assert job.run_groups(kill_steps=(4,), batches_per_group=2) == [[weight, gradients[4:]]]
+
+
+def derive_value_from_epoch_start(script):
+    class ScheduleModule(Module):
+        def on_train_epoch_start(self):
+            self.offset = 100 * self.current_epoch + self.global_step
+
+    module = ScheduleModule(lambda _: module.offset)
+    return fit_module(script, module, max_epochs=2).callback_metrics["error"].item()
+
+
+def test_repeated_epoch_start_gets_the_counters_of_its_epoch(tmp_path):
+    job = ScriptJob(tmp_path, derive_value_from_epoch_start)
+    assert job.run_groups(kill_steps=(15,)) == [job.run_plain()]
+
+
+def count_in_callback(script, first_step, loads_by_update):
+    class CountingCallback(lightning.Callback):
+        def __init__(self):
+            self.counts = {}
+
+        def on_train_batch_end(self, trainer, *_):
+            if trainer.global_step >= first_step:
+                key = str(trainer.current_epoch)
+                self.counts[key] = self.counts.get(key, 0) + 1
+
+        def state_dict(self):
+            return self.counts
+
+        def load_state_dict(self, state):
+            self.counts = {**self.counts, **state} if loads_by_update else state
+
+    fit_module(script, Module(), max_epochs=3, callbacks=[callback := CountingCallback()])
+    return callback.counts
+
+
+KEEPS_LATER_KEYS = mark_known_issue("a load_state_dict that updates a dict keeps its later keys")
+
+
+@pytest.mark.parametrize(
+    ("first_step", "loads_by_update"),
+    [
+        (10, False),
+        (1, False),
+        pytest.param(10, True, marks=KEEPS_LATER_KEYS),
+        pytest.param(1, True, marks=KEEPS_LATER_KEYS),
+    ],
+)
+def test_rollback_drops_the_later_keys_of_a_callback(tmp_path, first_step, loads_by_update):
+    job = ScriptJob(tmp_path, count_in_callback)
+    keywords = {"first_step": first_step, "loads_by_update": loads_by_update}
+    results = job.run_groups(rollback=(13, range(2, 10)), **keywords)
+    check_promise(results == [job.run_plain(**keywords)], results)
+
+
+def resume_from_last(script):
+    module = Module()
+    if script.restart_count:
+        roll_back_during_update(module.weight, 28)
+    callbacks = [ModelCheckpoint("output", save_last=True), EarlyStopping("error", patience=2)]
+    trainer = fit_module(script, module, ckpt_path="last", max_epochs=8, callbacks=callbacks)
+    return trainer.global_step, script.is_rolled_back
+
+
+def test_rollback_to_step_zero_drops_the_callback_states_of_ckpt_path(tmp_path):
+    job = ScriptJob(tmp_path, resume_from_last)
+    assert job.run_plain() == [30, False]
+    assert job.run_groups(kill_steps=(25,)) == [[30, True]]
+
+
+def monitor_learning_rate(script):
+    class ScheduledModule(Module):
+        def configure_optimizers(self):
+            optimizer = super().configure_optimizers()
+            scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
+            return [optimizer], [{"scheduler": scheduler, "interval": "step"}]
+
+    arguments = {"callbacks": [LearningRateMonitor("epoch")], "logger": CSVLogger("logs")}
+    trainer = fit_module(script, ScheduledModule(), max_epochs=1, **arguments)
+    return trainer.callback_metrics["lr-SGD"].item()
+
+
+def test_dry_run_does_not_change_callback_metrics(tmp_path):
+    job = ScriptJob(tmp_path, monitor_learning_rate)
+    expected = [job.run_plain()]
+    assert job.run_groups(kill_steps=(4,)) == expected
+    assert job.run_groups() == expected
+
+
+def share_containers_with_callback(script):
+    class RateCallback(lightning.Callback):
+        def __init__(self):
+            self.rates, self.results = rates, results
+
+        def on_train_start(self, trainer, _):
+            self.param_groups = trainer.optimizers[0].param_groups
+
+        def on_train_epoch_end(self, trainer, _):
+            rate = self.param_groups[0]["lr"] = 0.5 ** (trainer.current_epoch + 1)
+            self.rates[str(trainer.current_epoch)] = rate
+            self.results["last_step"] = trainer.global_step
+
+        def state_dict(self):
+            return dict(self.rates)
+
+        def load_state_dict(self, state):
+            self.rates.update(state)
+
+    rates, results = {}, {}
+    fit_module(script, module := Module(), max_epochs=3, callbacks=[RateCallback()])
+    return module.weight.item(), rates, results
+
+
+def test_rollback_keeps_the_containers_that_a_callback_shares(tmp_path):
+    job = ScriptJob(tmp_path, share_containers_with_callback)
+    assert job.run_groups(rollback=(13, range(2, 10))) == [job.run_plain()]
+
+
+def apply_state_on_train_start(script):
+    class ScaleCallback(lightning.Callback):
+        scale = 1.0
+
+        def on_train_start(self, _, module):
+            module.scale = self.scale
+
+        def on_train_epoch_end(self, _, module):
+            module.scale = self.scale = 0.5
+
+        def state_dict(self):
+            return {"scale": self.scale}
+
+        def load_state_dict(self, state):
+            self.scale = state["scale"]
+
+    class ScaledModule(Module):
+        def training_step(self, batch, _):
+            return -self.weight * self.scale
+
+    callbacks = [ScaleCallback(), ModelCheckpoint("output", save_last=True)]
+    module = ScaledModule()
+    fit_module(script, module, ckpt_path="last", max_epochs=3, callbacks=callbacks)
+    return module.weight.item()
+
+
+def test_on_train_start_sees_the_callback_state_of_ckpt_path(tmp_path):
+    job = ScriptJob(tmp_path, apply_state_on_train_start)
+    assert job.run_groups(kill_steps=(25,)) == [job.run_plain()]
+
+
+def extend_job_with_rate_callback(script, max_epochs):
+    class RateCallback(lightning.Callback):
+        def __init__(self):
+            self.rates, self.param_groups = {}, []
+
+        def on_train_start(self, trainer, _):
+            self.param_groups = trainer.optimizers[0].param_groups
+
+        def on_train_epoch_end(self, trainer, _):
+            for group in self.param_groups:
+                rate = 0.5 ** (trainer.current_epoch + 1)
+                group["lr"] = self.rates[f"epoch_{trainer.current_epoch}"] = rate
+
+        def state_dict(self):
+            return self.rates | {"current": [group["lr"] for group in self.param_groups]}
+
+        def load_state_dict(self, state):
+            self.rates = {key: value for key, value in state.items() if key != "current"}
+
+    checkpoint = ModelCheckpoint("output", save_last=True, save_on_train_epoch_end=True)
+    module, callbacks = Module(), [RateCallback(), checkpoint]
+    fit_module(script, module, ckpt_path="last", max_epochs=max_epochs, callbacks=callbacks)
+    return module.weight.item()
+
+
+def test_resume_with_ckpt_path_keeps_the_containers_that_a_callback_shares(tmp_path):
+    job = ScriptJob(tmp_path, extend_job_with_rate_callback)
+    job.run_groups(max_epochs=1)
+    assert job.run_groups(max_epochs=3) == [job.run_plain(max_epochs=3)]
+
+
+def initialize_callback_on_fit_start(script, ckpt_path):
+    class LateCallback(lightning.Callback):
+        base_rate, epoch_count = None, 0
+
+        def on_fit_start(self, trainer, _):
+            self.base_rate = self.base_rate or trainer.optimizers[0].defaults["lr"]
+
+        def on_train_epoch_end(self, *_):
+            self.epoch_count += 1
+
+        def state_dict(self):
+            return {"base_rate": self.base_rate, "epoch_count": self.epoch_count}
+
+        def load_state_dict(self, state):
+            vars(self).update(state)
+
+    module, callback = Module(), LateCallback()
+    if script.restart_count:
+        roll_back_during_update(module.weight, 18)
+    callbacks = [callback, ModelCheckpoint("output", save_last=True, save_on_train_epoch_end=True)]
+    fit_module(script, module, ckpt_path=ckpt_path, max_epochs=2, callbacks=callbacks)
+    return callback.state_dict() | {"is_rolled_back": script.is_rolled_back}
+
+
+@parametrize_trigger("ckpt_path", None, "last", "step 0 has a custom callback's state of ckpt_path")
+def test_rollback_to_step_zero_loads_a_callback_state_after_on_fit_start(tmp_path, ckpt_path):
+    job = ScriptJob(tmp_path, initialize_callback_on_fit_start)
+    [result] = job.run_groups(kill_steps=(15,), ckpt_path=ckpt_path)
+    assert result["is_rolled_back"]
+    assert result["base_rate"] == 1.0
+    check_promise(result["epoch_count"] == 2, result)

@@ -7,10 +7,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+import transformers
 from frameworks.script_job import ScriptJob, wait_for_file
 from frameworks.test_accelerate_scripts import Training
 from frameworks.test_lightning_scripts import Module, describe_checkpoints, fit_module
 from frameworks.test_trainer_scripts import Model, create_trainer
+from jobs.known_issues import check_promise, mark_known_issue
 from lightning.pytorch.callbacks import ModelCheckpoint
 from safetensors.torch import load_file
 
@@ -59,6 +61,36 @@ def test_best_score_is_that_of_its_file_after_a_restored_backup(
     abandoned = {"max_epochs": abandoned_epochs, "improves_after": 10 * max_epochs}
     job = restore_backup(tmp_path, fit_best, first, abandoned, retained_checkpoints=0)
     assert job.run_groups(**first) == [expected]
+
+
+def save_in_callback(script, max_steps, save_step):
+    class SaveCallback(transformers.TrainerCallback):
+        def on_step_end(self, args, state, control, **_):
+            if state.global_step == save_step:
+                trainer.save_model("output/best")
+
+    trainer = create_trainer(script, Model(), load_best_model_at_end=False, max_steps=max_steps)
+    trainer.add_callback(SaveCallback)
+    trainer.train()
+    return load_file("output/best/model.safetensors")["weight"].item()
+
+
+@pytest.mark.parametrize("save_step", [2, 5])
+def test_restored_backup_restores_the_directory_of_a_callback(tmp_path, save_step):
+    first, abandoned = {"max_steps": 3, "save_step": 2}, {"max_steps": 8, "save_step": 7}
+    job = restore_backup(tmp_path, save_in_callback, first, abandoned)
+    assert job.run_groups(max_steps=6, save_step=save_step) == [save_step]
+    (replaced,) = tmp_path.rglob("*.replaced/model.safetensors")
+    assert load_file(replaced)["weight"].item() == 7
+
+
+@mark_known_issue("no copy of the backup's version exists")
+def test_restored_backup_leaves_no_abandoned_weights_without_a_retained_copy(tmp_path):
+    first = {"max_steps": 3, "save_step": 2}
+    job = restore_backup(tmp_path, save_in_callback, first, {"max_steps": 8, "save_step": 7})
+    (retained,) = (job.directory / "output" / "best").rglob("*.retained")
+    shutil.rmtree(retained)  # As when it expires.
+    check_promise((weights := job.run_groups(max_steps=6, save_step=2)) != [7], weights)
 
 
 def list_logged_steps(script, **overrides):

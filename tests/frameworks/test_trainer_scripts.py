@@ -395,3 +395,205 @@ def test_world_size_from_before_a_recovery_is_no_permanent_refusal(tmp_path):
     job = ScriptJob(tmp_path, assume_world_size)
     assert job.run_groups(world_size=1) == [None]
     assert job.run_groups(world_size=2) == ["RefusedError"]
+
+
+def pair_step_hooks(script, max_steps):
+    class PairingCallback(transformers.TrainerCallback):
+        def on_step_begin(self, args, state, control, **_):
+            self.previous_step = state.global_step
+            model.step_count += 1
+            trainer.log({"weight": model.weight.item()})
+            trainer.save_model(f"before-{state.global_step}")
+
+        def on_step_end(self, args, state, control, **_):
+            assert vars(self).pop("previous_step") == state.global_step - 1
+
+    (model := Model()).register_buffer("step_count", torch.zeros(()))
+    trainer = create_trainer(script, model, load_best_model_at_end=False, max_steps=max_steps)
+    trainer.add_callback(PairingCallback)
+    trainer.train()
+    saved = [load_file(f"before-{index}/model.safetensors") for index in range(max_steps)]
+    logged = [[e["step"], e["weight"]] for e in trainer.state.log_history if "weight" in e]
+    return model.step_count.item(), [each["weight"].item() for each in saved], logged
+
+
+def test_repeated_step_end_follows_a_step_begin_without_effect(tmp_path):
+    job = ScriptJob(tmp_path, pair_step_hooks)
+    job.run_groups(max_steps=3)
+    assert job.run_groups(max_steps=6) == [job.run_plain(max_steps=6)]
+
+
+def log_gradients(script):
+    class GradientCallback(transformers.TrainerCallback):
+        def on_optimizer_step(self, *_, **__):
+            trainer.log({"gradient": model.weight.grad.item()})
+
+        def on_step_end(self, *_, **__):
+            assert model.weight.grad is None
+
+    trainer = create_trainer(script, model := Model(), max_steps=6, max_grad_norm=0.5)
+    trainer.add_callback(GradientCallback)
+    trainer.train()
+    return sorted({round(e["gradient"], 3) for e in trainer.state.log_history if "gradient" in e})
+
+
+def test_optimizer_step_hook_logs_the_clipped_gradient(tmp_path):
+    job = ScriptJob(tmp_path, log_gradients)
+    assert job.run_groups(kill_steps=(4,)) == [job.run_plain()] == [[-0.5]]
+
+
+def derive_value_from_epoch_begin(script):
+    class ScheduleCallback(transformers.TrainerCallback):
+        def on_epoch_begin(self, args, state, control, **_):
+            model.offset = 100 * state.epoch + state.global_step
+
+    model = Model(lambda weight: weight + model.offset)
+    trainer = create_trainer(script, model)
+    trainer.add_callback(ScheduleCallback)
+    trainer.train()
+    return [entry["eval_loss"] for entry in trainer.state.log_history if "eval_loss" in entry]
+
+
+@pytest.mark.parametrize("kill_step", [20, 25])
+def test_repeated_epoch_begin_gets_the_counters_of_its_epoch(tmp_path, kill_step):
+    job = ScriptJob(tmp_path, derive_value_from_epoch_begin)
+    assert job.run_groups(kill_steps=(kill_step,)) == [job.run_plain()]
+
+
+def log_task_scores(script):
+    class TaskCallback(transformers.TrainerCallback):
+        def on_epoch_end(self, args, state, control, **_):
+            for task in range(3):
+                trainer.log({"task": task, "score": state.global_step})
+                trainer.log({"accuracy": task})
+
+    trainer = create_trainer(script, Model(), logging_steps=5)
+    trainer.add_callback(TaskCallback)
+    trainer.train()
+    names = ("step", "task", "score", "accuracy", "eval_loss", "loss")
+    return [[entry.get(name) for name in names] for entry in trainer.state.log_history]
+
+
+def test_entries_with_equal_keys_survive_a_kill_in_their_order(tmp_path):
+    job = ScriptJob(tmp_path, log_task_scores)
+    assert job.run_groups(kill_steps=(13, 26)) == [job.run_plain()]
+
+
+def log_in_undone_step(script):
+    class LoggingCallback(transformers.TrainerCallback):
+        def on_step_end(self, *_, **__):
+            trainer.log({"weight": model.weight.item()})
+
+        def on_log(self, args, state, control, logs, **_):
+            weights.extend([logs["weight"]] if "weight" in logs else [])
+
+    trainer, weights = create_trainer(script, model := Model(), max_steps=4), []
+    trainer.add_callback(LoggingCallback)
+    roll_back_during_update(model.weight, 3)
+    trainer.train()
+    return weights
+
+
+def test_loggers_get_no_entry_of_a_callback_for_an_unsaved_step(tmp_path):
+    assert ScriptJob(tmp_path, log_in_undone_step).run_groups() == [[1, 2, 1, 2, 3, 4]]
+
+
+def assign_buffer_from_table(script):
+    class ScheduleCallback(transformers.TrainerCallback):
+        def on_step_begin(self, *_, **__):
+            model.temperature = table[int(model.weight)]
+
+    (model := Model()).register_buffer("temperature", torch.zeros(()))
+    trainer, table = create_trainer(script, model, max_steps=8), torch.arange(8.0)
+    trainer.add_callback(ScheduleCallback)
+    trainer.train()
+    return table.tolist()
+
+
+def test_dry_run_does_not_write_into_an_assigned_buffer(tmp_path):
+    job = ScriptJob(tmp_path, assign_buffer_from_table)
+    assert job.run_groups(kill_steps=(4,)) == [job.run_plain()]
+
+
+def write_inside_replica_calls(script):
+    def save_step(saved):
+        trainer.save_model(f"step-{saved.index}")
+
+    (model := Model()).register_buffer("batch_count", torch.zeros(()))
+    model.register_forward_hook(lambda *_: model.batch_count.add_(model.training) and None)
+    script._inject_faults = save_step
+    trainer = create_trainer(script, model, max_steps=6, load_best_model_at_end=False)
+    trainer.create_optimizer().register_step_post_hook(lambda *_: trainer.log({"hook": 1}))
+    trainer.train()
+    states = [load_file(path) for path in sorted(Path().glob("step-*/model.safetensors"))]
+    return [[state["weight"].item(), state["batch_count"].item()] for state in states]
+
+
+def test_on_saved_writes_its_step_and_a_step_hook_logs(tmp_path):
+    expected = [[step_index] * 2 for step_index in range(1, 7)]
+    assert ScriptJob(tmp_path, write_inside_replica_calls, 2).run_groups() == [expected] * 2
+
+
+def train_with_split_batches(script):
+    config = {"split_batches": True}
+    trainer = create_trainer(script, Model(), accelerator_config=config, num_train_epochs=1)
+    try:
+        return trainer.train().global_step
+    except ConfigurationError as error:
+        return str(error)
+
+
+def test_split_batches_is_refused_with_several_contributors(tmp_path):
+    first, second = ScriptJob(tmp_path, train_with_split_batches, 2).run_groups()
+    assert first == second
+    assert str(first).startswith("split_batches=True is not supported")
+
+
+def test_one_contributor_trains_with_split_batches(tmp_path):
+    job = ScriptJob(tmp_path, train_with_split_batches)
+    assert job.run_groups() == [job.run_plain()]
+
+
+def log_after_backward(script):
+    class LoggingCallback(transformers.TrainerCallback):
+        def on_pre_optimizer_step(self, *_, **__):
+            trainer.log({"gradient": model.weight.grad.item()})
+
+    trainer = create_trainer(script, model := Model(), max_steps=5)
+    trainer.add_callback(LoggingCallback)
+    roll_back_during_update(model.weight, 3)
+    trainer.train()
+    return model.weight.item(), script.is_rolled_back
+
+
+def test_log_after_a_streamed_gradient_survives_an_undone_step(tmp_path):
+    assert ScriptJob(tmp_path, log_after_backward).run_groups() == [[5, True]]
+
+
+def assign_constant_to_buffer(script, assigns_data):
+    class ScheduleCallback(transformers.TrainerCallback):
+        def on_epoch_begin(self, *_, **__):
+            self.assign_buffer(constant)
+
+        def on_step_end(self, *_, **__):
+            self.assign_buffer(model.temperature / 2)
+
+        def assign_buffer(self, tensor):
+            if assigns_data:
+                model.temperature.data = tensor
+            else:
+                model.temperature = tensor
+
+    (model := Model()).register_buffer("temperature", torch.zeros(()))
+    trainer = create_trainer(script, model, max_steps=13, load_best_model_at_end=False)
+    constant = torch.ones(())
+    trainer.add_callback(ScheduleCallback)
+    trainer.train()
+    return constant.item(), model.temperature.item()
+
+
+@pytest.mark.parametrize("assigns_data", [False, True])
+def test_resume_does_not_write_into_a_buffer_of_the_first_epoch_begin(tmp_path, assigns_data):
+    job = ScriptJob(tmp_path, assign_constant_to_buffer)
+    expected = [job.run_plain(assigns_data=assigns_data)]
+    assert job.run_groups(kill_steps=(4,), assigns_data=assigns_data) == expected

@@ -1,4 +1,5 @@
 import asyncio
+import os
 import shutil
 import threading
 from contextlib import closing
@@ -7,6 +8,8 @@ import ml_dtypes
 import numpy as np
 import pytest
 from healing.healing_cluster import JOB_ID, TOKEN, apply_gradients, create_state
+from jobs.known_issues import BrokenPromiseError, parametrize_trigger
+from msgspec.structs import replace
 from safetensors import safe_open
 from safetensors.numpy import load_file
 
@@ -16,15 +19,16 @@ from epochfence.healing.export.file import ExportInfo, write_rank_file
 from epochfence.protocol import records
 from epochfence.protocol.discovery import ServiceInfo
 from epochfence.protocol.records import Term
+from epochfence.protocol.schedule import truncate_schedule
 from epochfence.protocol.service_messages import SnapshotGrant
 from epochfence.state import Shard
-from epochfence.storage import RecordFile
+from epochfence.storage import DiskStore, RecordFile
 from epochfence.transport.encryption import SecureSocket
 from epochfence.transport.framing import encode_frame
 from epochfence.transport.sockets import authenticate_client, create_listener
 
 
-def stop_job(job, commit_value):
+def stop_job(job, commit_value, has_head_checkpoint=False, epoch_end=None):
     """Record `commit_value` as saved, and the last step as only acknowledged."""
     groups = tuple(range(len(job.holders)))
     epoch = records.EpochRecord(
@@ -37,8 +41,11 @@ def stop_job(job, commit_value):
         "start",
     )
     progress = records.ProgressRecord(
-        records.CommitRecord(commit_value, 1, 0, job.snapshot),
+        records.CommitRecord(
+            commit_value, 1, 0, job.snapshot, has_head_checkpoint=has_head_checkpoint
+        ),
         records.Acknowledgement(job.value, 1, 0, None),
+        epoch_end=epoch_end,
     )
     for holder in job.holders:
         for name, record in (
@@ -86,6 +93,75 @@ def test_older_checkpoint_needs_consent_and_failures_leave_no_output(stopped_job
     shutil.rmtree(stopped_job.holders[2].store.directory)
     with pytest.raises(StorageError, match="chunks 0-12 of the state of step 2"):
         export.export_from_disks(directories, tmp_path / "two", apply_gradients)
+
+
+def stop_after_head_checkpoint(job, epoch_end):
+    """The commit of step 4 names the checkpoint of step 2, and step 5 is acknowledged."""
+    job.run_steps(2)
+    job.write_checkpoint()
+    named_checkpoint, commit_value = job.snapshot, job.run_steps(2)
+    job.write_checkpoint()
+    job.run_steps(1)
+    job.snapshot = named_checkpoint
+    stop_job(job, commit_value, has_head_checkpoint=True, epoch_end=epoch_end)
+    return [job.directory]
+
+
+@pytest.mark.parametrize("is_same_history", [True, False])
+def test_allow_older_falls_back_to_a_retained_checkpoint(create_job, tmp_path, is_same_history):
+    job, points = create_job(3), []
+    for _ in range(2):
+        commit = records.CommitRecord(job.run_steps(2), 1, 0, job.write_checkpoint())
+        schedule = truncate_schedule(records.Schedule(contributors=(0, 1)), job.value.step + 1)
+        points.append(records.RestorePoint(commit, schedule, (0, 1, 2), 0.0))
+    job.snapshot = job.run_steps(2).snapshot  # No disk has this checkpoint.
+    stop_job(job, job.value)
+    file = RecordFile(job.holders[0].store.directory / "membership", records.HardState)
+    history_key = (JOB_ID, 0, 0 if is_same_history else 2)
+    record = records.RestorePoints(history_key, points=tuple(points))
+    file.write(replace(file.load(), restore_points=record))
+    if is_same_history:
+        info = export.export_from_disks([job.directory], tmp_path / "export", allow_older=True)
+        assert info == ExportInfo(JOB_ID, 4, points[1].commit.value.checksums, 8, ())
+    else:
+        with pytest.raises(StorageError, match="cannot rebuild step 6"):
+            export.export_from_disks([job.directory], tmp_path / "export", allow_older=True)
+
+
+@parametrize_trigger("copy_function", shutil.copy2, os.link, "the backup shares the lock files")
+def test_backup_is_exported_while_the_original_is_open(stopped_job, tmp_path, copy_function):
+    backup = tmp_path / "backup"
+    shutil.copytree(stopped_job.directory, backup, copy_function=copy_function)
+    with closing(DiskStore(stopped_job.holders[2].store.directory)):
+        try:
+            info = export.export_from_disks([backup], tmp_path / "export", apply_gradients)
+        except StorageError as error:
+            assert "locked by another process" in str(error)
+            raise BrokenPromiseError(error) from error
+    assert info.step == 5
+
+
+def test_step_after_the_recorded_end_is_not_exported(create_job, tmp_path):
+    directories = stop_after_head_checkpoint(create_job(3), records.EpochEnd(Term(), 1, 4))
+    assert export.export_from_disks(directories, tmp_path / "one").step == 4
+    assert export.export_from_disks(directories, tmp_path / "two", apply_gradients).step == 4
+
+
+@pytest.mark.parametrize(
+    "epoch_end", [None, records.EpochEnd(Term(1, 1), 1, 4), records.EpochEnd(Term(), 1, 3)]
+)
+def test_claimed_step_follows_the_head_checkpoint(create_job, tmp_path, epoch_end):
+    directories, replayed_steps = stop_after_head_checkpoint(create_job(3), epoch_end), []
+
+    def apply_update(state, gradients, step_index):
+        replayed_steps.append(step_index)
+        apply_gradients(state, gradients, step_index)
+
+    with pytest.raises(ConfigurationError, match=r"may have been saved is 5, .* is of step 4"):
+        export.export_from_disks(directories, tmp_path / "one")
+    assert export.export_from_disks(directories, tmp_path / "one", allow_older=True).step == 4
+    assert export.export_from_disks(directories, tmp_path / "two", apply_update).step == 5
+    assert replayed_steps == [5]
 
 
 def test_export_without_a_batch_count_has_no_position():

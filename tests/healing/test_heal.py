@@ -2,17 +2,19 @@ import shutil
 import threading
 import time
 from contextlib import closing
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from healing.healing_cluster import JOB_ID, apply_gradients, wait_until
 from msgspec.structs import replace
 
-from epochfence.errors import ReplayMismatchError
+from epochfence.errors import EpochfenceError, ReplayMismatchError
 from epochfence.healing import session, spool
 from epochfence.launcher.saved_copies import SavedCopyFile
 from epochfence.protocol.rank_messages import RankPosition
 from epochfence.protocol.service_messages import TransferFailed
+from epochfence.rank.state_worker import StateWorker
 
 
 def start_heal(job, member, **options):
@@ -50,6 +52,45 @@ def test_recent_state_is_only_replayed(create_job, missed_count):
     start_heal(job, paused).wait_for_step(job.value)
     assert paused.healer.get_progress().received_bytes == 0
     assert len(paused.applied_steps) == missed_count
+
+
+def test_initial_state_that_equals_the_target_is_not_replaced(create_job):
+    """Its checksum may admit the rank at any time, such as after the install of a snapshot."""
+    job = create_job(3)
+    learner = job.add_member(9, seed=0)
+    job.run_steps(2, others=(learner,))
+    job.write_checkpoint()
+    job.run_steps(2, others=(learner,))
+    learner.shard.save_step(learner.shard.compute_manifest(), 0)  # As in the next Replica.
+    start_heal(job, learner).wait_for_step(job.value)
+    assert learner.applied_steps == []
+
+
+def test_replay_ends_on_the_first_reported_state_that_equals_the_target(create_job, monkeypatch):
+    def negate_weights(state, *_):
+        state["weights"] *= -1
+
+    monkeypatch.setattr("healing.healing_cluster.apply_gradients", negate_weights)
+    monkeypatch.setattr("epochfence.healing.replay.BATCH_SECONDS", 0)
+    job = create_job(3)
+    job.write_checkpoint()
+    job.run_steps(5)
+    learner = start_heal(job, job.add_member(9))
+    learner.wait_for_step(job.value)
+    assert learner.applied_steps == [1]
+    learner.healer.follow_target(job.run_steps(1))
+    learner.wait_for_step(job.value)
+    assert learner.applied_steps == [1, 6]
+
+
+def test_rank_with_an_older_state_enters_no_epoch(create_job):
+    job = create_job(3)
+    learner = job.add_member(9, seed=0)
+    older, head = job.run_steps(2, others=(learner,)), job.run_steps(1)
+    worker = SimpleNamespace(_shard=learner.shard)
+    with pytest.raises(EpochfenceError, match="admitted on step 3"):
+        StateWorker.save_healed_state(worker, head.step, head.checksums[0])
+    assert learner.shard.position == (2, older.checksums[0])
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

@@ -75,7 +75,7 @@ def train(
             if has_flag("hang") and os.environ["EPOCHFENCE_RESTART_COUNT"] == "0":
                 block_forever()
             if has_flag("pause"):
-                record_event("paused")
+                record_event("paused", index=step.index)
                 while has_flag("pause"):
                     time.sleep(0.01)
             while step.index == (break_step or steps) and Path("hold-last-step").exists():

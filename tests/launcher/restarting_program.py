@@ -13,6 +13,7 @@ from pathlib import Path
 import numpy as np
 
 from epochfence import Replica
+from epochfence.healing.download import Download
 from epochfence.state import Shard
 from epochfence.state.layout import Layout
 
@@ -61,6 +62,8 @@ def damage_saved_copy(fault, rank):
 
 def train(fault=None, steps=100_000, initial_fault=None):
     logging.basicConfig(level=logging.INFO)
+    # A request that takes over 0.1 s may be duplicated, and its chunks would be counted twice.
+    Download._find_overdue = lambda *_: []
     group, rank, group_size, restart_count = (
         int(os.environ[f"EPOCHFENCE_{name}"])
         for name in ("GROUP", "RANK", "GROUP_SIZE", "RESTART_COUNT")

@@ -33,8 +33,9 @@ def apply_first_stage_update(state, gradients, step_index):
 def train_stages(stages):
     state = {"weights": np.zeros(16, np.float32)}
     record_event("started", stages=stages)
-    for final_steps in stages:
-        wait_for_flag_removal(f"hold-open-{final_steps[-1]}")
+    for stage_index in range(int(os.path.exists("skip-first-stage")), len(stages)):
+        final_steps = stages[stage_index]
+        wait_for_flag_removal(f"hold-open-{final_steps[-1] if final_steps else None}")
         wait_for_flag_removal(f"hold-rank-{os.environ['EPOCHFENCE_RANK']}-open")
         is_changed = final_steps is not stages[0] and os.path.exists("change-update")
         update = apply_scaled_update if is_changed else apply_update
@@ -45,8 +46,10 @@ def train_stages(stages):
             for final_step in final_steps:
                 wait_for_flag_removal(f"hold-loop-{final_step}")
                 for step in replica.iter_steps(final_step):
-                    record_event("computing", index=step.index)
+                    record_event("computing", index=step.index, stage=stage_index)
                     wait_for_flag_removal(f"hold-gradient-{step.index}")
+                    if has_flag(f"break-stage-{stage_index}-at-{step.index}"):
+                        break
                     if has_flag("stop"):
                         replica.request_stop()
                     time.sleep(0.02)
@@ -56,9 +59,11 @@ def train_stages(stages):
                 if has_flag("exit-after-loop"):
                     sys.exit("cannot save the model")
                 with replica.use_saved_state() as index:
-                    record_event("loop_ended", final_step=final_step, index=index)
+                    job_id = replica.job_id
+                    record_event("loop_ended", final_step=final_step, index=index, job_id=job_id)
                     wait_for_flag_removal(f"hold-step-{final_step}")
                     record_event("evaluated", final_step=final_step)
+            wait_for_flag_removal(f"hold-rank-{os.environ['EPOCHFENCE_RANK']}-close")
         record_event("closed")
     if has_flag("exit-after-close"):
         sys.exit("cannot save the model")

@@ -1,12 +1,25 @@
 """Drains of a group whose program is busy or hung."""
 
+import signal
 import sys
+import time
 
-from launcher.commands import wait_for_steps
+import pytest
+from launcher.commands import wait_for_result, wait_for_steps
+
+from epochfence.protocol.records import parse_addresses
+from epochfence.transport.client import fetch_status
 
 PROGRAM = """
-import os, sys, time, numpy as np
+import os, signal, sys, time, numpy as np
+from contextlib import nullcontext, suppress
 from epochfence import Replica
+
+def is_step_blocked(step_index):
+    # The first rank decides for its sibling, since the flag may be set between their checks.
+    with suppress(FileExistsError):
+        os.symlink(str(os.path.exists("busy")), f"is-blocked-{step_index}")
+    return os.readlink(f"is-blocked-{step_index}") == "True"
 
 state = {"weights": np.zeros(1)}
 with Replica(state, lambda *_: None) as replica:
@@ -16,10 +29,13 @@ with Replica(state, lambda *_: None) as replica:
             time.sleep(0.02)
             if os.path.exists("stop"):
                 replica.request_stop()
-            if is_selected and os.path.exists("busy"):
-                print("computation is blocked", flush=True)
-                while not os.path.exists("resume"):
-                    time.sleep(0.02)
+            if is_selected and is_step_blocked(step.index):
+                print(f"computation is blocked in step {step.index}", flush=True)
+                if "sigterm" in sys.argv:
+                    signal.raise_signal(signal.SIGTERM)
+                with replica.extend_deadline(600) if "extend" in sys.argv else nullcontext():
+                    while not os.path.exists("resume"):
+                        time.sleep(0.02)
             replica.submit_gradients(state)
     finally:
         if is_selected:
@@ -64,3 +80,77 @@ def test_exception_in_the_cleanup_of_a_drained_group_is_reported(workspace):
     run = drain_busy_group(workspace, "rank")
     workspace.set_flag("resume")
     assert run.wait_for_exit() == 8
+
+
+@pytest.mark.parametrize("case", ["rank", "group"])
+def test_hung_group_is_ended_after_a_sigterm(workspace, case):
+    options = ("--groups=2", "--min-replicas=1", "--group-size=2")
+    timeouts = ("--silence-timeout=3", "--progress-timeout=10")
+    program = (sys.executable, "-c", PROGRAM, case, "sigterm")
+    run = workspace.start_command("run", *options, *timeouts, "--", *program)
+    wait_for_steps(run.wait_for_address(), 0, 1)
+    workspace.set_flag("busy")
+    run.wait_for_matches("not restarting, since it was drained")
+    workspace.set_flag("stop")
+    assert run.wait_for_exit() == 0
+
+
+def start_blocked_drain(workspace, run, quorum):
+    wait_for_steps(quorum, 0, 1)
+    workspace.set_flag("busy")
+    index = int(run.wait_for_matches(r"computation is blocked in step (\d+)")[0])
+    addresses = parse_addresses(quorum)
+    wait_for_result(lambda: fetch_status(addresses).saved_step == index - 1, "the previous commit")
+    drain = workspace.start_command("drain", 0, "--force", f"--quorum={quorum}")
+    wait_for_result(lambda: fetch_status(addresses).group_details[0].state == "draining", "a drain")
+    return drain
+
+
+def restart_service(workspace, service, quorum):
+    service.process.kill()
+    service.process.wait()
+    workspace.start_service(2, "--min-replicas=1", f"--listen={quorum}")
+
+
+def test_confirmed_drain_outlasts_a_service_restart(workspace):
+    service, quorum = workspace.start_service(2, "--min-replicas=1")
+    options = (f"--quorum={quorum}", "--group-size=2", "--launcher-count=4", "--standbys=0")
+    program = ("--", sys.executable, "-c", PROGRAM, "group")
+    launchers = [
+        workspace.start_command("run", *options, f"--launcher-index={index}", *program)
+        for index in range(4)
+    ]
+    wait_for_steps(quorum, 0, 1)
+    workspace.set_flag("busy")
+    for launcher in launchers[2:]:
+        launcher.wait_for_matches("computation is blocked")
+    workspace.run_command("drain", 1, f"--quorum={quorum}")
+    time.sleep(1)  # The launchers receive a status several times per second.
+    restart_service(workspace, service, quorum)
+    workspace.set_flag("resume")
+    assert [launcher.wait_for_exit() for launcher in launchers[2:]] == [0, 0]
+
+
+def test_drain_command_waits_through_a_service_restart(workspace):
+    service, quorum = workspace.start_service(2, "--min-replicas=1")
+    program = ("--", sys.executable, "-c", PROGRAM, "group", "extend")
+    run = workspace.start_command("run", f"--quorum={quorum}", "--standbys=0", *program)
+    drain = start_blocked_drain(workspace, run, quorum)
+    restart_service(workspace, service, quorum)
+    workspace.set_flag("resume")
+    assert drain.wait_for_exit() == 0
+    assert "group 0 was drained" in drain.stdout
+    wait_for_steps(quorum, 1)
+
+
+def test_drain_command_follows_the_takeover_from_a_frozen_service(workspace):
+    service, quorum = workspace.start_service(2, "--min-replicas=1")
+    standby = workspace.start_command(
+        "serve", "--standby", f"--quorum={quorum}", "--listen=127.0.0.1:0", "--data-dir=standby"
+    ).wait_for_address()
+    program = ("--", sys.executable, "-c", PROGRAM, "group", "extend")
+    run = workspace.start_command("run", f"--quorum={quorum},{standby}", "--standbys=0", *program)
+    drain = start_blocked_drain(workspace, run, f"{quorum},{standby}")
+    service.process.send_signal(signal.SIGSTOP)
+    workspace.set_flag("resume")
+    assert drain.wait_for_exit() == 0

@@ -288,6 +288,69 @@ def test_only_group_is_restarted_between_two_replicas(workspace, group_size, ran
     assert launcher.wait_for_exit() == 0 and get_saved_step(workspace) == 20
 
 
+@pytest.mark.parametrize("is_drained", [False, True])
+def test_crash_between_two_replicas_is_restarted_beside_an_absent_group(workspace, is_drained):
+    set_group_flags(workspace, "hold-open-100")
+    set_group_flags(workspace, "hold-step-5")
+    launcher = workspace.start_command(*RUN, *create_command([5, 10], [100]))
+    quorum = launcher.wait_for_address()
+    wait_for_events(workspace, "loop_ended", 3)
+    if is_drained:
+        workspace.start_command("drain", 2, f"--quorum={quorum}")
+        wait_for_status(quorum, lambda status: status.group_details[2].state == "draining")
+    else:
+        workspace.set_flag("hold-open-10-2")
+        os.kill(workspace.wait_for_event("started", group=2).pid, signal.SIGKILL)
+    for group in range(3):
+        remove_flag(workspace, f"hold-step-5-{group}")
+    wait_for_events(workspace, "evaluated", 2, final_step=10)
+    wait_for_closing_groups(quorum, 2)
+    pids = [workspace.wait_for_event("started", group=group).pid for group in range(2)]
+    send_signal(pids, signal.SIGKILL)
+    launcher.wait_for_matches("the job continues with another run", 2)
+    for path in workspace.directory.glob("hold-*"):
+        path.unlink()
+    assert launcher.wait_for_exit() == 0 and get_saved_step(workspace) == 100
+
+
+@mark_known_issue("a lost machine looks like one whose program has completed")
+def test_crash_between_two_replicas_is_restarted_beside_a_lost_machine(workspace):
+    _, quorum = workspace.start_service(3)
+    set_group_flags(workspace, "hold-step-5")
+    set_group_flags(workspace, "hold-open-20")
+    *launchers, lost = [start_machine(workspace, quorum, g, [5, 10], [20]) for g in range(3)]
+    wait_for_events(workspace, "loop_ended", 3)
+    kill_job(lost)
+    for group in range(3):
+        remove_flag(workspace, f"hold-step-5-{group}")
+    wait_for_events(workspace, "closed", 2)
+    send_signal([event.pid for event in workspace.get_events("closed")], signal.SIGKILL)
+    for group in range(3):
+        remove_flag(workspace, f"hold-open-20-{group}")
+    exit_codes = [launcher.wait_for_exit() for launcher in launchers]
+    check_promise(exit_codes == [0, 0] and get_saved_step(workspace) == 20, exit_codes)
+
+
+def test_repeated_replica_that_is_released_after_the_next_run_starts_has_not_left_it(workspace):
+    set_group_flags(workspace, "hold-open-10")
+    launcher = workspace.start_command(*RUN, *create_command([5], [10]))
+    quorum = launcher.wait_for_address()
+    wait_for_events(workspace, "closed", 3)
+    for group in (1, 2):
+        workspace.set_flag(f"hold-step-5-{group}")
+    send_signal([event.pid for event in workspace.get_events("closed")], signal.SIGKILL)
+    workspace.wait_for_event("closed", group=0, restart_count=1)
+    for group in (1, 2):
+        remove_flag(workspace, f"hold-step-5-{group}")
+    wait_for_status(quorum, lambda status: {g.state for g in status.group_details} == {"finished"})
+    for group in range(2):
+        remove_flag(workspace, f"hold-open-10-{group}")
+    wait_for_status(quorum, lambda status: status.ended_run_count == 2)
+    assert not workspace.get_events("completed")
+    remove_flag(workspace, "hold-open-10-2")
+    assert launcher.wait_for_exit() == 0 and len(workspace.get_events("completed")) == 3
+
+
 @pytest.mark.parametrize("is_stopped", [False, True])
 def test_only_group_that_fails_after_its_close_trains_no_further(workspace, is_stopped):
     for name in ("exit-after-close-0", *["stop-0"] * is_stopped):
@@ -418,6 +481,41 @@ def test_stopped_stage_does_not_train_in_the_next_run_after_a_restart(workspace)
     check_promise(len(workspace.get_events("opened", pid=pid)) == 2)
 
 
+def list_computed_steps(workspace, stage):
+    return sorted({event.index for event in workspace.get_events("computing", stage=stage)})
+
+
+def set_group_flags(workspace, name):
+    for group in range(3):
+        workspace.set_flag(f"{name}-{group}")
+
+
+@pytest.mark.parametrize("second_break", [6, 7])
+def test_interrupted_first_stage_is_resumed(workspace, second_break):
+    for stage, step in enumerate((6, second_break)):
+        set_group_flags(workspace, f"break-stage-{stage}-at-{step}")
+    workspace.run_command(*RUN, *create_command([10], [12]))
+    for path in workspace.directory.glob("break-*"):
+        path.unlink()
+    workspace.run_command(*RUN, *create_command([10], [12]))
+    assert list_computed_steps(workspace, 0)[-1] == 10 and get_saved_step(workspace) == 12
+
+
+def test_completed_stage_can_be_extended_after_the_job_has_finished(workspace):
+    workspace.run_command(*RUN, *create_command([3], [5]))
+    workspace.run_command(*RUN, *create_command([3, 8], [10]))
+    assert list_computed_steps(workspace, 0) == [1, 2, 3, 6, 7, 8]
+
+
+def test_break_of_one_group_does_not_end_the_stage_of_the_others(workspace):
+    workspace.set_flag("break-stage-0-at-6-0")
+    launcher = workspace.start_command(*RUN, *create_command(ENDLESS, ENDLESS))
+    workspace.wait_for_event("computing", group=0, stage=1)
+    wait_for_steps(launcher.wait_for_address(), 0, 1, 2)
+    os.kill(workspace.wait_for_event("started", group=1).pid, signal.SIGKILL)
+    assert workspace.wait_for_event("computing", group=1, restart_count=1).stage == 0
+
+
 def count_acknowledgements(workspace, step):
     paths = workspace.directory.glob("*/group-*/rank-0")
     records = (RecordFile(p / "progress", ProgressRecord, is_read_only=True).load() for p in paths)
@@ -492,12 +590,11 @@ runpy.run_path(sys.argv[0], run_name="__main__")
 """
 
 
-@mark_known_issue("the rank repeats its Leave to the next leader")
 def test_rank_that_missed_its_release_does_not_close_the_next_replica(workspace):
     command = (sys.executable, "-c", LOST_RELEASE_PROGRAM, *create_command([5], [10])[2:])
     launcher = workspace.start_command("run", "--groups=1", "--group-size=2", "--", *command)
     check_exit(launcher)
-    check_promise(get_saved_step(workspace) == 10)
+    assert get_saved_step(workspace) == 10
     assert len(workspace.get_events("completed", restart_count=0)) == 2
 
 

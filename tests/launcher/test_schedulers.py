@@ -8,10 +8,12 @@ from pathlib import Path
 
 import pytest
 import yaml
-from launcher.commands import REPOSITORY, create_program_command, wait_for_steps
+from launcher.commands import REPOSITORY, create_program_command, wait_for_result, wait_for_steps
 
 from epochfence.launcher.environment import reserve_port
 from epochfence.launcher.group import OWN_DRAIN_SECONDS
+from epochfence.protocol.records import parse_addresses
+from epochfence.transport.client import fetch_status
 
 FAKE_SRUN = """#!/usr/bin/env bash
 while [[ $1 == --* ]]; do
@@ -85,6 +87,13 @@ def test_launcher_of_a_higher_rank_drains_its_group_with_rank_scope(workspace, i
     if is_member_signalled:  # As by Slurm. The drain then waits for group 0's step.
         workspace.set_flag("pause-0")
         workspace.wait_for_event("paused")
+        wait_for_result(  # Until this commit, the previous step's boundary would end the drain.
+            lambda: any(
+                event.index - 1 == fetch_status(parse_addresses(quorum)).saved_step
+                for event in workspace.get_events("paused")
+            ),
+            "the commit before the paused step",
+        )
         os.kill(workspace.wait_for_event("started", group=1, rank=1).pid, signal.SIGTERM)
     launchers[3].process.terminate()
     if is_member_signalled:

@@ -24,7 +24,7 @@ def test_member_that_has_overwritten_its_initial_state_exits_and_restarts_the_jo
     job.clear_flag("compute", learner)
     delete_records_from_first_commit(service)
     job.start(service)
-    job.wait_for_log(service, "waiting for group 0")
+    job.wait_until(lambda status: "waiting for group 0" in (status.stall_reason or ""))
     assert send_command(job.addresses, job.token, Recover(force=True)).is_successful
     assert "needs an initial state" in job.run_until_error(learner)
     job.start(learner)

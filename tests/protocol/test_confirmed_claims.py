@@ -2,7 +2,7 @@
 
 from types import SimpleNamespace
 
-from epochfence.protocol.adoption import can_save_value, find_adopted_step
+from epochfence.protocol.adoption import can_save_value, confirm_claims, find_adopted_step
 from epochfence.protocol.records import Acknowledgement, ProgressRecord, StepValue
 
 
@@ -13,7 +13,10 @@ def create_value(checksum):
 def adopt_acknowledgements(*checksums):
     epoch = SimpleNamespace(number=1, groups=(0, 1, 2), adopted=None, base_commit=None)
     records = [ProgressRecord(None, Acknowledgement(create_value(c), 1, 0, 0)) for c in checksums]
-    return find_adopted_step(epoch, 0, records, None)
+    adopted = find_adopted_step(epoch, 0, records, None)
+    for group, checksum in enumerate(checksums):
+        adopted = confirm_claims(adopted, group, create_value(checksum))
+    return adopted
 
 
 def test_checksum_of_two_acknowledgements_is_not_replaced():

@@ -283,6 +283,11 @@ class ScenarioRunner:
         self._run_power_off(node)
         self._replace_disk(node, copy.deepcopy(self._backups[node]))
 
+    def _run_mark_copied(self, groups):
+        """The disks of these stopped groups are file-level copies, which their leaders detect."""
+        for group in groups.split(","):
+            self._get_disk(group)[0].is_copy = True
+
     def _run_replace_machine(self, group):
         """The next `start` uses an empty machine. The replaced one keeps its disk and launcher."""
         self._run_kill(group)

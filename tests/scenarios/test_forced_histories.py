@@ -2,6 +2,7 @@
 
 import pytest
 from msgspec.structs import replace
+from scenarios.runner import ScenarioRunner
 from scenarios.scripted_job import (
     COMMIT,
     EMPTY_REPORT,
@@ -70,3 +71,18 @@ def test_risk_of_a_forced_recovery_names_the_groups_with_empty_disks():
         job.connect_group(group, EMPTY_REPORT if group < 2 else create_report(epoch))
     job.run_for(1)
     assert "disks of groups 0, 1." in handle_recover(job._machine.state, Recover()).risk
+
+
+def test_risk_names_the_empty_disks_to_a_running_service():
+    runner = ScenarioRunner(seed=0)
+    runner.run_script("""
+        job group_count=3 min_replicas=2
+        start A,0,1,2
+        save-steps A 0,1,2
+        lose-disk 1,2
+        start 1,2
+        sleep 20
+        expect A stall_kind=unconfirmed_epoch
+    """)
+    state = runner.job.services[0].machine.state
+    assert "disks of groups 1, 2." in handle_recover(state, Recover()).risk

@@ -26,3 +26,15 @@ def test_force_keeps_the_recorded_size_or_names_the_new_one(empty_groups, expect
     assert (forced.group_count, forced.min_replicas) == expected_size
     (result,) = job.get_messages(CommandResult)
     assert ("min_replicas=1 and groups=1" in result.risk) == (not empty_groups)
+
+
+def test_force_adopts_no_size_that_excludes_the_remaining_groups():
+    epoch = create_epoch(4, 3)
+    job = ScriptedJob(3, 1, [epoch, COMMIT])
+    job.connect_group(3, create_report(epoch))
+    job.run_for(1)
+    job.send_message(OTHER_CONNECTION, Recover(force=True))
+    job.run_for(1)
+    (result,) = job.get_messages(CommandResult)
+    status = job.get_status()
+    assert result.is_successful and (status.group_count, status.min_replicas) == (4, 3)

@@ -1,7 +1,9 @@
 """The job's record carries its settings to every later service."""
 
 import pytest
+from msgspec.structs import replace
 from scenarios.scripted_job import COMMIT, ScriptedJob, create_epoch, create_report
+from scenarios.test_restore_points import create_points
 
 from epochfence.cli.job_options import create_quorum_settings, format_job_options
 from epochfence.protocol import service_messages as messages
@@ -81,3 +83,22 @@ def test_standby_takes_over_only_a_job_whose_settings_it_knows(has_settings):
             break
     assert (standby.state is not None) == has_settings
     assert has_settings or "no recorded settings" in standby.get_status().stall_reason
+
+
+@pytest.mark.parametrize(
+    ("point_count", "options", "expected_limit"),
+    [(7, {}, 7), (2, {}, 4), (7, {"retained_checkpoints": 4}, 4)],
+)
+def test_default_deletes_no_checkpoint_of_a_job_without_recorded_settings(
+    point_count, options, expected_limit
+):
+    epoch, names = create_epoch(3, 2), create_quorum_settings(3, options).inherited_settings
+    job = ScriptedJob(3, 2, [epoch, COMMIT], inherited_settings=names, **options)
+    report, points = create_report(epoch), create_points(epoch, range(point_count))
+    report = replace(report, membership=replace(report.membership, restore_points=points))
+    for group in epoch.groups:
+        job.connect_group(group, report)
+    assert job.wait_for_epoch().job.settings["retained_checkpoints"] == expected_limit
+    job.acknowledge_step()
+    job.run_for(1)
+    assert len(job.get_status().retained_checkpoints) == min(point_count, expected_limit)

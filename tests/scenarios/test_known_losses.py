@@ -150,3 +150,76 @@ def test_two_old_disks_beside_an_absent_holder_drop_no_saved_step(groups):
         check_promise("step 6 is saved with two values" not in str(error), error)
         raise
     assert runner.job.invariants.saved[6] == saved_value
+
+
+@parametrize_trigger("retained_count", 2, 0, "two old disks look like two interrupted writes")
+def test_two_old_disks_beside_an_absent_holder_keep_step_zero(retained_count):
+    runner = ScenarioRunner(seed=0)
+    options = f"retained_checkpoints={retained_count} has_distinct_states=true compute_seconds=1.0"
+    runner.run_script(f"""
+        job group_count=5 min_replicas=3 {options}
+        start A,0,1,2,3,4
+        wait-synced-epoch 1
+        wait-synced-epoch 2
+        copy-disk 1
+        copy-disk 2
+        wait A saved_step=0
+        sleep 0.2
+        lose-disk A
+        restore-disk 1
+        restore-disk 2
+        power-off 0,3,4
+    """)
+    try:
+        runner.run_script("start A,0,1,2,3\nsleep 50\nstart 4\nsave-steps A 0,1,2,3,4")
+    except InvariantError as error:
+        check_promise("step 0 is saved with two values" not in str(error), error)
+        raise
+
+
+@parametrize_trigger("is_restarted", False, True, "the first recovery removes the restore point")
+def test_two_old_disks_that_report_after_the_recovery_drop_no_retained_step(is_restarted):
+    runner = ScenarioRunner(seed=0)
+    runner.run_script("""
+        job group_count=7 min_replicas=5 checkpoint_interval=6 compute_seconds=1.0
+        start A,0,1,2,3,4,5,6
+        wait A saved_step=5
+    """)
+    first, second, absent, *others = runner.job.invariants.last_epoch.holders
+    intact = ",".join(map(str, others))
+    runner.run_script(f"""
+        copy-disk {first}
+        copy-disk {second}
+        wait A saved_step=6
+        sleep 0.5
+        lose-disk A
+        restore-disk {first}
+        restore-disk {second}
+        power-off {absent},{intact}
+        start A,{intact}
+        sleep 45
+        expect A counters.commits=0 stall_kind=missing_data
+    """)
+    if is_restarted:
+        runner.run_script("kill A\nstart A\nsleep 15")
+    try:
+        runner.run_script(f"start {first},{second}\nsleep 55")
+    except InvariantError as error:
+        check_promise("step 6 is saved with two values" not in str(error), error)
+        raise
+    runner.run_script(f"start {absent}\nsave-steps A 0,1,2,3,4,5,6")
+
+
+@parametrize_trigger("old_groups", "1", "01", "no disk has the epoch that saved the later steps")
+def test_old_copies_of_all_disks_of_an_epoch_lose_no_step(old_groups):
+    """Every group reports. Group 2 has its own disk, but was not a member of epoch 2."""
+    runner = ScenarioRunner(seed=0)
+    runner.run_script("job group_count=3 min_replicas=2\nstart A,0,1,2\nsave-steps A 0,1,2")
+    runner.run_script("copy-disk 0\ncopy-disk 1\nkill 2\nsave-steps A 0,1 10\nlose-disk A")
+    for group in "01":
+        runner.run_script(f"{'restore-disk' if group in old_groups else 'power-off'} {group}")
+    try:
+        runner.run_script("start A,0,1,2\nsave-steps A 0,1,2")
+    except InvariantError as error:
+        check_promise("epoch 2 is reused" not in str(error), error)
+        raise

@@ -13,9 +13,11 @@ from scenarios.scripted_job import (
     create_value,
 )
 from scenarios.test_known_omissions import get_status, start_scenario
+from scenarios.test_restore_points import start_job
 
 from epochfence.protocol import service_messages as messages
 from epochfence.testing.simulator.data_model import count_copies
+from epochfence.testing.simulator.invariants import InvariantError
 
 EXPORT_CONNECTION = OTHER_CONNECTION + 1
 
@@ -26,6 +28,22 @@ def test_range_of_bad_batches_is_quarantined(batch_count):
     runner.run_script(f"sleep {batch_count}")
     status = get_status(runner)
     check_promise(len(status.quarantined_batches) == batch_count, status.stall_reason)
+
+
+@parametrize_trigger("batch_count", 1, 16, "a hung first computation looks like a compilation")
+def test_restarted_group_saves_a_step_within_60_seconds_beside_hung_batches(batch_count):
+    runner = ScenarioRunner(seed=0)
+    runner.run_script(f"""
+        job group_count=1 min_replicas=1 progress_timeout=3
+        start A,0
+        wait A saved_step=9
+        kill 0
+        bad-batches 9:{9 + batch_count} hung
+        restart-hung-groups 60
+    """)
+    status = get_status(runner)
+    runner.run_script("restart-hung-groups 300\nexpect A saved_step>11")
+    check_promise(status.saved_step > 10, status.stall_reason)
 
 
 @parametrize_trigger("delay_seconds", 10, 100, "a process this late looks like a restart")
@@ -92,3 +110,131 @@ def test_shrink_keeps_the_holders_of_a_running_export():
     check_promise(
         count_copies(disks, lease.snapshot.checksums[0]), runner.job.operations.released_groups
     )
+
+
+@parametrize_trigger("has_export", False, True, "the export may finish between two crashes")
+def test_rollback_of_a_crashing_group_starts(has_export):
+    job = start_job(1, 1)
+    job.finish_checkpoint()
+    if has_export:
+        job.send_message(EXPORT_CONNECTION, messages.RequestSnapshot())
+    job.send_message(EXPORT_CONNECTION + 1, messages.RollBackJob("job", 4))
+    for _ in range(10):
+        job.run_for(1)
+        if job.get_messages(messages.Exclude):
+            return
+        job.kill_groups(0)
+        job.run_tick()
+        job.send_message(EXPORT_CONNECTION, messages.ExportHeartbeat())
+        job.connect_group(0, create_report(job.epoch))
+        job.clear_messages()
+    operation = job.get_status().operation
+    check_promise("waiting until a running export ends" not in operation, operation)
+    pytest.fail(operation)
+
+
+@parametrize_trigger(
+    "has_restart", False, True, "an ended run waits for a claimed step that it may not save"
+)
+def test_group_that_missed_a_stop_finishes_during_the_next_run(has_restart):
+    runner = ScenarioRunner(seed=0)
+    runner.run_script("""
+        job group_count=2 min_replicas=2
+        start A,0,1
+        save-steps A 0,1
+        hold 0 A Acknowledge
+        wait-held 0
+        reach 0 none
+        disconnect 0 A
+        release 0
+        sleep 3
+    """)
+    late_member, leaving_member = runner.job.iter_members()
+    leaving_member.send_reply(messages.Leave(can_step=False))
+    runner.run_script("wait-sent A 1 WriteCheckpoint")
+    if has_restart:
+        runner.run_script("kill A\nstart A")
+    runner.run_script("sleep 3")
+    assert leaving_member.has_exited_cleanly
+    leaving_member.has_exited_cleanly = False
+    runner.run_script("start 1\nsleep 3")
+    assert runner.job.services[0].machine.state.run_end.number == 1
+    runner.run_script("reach 0 A\nsleep 120")
+    has_exited, stall_reason = late_member.has_exited_cleanly, get_status(runner).stall_reason
+    if not has_exited:
+        late_member.send_reply(messages.Leave(can_step=True, is_from_signal=True))
+    runner.run_script("restart-hung-groups 5\nsave-steps A 0,1")
+    check_promise(has_exited, stall_reason)
+
+
+@parametrize_trigger(
+    "has_left", False, True, "a leave relies on the position in a report from before the rollback"
+)
+def test_checkpoint_after_a_rollback_uses_only_groups_that_hold_its_step(has_left):
+    runner = ScenarioRunner(seed=0)
+    runner.run_script("""
+        job group_count=3 min_replicas=2 compute_seconds=1
+        start A,0,1,2
+        wait A saved_step=1
+        disconnect 2 A
+        roll-back A 0
+        wait A saved_step=0 groups=0,1,2
+        hold 2 A Acknowledge
+        wait-held 2
+        hold A 2 Exclude
+        wait A saved_step=1 groups=0,1
+        kill 0
+    """)
+    if has_left:
+        runner.job.members[2][0].send_reply(messages.Leave(can_step=False))
+    try:
+        runner.run_script("sleep 1\nrelease A,2\nsleep 5")
+    except InvariantError as error:
+        check_promise("g2r0 cannot pin" not in str(error), error)
+        raise
+
+
+@parametrize_trigger("service", "A", "B", "only the log of A has the later checkpoint")
+def test_single_group_resumes_from_the_checkpoint_after_a_corrupt_step(service):
+    runner = ScenarioRunner(seed=0)
+    runner.run_script("""
+        job group_count=1 min_replicas=1 service_count=2 checkpoint_interval=4 compute_seconds=1
+        start A,0
+        wait A saved_step=1
+        corrupt 0 optimizer  # A simulated member applies an update once, so this is a stuck bit.
+        wait A saved_step=4
+        sleep 0.5
+        hold A 0 Directive
+        wait A saved_step=5
+        power-off A,0
+        release A
+    """)
+    assert runner.job.invariants.branch.corrupt_steps
+    runner.run_script(f"start {service},0\nrestart-hung-groups 60")
+    saved_step = runner.job.invariants.saved_step
+    runner.run_script(f"kill {service}\nstart A\nrestart-hung-groups 5\nsave-steps A 0")
+    check_promise(saved_step > 5, saved_step)
+
+
+@parametrize_trigger("has_export", False, True, "a rollback waits for an export of a lost step")
+def test_rollback_of_a_job_with_missing_data_starts(has_export):
+    runner = ScenarioRunner(seed=0)
+    runner.run_script("""
+        job group_count=3 min_replicas=2 checkpoint_interval=3 has_distinct_states=true
+        start A,0,1,2
+        save-steps A 0,1,2 6
+        kill 0
+        save-steps A 1,2 4
+        lose-disk 1,2
+        start 0,1,2
+        wait A 'stall_reason~cannot be rebuilt'
+        force A
+        sleep 5
+    """)
+    if has_export:
+        service = runner.job.services[0]
+        runner.job.operator._send_command(service, messages.RequestSnapshot(), lambda _: None)
+    runner.run_script("roll-back A 0\nsleep 10")
+    operation = runner.job.services[0].machine.get_status().operation
+    check_promise("waiting until a running export ends" not in (operation or ""), operation)
+    runner.run_script("wait-result 'is complete'")

@@ -6,6 +6,15 @@ from msgspec.structs import replace
 from scenarios.runner import ScenarioRunner
 
 THREE_GROUPS = "job group_count=3 min_replicas=2\nstart A,0,1,2\nsave-steps A 0,1,2\n"
+FORCED_GROUP = """job group_count=3 min_replicas=1
+start A,0,1,2
+save-steps A 0,1,2
+lose-disk A,1,2
+start A
+sleep 5
+force A
+save-steps A 0
+"""
 CASES = {
     "absent group at the first start": (
         "job group_count=5 min_replicas=3\nstart A,0,1,2,3",
@@ -50,6 +59,37 @@ CASES = {
         kill 1
         start 1""",
         "A 'stall_reason~for groups 0, 2' stall_reason~--force",
+    ),
+    "restart of the only group after a forced recovery": (
+        FORCED_GROUP + "kill 0\nstart 0",
+        "A 'stall_reason~for groups 1, 2' stall_reason~--force",
+    ),
+    "two lost disks of four, of which one was replaced in an epoch whose start is lost": (
+        """job group_count=4 min_replicas=2
+        start A,0,1,2,3
+        save-steps A 0,1,2,3
+        lose-disk 3
+        save-steps A 0,1,2
+        start 3
+        hide-epoch-start A 0,1,2,3
+        lose-disk A,0
+        release A
+        start A,0""",
+        "A 'stall_reason~disks of groups 0, 3' stall_reason~--force",
+    ),
+    "restarted bare majority beside an old disk that an unfinished epoch change removes": (
+        """job group_count=5 min_replicas=3
+        start A,0,1,2,3,4
+        save-steps A 0,1,2,3,4
+        copy-disk 3
+        save-steps A 0,1,2,3,4 5
+        drop 0,1,2,4 A ProposalSynced
+        restore-disk 3
+        wait-sent 0,1,2,4 A ProposalSynced
+        power-off A,0,1,2,4
+        release 0,1,2,4
+        start A,0,1,3,4""",
+        "A 'stall_reason~for group 2' stall_reason~--force",
     ),
     "one absent group and one lost disk of four": (
         """job group_count=4 min_replicas=3
@@ -118,6 +158,28 @@ def test_force_ends_the_stall_and_keeps_every_saved_step(name, groups):
     assert saved.items() < runner.job.invariants.saved.items()
 
 
+@pytest.mark.parametrize("name", [n for n in CASES if "epoch change" in n or "start is lost" in n])
+def test_simulated_operator_forces_a_stall_after_an_interrupted_epoch_change(name):
+    runner = run_case(name)
+    saved = dict(runner.job.invariants.saved)
+    if "old disk" in name:
+        runner.job.restored_groups.add(3)
+    runner.run_script("resolve-stall A\nwait A counters.commits>1")
+    assert saved.items() < runner.job.invariants.saved.items()
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        FORCED_GROUP.replace("min_replicas=1", "min_replicas=1 has_launchers=true"),
+        FORCED_GROUP + "resize A 1 1\nwait-result 'is complete'\n",
+    ],
+    ids=["launcher", "shrink"],
+)
+def test_launcher_or_shrink_avoids_a_second_force(script):
+    ScenarioRunner(seed=0).run_script(f"{script}kill 0\nstart 0\nsleep 1\nsave-steps A 0")
+
+
 @parametrize_trigger("log_id", 1, 0, "under 0.4.0, the other half may have continued without a log")
 def test_half_of_the_disks_and_the_log_resume_after_an_upgrade(log_id):
     runner = ScenarioRunner(seed=0)
@@ -168,4 +230,34 @@ def test_removed_group_restores_a_lost_checkpoint_from_its_memory(holders):
     runner.run_script("start A,0,1\nsleep 30")
     status = runner.job.services[0].machine.get_status()
     assert status.counters["commits"] or "cannot be rebuilt" in status.stall_reason
+    check_promise(status.counters["commits"], status.stall_reason)
+
+
+@parametrize_trigger("is_proposed", False, True, "the replacements may have started that epoch")
+def test_original_disks_resume_after_their_replacements_are_discarded(is_proposed):
+    """All three original disks and the service's log are intact, and epoch 2 never starts."""
+    runner = ScenarioRunner(seed=0)
+    runner.run_script(f"""{THREE_GROUPS}
+        replace-machine 1
+        replace-machine 2
+        reach 1,2 {"A" if is_proposed else "none"}
+        start 1,2
+        sleep 10
+        expect A epoch=1 {"stall_kind=unconfirmed_epoch" if is_proposed else ""}
+        kill A
+        restore-machine 1
+        restore-machine 2
+        reach 1,2 A
+        start A,1,2
+        sleep 60
+    """)
+    status = runner.job.services[0].machine.get_status()
+    if not status.counters["commits"]:
+        saved = dict(runner.job.invariants.saved)
+        runner.run_script("""
+            expect A 'stall_reason~groups 1, 2 are old or were replaced' stall_reason~--force
+            force A
+            save-steps A 0,1,2
+        """)
+        assert saved.items() < runner.job.invariants.saved.items()
     check_promise(status.counters["commits"], status.stall_reason)

@@ -22,6 +22,23 @@ SCRIPTS = {
         start 1,2,3,4
         wait-finished 0 30
     """,
+    "missing-update-is-reported-to-a-restarted-staged-program": """
+        job group_count=6 min_replicas=4
+        program 4
+        start A,0,1,2,3,4,5
+        wait A saved_step=5
+        copy-disk 0
+        wait A saved_step=6
+        restore-disk 0
+        lose-disk A
+        power-off 1,2,3,4,5
+        start A,0,1,3,5
+        sleep 50
+        expect A stall_kind=missing_data 'stall_reason~waiting for groups 2, 4, or for'
+        abandon-history
+        force A
+        save-steps A 0,1,3,5
+    """,
     "next-run-starts-during-the-work-of-the-last": """
         job group_count=3 min_replicas=2 final_step=5
         program 5 0:40
@@ -203,6 +220,47 @@ SCRIPTS = {
         request-stop 0
         wait-sent 0,1,2 A Leave
     """,
+    "learner-of-an-ended-run-is-released-by-a-rollback": """
+        job group_count=3 min_replicas=2 final_step=10 has_launchers=true
+        start A,0,1,2
+        wait A saved_step=3
+        kill 2
+        drop A 2 OpenTransfer
+        start 2
+        wait A is_finished=True
+        kill 0,1
+        start-run 0,1 100
+        wait A saved_step=12
+        kill 1
+        roll-back A 0
+        wait-sent A 2 Release.has_missed_run_end
+        release A
+        wait-finished 2 None
+        start-run 2 100
+        wait-result 'is complete'
+        save-steps A 0,2
+    """,
+    "learner-that-missed-the-stop-is-released-by-a-rollback": """
+        job group_count=3 min_replicas=2 final_step=10 has_launchers=true
+        start A,0,1,2
+        wait A saved_step=3
+        kill 2
+        drop A 2 OpenTransfer
+        start 2
+        wait-sent A 2 OpenTransfer
+        drop A 2 Stop
+        wait A is_finished=True
+        kill 0,1
+        start-run 0,1 100
+        wait A saved_step=12
+        kill 1
+        drop A 2 Welcome
+        roll-back A 0
+        wait-sent A 2 Welcome
+        release A
+        wait-sent A 2 Release.has_missed_run_end
+        wait-finished 2 None
+    """,
     "last-checkpoint-follows-a-running-one": """
         job group_count=3 min_replicas=2 final_step=9 checkpoint_interval=8
         program 100 2:20
@@ -316,7 +374,7 @@ class ProgramRunner(ScenarioRunner):
     def _run_wait_finished(self, groups, step):
         members = [self.job.members[int(group)][0] for group in groups.split(",")]
         self._wait_until(lambda: [member.name for member in members if member.is_alive])
-        assert {member.finished_step for member in members} == {int(step)}
+        assert {str(member.finished_step) for member in members} == {step}
 
     def _run_expect_copies(self, step, expected_count):
         invariants = self.job.invariants
@@ -364,6 +422,18 @@ def test_adjacent_hung_batches_at_the_end_of_an_iteration_cost_one_timeout(monke
         program 10
         bad-batches 9,10 hung
         start A,0
+        restart-hung-groups 62
+        expect A saved_step>9
+    """)
+
+
+def test_hung_batch_beside_an_exit_at_the_end_of_an_iteration_costs_one_timeout(monkeypatch):
+    ProgramRunner(0, monkeypatch).run_script("""
+        job group_count=2 min_replicas=1 progress_timeout=3 has_launchers=true
+        program 10
+        bad-batches 18 exited
+        bad-batches 19 hung
+        start A,0,1
         restart-hung-groups 62
         expect A saved_step>9
     """)

@@ -333,3 +333,12 @@ def test_operator_can_drop_a_step_zero_whose_data_is_lost():
     (result,) = job.get_messages(messages.CommandResult)
     assert result.is_successful and "abandons step 0" in result.risk
     assert job.wait_for_epoch().adopted.value.checksums == INITIAL_POSITION.checksums
+
+
+def test_drain_of_an_absent_added_group_names_its_absence():
+    job = recover_job(3, 2)
+    job.send_message(OTHER_CONNECTION, messages.Resize(6, 4))
+    assert job.get_status().group_limit == 6
+    for group, text in ((4, "group 4 is not connected"), (6, "group 6 is outside 0..5")):
+        job.send_message(OTHER_CONNECTION + 1, messages.Drain(group))
+        assert job.get_messages(messages.CommandResult)[-1].text == text

@@ -3,13 +3,14 @@
 import copy
 import math
 import threading
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
 import torch
-from jobs.known_issues import check_promise, mark_known_issue
+from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
 from torch import optim
 from torch.optim import lr_scheduler as schedulers
 from torch_adapter.test_differential import Program
@@ -18,6 +19,7 @@ from torch_adapter.test_replica import cluster  # noqa: F401
 from epochfence import ConfigurationError
 from epochfence.protocol.steps import JobRollback
 from epochfence.torch import Replica, unsaved_schedulers
+from epochfence.torch.repeated_assignments import AssignmentObserver
 
 pytestmark = [
     pytest.mark.usefixtures("cluster"),
@@ -301,9 +303,85 @@ def test_evaluation_may_restore_a_copy_of_a_changed_entry():
     assert reset_in_evaluation([0, 0.5], [1, 1.5], restore_copy) == [1, 1.5]
 
 
-@mark_known_issue("clearing an empty list has no observable effect")
-def test_evaluation_clears_a_list_that_was_saved_empty():
-    check_promise(not reset_in_evaluation([], [1], lambda progress: progress["request"].clear()))
+def clear_request(progress):
+    progress["request"].clear()
+
+
+def refill_request(progress):
+    progress["request"].clear()
+    progress["request"].update(done=False, count=0)
+
+
+@pytest.mark.parametrize(
+    ("idle", "pending", "reset_entry"),
+    [
+        ([], [1], clear_request),
+        ([[], []], [[], [1]], lambda progress: progress["request"][1].clear()),
+        ({}, {"new": 1}, clear_request),
+        ({}, {"new": 1}, lambda progress: progress.update(request={})),
+        ({"old": 1}, {"old": 1, "new": 1}, clear_request),
+        ({"done": False, "count": 0}, {"done": False, "count": 0, "new": 1}, refill_request),
+    ],
+)
+def test_reset_of_a_container_that_the_step_has_extended_is_refused(idle, pending, reset_entry):
+    with pytest.raises(ConfigurationError, match=r"\['request'\] changed in the step and then"):
+        reset_in_evaluation(idle, pending, reset_entry)
+
+
+@pytest.mark.parametrize("idle", [{}, {"old": 1}])
+@pytest.mark.parametrize("key_count", [0, 1, 500])
+def test_step_and_evaluation_may_add_different_keys(idle, key_count):
+    added = dict.fromkeys(range(key_count), 0)
+    result = reset_in_evaluation(idle, idle | {"new": 1}, lambda p: p["request"].update(added))
+    assert result == idle | {"new": 1} | added
+
+
+def test_evaluation_may_replace_a_dict_with_an_extended_copy():
+    def extend_copy(progress):
+        progress["request"] = progress["request"] | {"block": 2}
+
+    result = reset_in_evaluation({"old": 1}, {"old": 1, "step": 1}, extend_copy)
+    assert result == {"old": 1, "step": 1, "block": 2}
+
+
+def test_evaluations_do_not_grow_a_dict_that_is_loaded_in_place():
+    counter, sizes = Counter(count=3), set()
+    for _ in range(8):
+        AssignmentObserver("counter", lambda: counter)
+        sizes.add(counter.__sizeof__())
+    assert (len(sizes), counter) == (1, {"count": 3})
+
+
+@mark_known_issue("removing an absent key has no observable effect")
+def test_evaluation_removes_a_key_that_its_step_has_added():
+    check_promise(not reset_in_evaluation({}, {"new": 1}, lambda p: p["request"].pop("new", None)))
+
+
+@parametrize_trigger("idle", {"done": False, "count": 0}, {}, "update() hides the released memory")
+def test_refill_of_a_cleared_dict_is_applied_or_refused(idle):
+    try:
+        result = reset_in_evaluation(dict(idle), idle | {"new": 1}, refill_request)
+    except ConfigurationError as error:
+        assert "['request'] changed in the step and then" in str(error)
+    else:
+        check_promise("new" not in result, result)
+
+
+@parametrize_trigger("copy_state", dict, copy.deepcopy, "a copy hides the released memory")
+def test_clear_of_an_objects_list_is_applied_or_refused(copy_state):
+    values = {"losses": []}
+    tracker = SimpleNamespace(state_dict=lambda: copy_state(values), load_state_dict=values.update)
+    try:
+        with StatefulProgram().create_replica(state={"tracker": tracker}) as replica:
+            next(replica.iter_steps(1))
+            values["losses"].append(1)
+            with replica.use_saved_state():
+                values["losses"].clear()
+            losses = list(values["losses"])
+    except ConfigurationError as error:
+        assert "['losses'] changed in the step and then" in str(error)
+    else:
+        check_promise(not losses, losses)
 
 
 @pytest.mark.parametrize(

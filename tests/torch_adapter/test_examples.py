@@ -1,14 +1,17 @@
 """The examples, under the launcher."""
 
 import difflib
+import importlib
 import math
 import os
 import re
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 
 import pytest
+import torch
 
 from epochfence.testing.cluster import Cluster
 
@@ -44,6 +47,20 @@ def test_sharded_transformer_learns(tmp_path):
     assert len(losses) == 2
     assert losses[0] == losses[1]
     assert float(losses[0]) < 0.75 * UNIFORM_LOSS
+
+
+def test_plot_loss_repeats_the_recorded_batches_in_a_plain_loop(tmp_path, monkeypatch, request):
+    pytest.importorskip("matplotlib")
+    monkeypatch.syspath_prepend(EXAMPLE_DIRECTORY)
+    example = importlib.import_module("plot_loss")
+    job = example.run_job(tmp_path / "job", step_count=4, kill_steps=())
+    request.addfinalizer(partial(torch.set_default_dtype, torch.get_default_dtype()))
+    torch.set_default_dtype(torch.float64)
+    torch.manual_seed(0)
+    plain = example.train_plain_loop(example.LanguageModel(), job.batch_indexes, is_reversed=False)
+    assert example.compute_distance(job, plain) < example.MAX_DISTANCE
+    example.plot_runs(job, job, plain, plain, tmp_path / "loss.png")
+    assert (tmp_path / "loss.png").stat().st_size
 
 
 def test_port_of_the_ddp_script_changes_at_most_ten_lines():

@@ -2,6 +2,7 @@
 
 import multiprocessing
 import sys
+import threading
 from contextlib import suppress
 from itertools import count
 
@@ -73,7 +74,7 @@ def create_replica(**settings):
     return Replica(model, torch.optim.SGD(model.parameters()), **settings)
 
 
-def train_stages(stream, *final_steps, **settings):
+def train_stages(stream, *final_steps, factor=-1, **settings):
     items = []
     with create_replica(**settings) as replica:
         loader = replica.create_loader(stream, 10)
@@ -81,7 +82,7 @@ def train_stages(stream, *final_steps, **settings):
             for _, batch in replica.iter_batches(loader, final_step):
                 replica.submit_gradients()
                 items += batch.tolist()
-            stream.scale *= -1
+            stream.scale *= factor
     return items
 
 
@@ -97,6 +98,25 @@ def test_resume_on_a_stream_with_a_missing_item_needs_an_override(cluster):
 def test_stream_may_change_between_two_loops(cluster, first_run):
     items = train_stages(Stream(), *first_run) + train_stages(Stream(), 2, 4)
     assert items == [*range(20), *range(-20, -40, -1)]
+
+
+def test_resume_between_two_loops_compares_a_stream_that_the_program_leaves_unchanged(cluster):
+    train_stages(Stream(), 3)
+    with pytest.raises(ConfigurationError, match="batch 2 for group 0 and the last saved step"):
+        train_stages(Stream(missing_item=20), 1, 3, 4, factor=1)
+    assert train_stages(Stream(), 1, 3, 4, factor=1) == list(range(30, 40))
+
+
+def test_stream_may_return_to_its_initial_configuration(cluster):
+    train_stages(Stream(), 2, 3)
+    assert train_stages(Stream(), 2, 3, 4) == list(range(30, 40))
+
+
+def test_stream_that_cannot_be_serialized_may_change_between_two_loops(cluster):
+    train_stages(Stream(), 2)
+    stream = Stream()
+    stream.lock = threading.Lock()
+    assert train_stages(stream, 2, 3) == list(range(-20, -30, -1))
 
 
 @mark_known_issue("the program may have changed its stream on purpose between the loops")

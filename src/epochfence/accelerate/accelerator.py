@@ -2,8 +2,9 @@
 
 import atexit
 import math
+import os
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import AbstractContextManager, contextmanager, nullcontext
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from functools import partial, wraps
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NoReturn
@@ -12,9 +13,10 @@ import accelerate
 import torch
 from accelerate.data_loader import prepare_data_loader
 from torch import Tensor, nn
+from torch.optim import Optimizer
 
 from epochfence.accelerate.epochs import BodyPhase, EpochDriver
-from epochfence.accelerate.wrappers import PreparedLoader
+from epochfence.accelerate.wrappers import PreparedLoader, TrainingIteration
 from epochfence.errors import ConfigurationError
 from epochfence.frameworks.loop import FrameworkLoop, write_output
 from epochfence.frameworks.options import JobOptions
@@ -47,11 +49,21 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         self._driver: EpochDriver | None = None
         self._training_loader: PreparedLoader | None = None
         self._gradient_norm = torch.tensor(math.nan)
+        self._overridden_step_count: int | None = None
+        self._is_before_accumulate = False
+        """From a training batch until its `accumulate`, `backward` or `optimizer.step()`."""
+        self._uses_accumulate: bool | None = None
+        """None until the first `accumulate`, `backward` or last micro-batch."""
+        self._has_accumulated_in_step = False
         self._lock_depth = 0
+        self._is_main_in_block: bool | None = None
+        """`is_main_process` at the entry of `main_process_first`."""
         self._is_writing = False
         """The one group that writes a checkpoint is the main process for its hooks."""
         self._has_evaluated = False
         """Whether the script's latest values cover all samples of a prepared loader."""
+        self._is_latest_batch_local = False
+        """Whether the latest batch of any prepared loader is one of several groups' batches."""
         self._open_iterations: dict[object, list[bool] | None] = {}
         """For each unfinished iteration over a whole loader, the models' modes when it last yielded
         a batch in the loop, or None if gradients were disabled then."""
@@ -81,7 +93,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         return self.is_main_process
 
     @contextmanager
-    def main_process_first(self) -> Iterator[None]:
+    def local_main_process_first(self) -> Iterator[None]:
         self._lock_depth += 1
         try:
             with self._options.lock_preparation():
@@ -89,7 +101,18 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         finally:
             self._lock_depth -= 1
 
-    local_main_process_first = main_process_first
+    @contextmanager
+    def main_process_first(self) -> Iterator[None]:
+        if not (is_main := self.is_main_process):
+            self.wait_for_everyone()
+        previous, self._is_main_in_block = self._is_main_in_block, is_main if self._driver else None
+        try:
+            with self.local_main_process_first():
+                yield
+        finally:
+            self._is_main_in_block = previous
+        if is_main:
+            self.wait_for_everyone()
 
     def on_main_process(self, function: Callable[..., Any]) -> Callable[..., Any]:
         @wraps(function)
@@ -103,7 +126,17 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
     @property
     def completed_steps(self) -> int:
         """The job's optimizer steps so far. A script's own counter misses those of a heal."""
+        if self._overridden_step_count is not None:
+            return self._overridden_step_count
         return self._driver.completed_index if self._driver else 0
+
+    @contextmanager
+    def _override_counters(self, step_count: int) -> Iterator[None]:
+        self._overridden_step_count = step_count
+        try:
+            yield
+        finally:
+            self._overridden_step_count = None
 
     @property
     def mean_loss(self) -> float:
@@ -117,6 +150,10 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         """True for all groups before the loop, and then for a saved step's lowest contributor."""
         if (driver := self._driver) is None or self._is_writing:
             return True
+        if not driver.loop.is_loop_thread:
+            return driver.loop.is_main_group()
+        if self._is_main_in_block is not None:
+            return driver.confirm_step() and self._is_main_in_block
         # Another group may wait for the lock of `main_process_first`, so its holder cannot wait.
         return (
             driver.confirm_step() and (driver.loop if self._lock_depth else driver).is_main_group()
@@ -128,6 +165,14 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
 
     @property
     def sync_gradients(self) -> bool:
+        """As in Accelerate, it has the previous batch's value until `accumulate` is entered."""
+        is_previous = self._is_before_accumulate and self._uses_accumulate is not False
+        if (driver := self._driver) and driver.is_computing and is_previous:
+            return not self._has_accumulated_in_step
+        return self._is_step_end
+
+    @property
+    def _is_step_end(self) -> bool:
         driver = self._driver
         return not driver or (driver.is_last_micro_batch and driver.phase is not BodyPhase.UNDONE)
 
@@ -136,7 +181,15 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         return self._driver is not None and self._driver.phase is BodyPhase.UNDONE
 
     def _do_sync(self) -> None:
+        """Accelerate calls this on entering `accumulate`."""
+        self._uses_accumulate = self._has_accumulated_in_step = True
+        self._update_sync_flag()
+
+    def _update_sync_flag(self) -> None:
         """The training loader decides which batch ends a step."""
+        if self._driver and self._is_before_accumulate:
+            self._is_before_accumulate = False
+            self.gradient_state._set_sync_gradients(self._driver.is_last_micro_batch)
 
     def _get_driver(self, call: str) -> EpochDriver:
         if self._driver is None:
@@ -169,18 +222,28 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         count: int = self.gradient_accumulation_steps
         return self._options.count_epoch_steps(len(loader.source), count) * count
 
+    def _iter_training_batches(self, loader: PreparedLoader, driver: EpochDriver) -> Iterator[Any]:
+        for batch in driver.iter_batches(loader.take_assigned_epoch()):
+            if self.gradient_accumulation_steps != self._micro_batch_count:
+                _refuse_call(
+                    f"changing gradient_accumulation_steps from {self._micro_batch_count}",
+                    "run each stage as a job of its own",
+                )
+            self._has_evaluated, self._is_before_accumulate = False, True
+            self._is_latest_batch_local = self.num_processes > 1
+            self._has_accumulated_in_step &= not driver.is_first_micro_batch
+            if driver.is_last_micro_batch:
+                self._uses_accumulate = bool(self._uses_accumulate)
+            self.gradient_state._set_sync_gradients(driver.is_first_micro_batch)
+            with self._observe_gradients():
+                yield batch
+
     def _iter_loader(self, loader: PreparedLoader) -> Iterator[Any]:
         driver = self._driver
         if driver and driver.expects_batches and loader is self._training_loader:
-            for batch in driver.iter_batches(loader.take_assigned_epoch()):
-                if self.gradient_accumulation_steps != self._micro_batch_count:
-                    _refuse_call(
-                        f"changing gradient_accumulation_steps from {self._micro_batch_count}",
-                        "run each stage as a job of its own",
-                    )
-                self._has_evaluated = False
-                self.gradient_state._set_sync_gradients(driver.is_last_micro_batch)
-                yield batch
+            loader.training_iteration = TrainingIteration(driver.report_epoch_end)
+            with self._register_iteration(loader.training_iteration):
+                yield from self._iter_training_batches(loader, driver)
             return
         context: AbstractContextManager[object] = nullcontext()
         if driver and driver.confirm_step() and not any(self._list_modes()):
@@ -192,7 +255,8 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         with context:
             try:
                 for batch in loader.whole:
-                    self._has_evaluated = True
+                    self._has_evaluated, self._is_latest_batch_local = True, False
+                    loader.training_iteration = None
                     if self._driver:
                         self._driver.has_dry_run_values &= self._driver.is_computing
                         modes = self._list_modes() if torch.is_grad_enabled() else None
@@ -201,6 +265,38 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
             finally:
                 self._open_iterations.pop(key, None)
         loader.record_evaluation()
+
+    @contextmanager
+    def _register_iteration(self, iteration: TrainingIteration) -> Iterator[None]:
+        self.gradient_state._add_dataloader(iteration)
+        try:
+            yield
+        finally:
+            if self.gradient_state.initialized:
+                self.gradient_state._remove_dataloader(iteration)
+
+    @contextmanager
+    def _observe_gradients(self) -> Iterator[None]:
+        """Detect the backward passes of `Tensor.backward`, which bypasses `backward`."""
+        owners = {
+            id(parameter): prepared.optimizer
+            for prepared in self._optimizers
+            for group in prepared.param_groups
+            for parameter in group["params"]
+        }
+        with ExitStack() as hooks:
+            for model in self._models:
+                for name, parameter in model.named_parameters():
+                    if parameter.requires_grad:
+                        hook = partial(self._record_gradient, name, owners.get(id(parameter)))
+                        hooks.enter_context(parameter.register_post_accumulate_grad_hook(hook))
+            yield
+
+    def _record_gradient(self, name: str, optimizer: Optimizer | None, parameter: Tensor) -> None:
+        if self._driver and self._driver.is_computing:
+            self._uses_accumulate = bool(self._uses_accumulate)
+            if optimizer is not None:
+                self._driver.record_gradient(name, optimizer, parameter)
 
     def _list_modes(self) -> list[bool]:
         return [model.training for model in self._models]
@@ -214,7 +310,9 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
             if closure is not None:
                 _refuse_call("optimizer.step(closure)", "compute the gradient before the call")
             driver = self._get_driver("optimizer.step()")
+            self._update_sync_flag()
             driver.step_optimizer(prepared.optimizer)
+            driver.complete_reported_epoch()
             if not driver.is_computing and (norm := driver.loop.gradient_norm) is not None:
                 self._gradient_norm.fill_(norm)
 
@@ -257,9 +355,11 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         """As under DDP, it advances once per process, since it is sized for the whole loader."""
         if not self.step_scheduler_with_optimizer:
             scheduler.step(*arguments, **keywords)
-        elif self.sync_gradients:
+        elif self._is_step_end:
             for _ in range(self.num_processes):
-                if scheduler.last_epoch < getattr(scheduler, "total_steps", math.inf):
+                if getattr(scheduler, "last_epoch", 0) < getattr(
+                    scheduler, "total_steps", math.inf
+                ):
                     scheduler.step(*arguments, **keywords)
 
     def iter_epochs(self, epoch_count: int, *, max_steps: int | None = None) -> Iterator[int]:
@@ -279,10 +379,10 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         objects |= {f"object_{index}": each for index, each in enumerate(self._custom_objects)}
         model = nn.ModuleList(self._models) if self._models[1:] else self._models[0]
         optimizers = [each.optimizer for each in self._optimizers]
-        loop = FrameworkLoop(self._options, model, optimizers, objects)
+        loop = FrameworkLoop(self._options, model, optimizers, objects, self._override_counters)
         limit = MAX_STEP if max_steps is None else max_steps
         loop.join_job(loader.source, micro_batch_count, min(epoch_count * epoch_step_count, limit))
-        self._driver = EpochDriver(loop, epoch_step_count, len(optimizers))
+        self._driver = EpochDriver(loop, epoch_step_count, len(optimizers), self.num_processes)
         self._micro_batch_count: int = micro_batch_count
         atexit.register(loop.leave_job, SystemExit(1))  # A finished loop has left by then.
         return self._driver.iter_epochs()
@@ -290,6 +390,8 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
     def backward(self, loss: Tensor, **keywords: Any) -> None:
         driver = self._get_driver("backward()")
         driver.check_before_step("backward()")
+        self._uses_accumulate = bool(self._uses_accumulate)
+        self._update_sync_flag()
         if self._list_modes() in self._open_iterations.values():
             _refuse_call(
                 "training on a second prepared DataLoader, whose batches are equal on all groups,",
@@ -298,7 +400,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
             )
         if driver.phase is BodyPhase.DRY_RUN:
             driver.dry_run_losses.append(loss)
-        is_last = len(self._optimizers) == 1 and not keywords
+        is_last = len(self._optimizers) == 1
         driver.run_backward(loss / self.gradient_accumulation_steps, is_last=is_last, **keywords)
 
     def clip_grad_norm_(
@@ -307,6 +409,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         """Clip the mean gradient. The result is NaN until `optimizer.step()` returns."""
         driver = self._get_driver("clip_grad_norm_()")
         driver.check_before_step("clip_grad_norm_()")
+        parameters = list(parameters)
         groups = (group for each in self._optimizers for group in each.param_groups)
         trained_ids = {id(p) for group in groups for p in group["params"] if p.requires_grad}
         if norm_type != 2 or trained_ids - set(map(id, parameters)):
@@ -314,7 +417,8 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
                 f"clip_grad_norm_ of some parameters, or with norm_type={norm_type} other than 2,",
                 "clip in optimizer.register_step_pre_hook, which sees the mean gradient",
             )
-        driver.loop.clip_mean_gradient(max_norm)
+        is_applied = driver.phase is BodyPhase.COMPUTATION
+        driver.loop.clip_mean_gradient(max_norm, parameters if is_applied else ())
         self._gradient_norm = torch.tensor(math.nan)
         return self._gradient_norm
 
@@ -324,8 +428,13 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
     def _check_evaluation(self, call: str, *, may_follow_loader: bool = False) -> None:
         """Each group evaluates all samples, so only a training batch would need a collective."""
         driver = self._driver
-        is_evaluation = self._has_evaluated or self.gradient_state.in_dataloader
-        is_allowed = is_evaluation if may_follow_loader else self.gradient_state.in_dataloader
+        # An unfinished iteration stays registered in `gradient_state`.
+        is_in_loader = not self._is_latest_batch_local and any(
+            not isinstance(each, TrainingIteration | None)
+            for each in self.gradient_state.dataloader_references
+        )
+        is_evaluation = self._has_evaluated or is_in_loader
+        is_allowed = is_evaluation if may_follow_loader else is_in_loader
         if driver and driver.expects_batches and not is_allowed:
             _refuse_call(
                 f"{call} of a training batch",
@@ -346,7 +455,12 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
     def gather_for_metrics(self, *arguments: Any, **keywords: Any) -> Any:
         # Tensors also pass through gather(), since they may be a training loss.
         self._check_evaluation("gather_for_metrics()", may_follow_loader=True)
-        return super().gather_for_metrics(*arguments, **keywords)
+        context: AbstractContextManager[object] = nullcontext()
+        if isinstance(self.gradient_state.active_dataloader, TrainingIteration):
+            # Accelerate's own read of end_of_dataloader must not complete the epoch.
+            context = self._register_iteration(TrainingIteration(lambda: False))
+        with context:
+            return super().gather_for_metrics(*arguments, **keywords)
 
     def reduce(self, tensor: Any, reduction: str = "sum", scale: float = 1.0) -> Any:
         self._check_evaluation("reduce()")
@@ -373,7 +487,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         return self._driver.check_trigger() if self._driver else is_set
 
     def log(self, *arguments: Any, **keywords: Any) -> None:
-        driver = self._driver
+        driver = self._driver if self._driver and self._driver.loop.is_loop_thread else None
         is_repeated = driver and driver.phase is BodyPhase.EPILOGUE and driver.loop.is_repeated
         if not driver or (driver.confirm_step() and not (is_repeated or driver.has_dry_run_values)):
             super().log(*arguments, **keywords)
@@ -390,7 +504,8 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
     def save(self, obj: Any, f: Any, safe_serialization: bool = False) -> None:
         save = partial(super().save, obj, safe_serialization=safe_serialization)
         if isinstance(f, str | Path) and WORK_DIRECTORY_NAME not in Path(f).parts:
-            self._write_output(lambda writer: writer.write_path(Path(f), save))
+            path = Path(f).resolve() if Path(f).is_symlink() else Path(f)
+            self._write_output(lambda writer: writer.write_path(path, save))
         else:
             save(f)
 
@@ -408,8 +523,12 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         def write_state(directory: str) -> None:
             save_state(directory, *arguments, **keywords)
 
-        self._write_output(lambda writer: writer.write_path(Path(output_dir), write_state))
-        return Path(output_dir)
+        path = Path(output_dir)
+        if path.is_dir() and not os.access(path.absolute().parent, os.W_OK):  # As for a volume.
+            self._write_output(lambda writer: writer.write_files(path, "state", write_state))
+        else:
+            self._write_output(lambda writer: writer.write_path(path, write_state))
+        return path
 
     def load_state(self, *_: Any, **__: Any) -> NoReturn:
         _refuse_call("load_state()", f"{_RESUMPTION}, or use accelerate.load_checkpoint_in_model")

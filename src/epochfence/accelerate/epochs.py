@@ -7,15 +7,18 @@ import sys
 from collections.abc import Iterator
 from contextlib import ExitStack
 from enum import Enum, auto
+from functools import partial
 from typing import Any, NoReturn
 
 from torch import Tensor
+from torch.autograd import Variable
 from torch.optim import Optimizer
 
 from epochfence.accelerate.barrier import ScriptBarrier
 from epochfence.accelerate.exits import is_leaving_loop, observe_exit_calls
 from epochfence.accelerate.pending_steps import PendingSteps
 from epochfence.errors import ConfigurationError
+from epochfence.frameworks.gradient_guard import GradientGuard
 from epochfence.frameworks.loop import FrameworkLoop, StepUndoneError
 from epochfence.member.replica import MAX_STEP
 from epochfence.protocol.script_positions import ScriptPosition
@@ -49,17 +52,24 @@ def _exit_for_restart() -> NoReturn:
 
 
 class EpochDriver:
-    def __init__(self, loop: FrameworkLoop, epoch_step_count: int, optimizer_count: int) -> None:
+    def __init__(
+        self, loop: FrameworkLoop, epoch_step_count: int, optimizer_count: int, process_count: int
+    ) -> None:
+        self._process_count = process_count
         self.loop, self._epoch_step_count = loop, epoch_step_count
         self._optimizer_count, self.pending_steps = optimizer_count, PendingSteps()
         self._dry_run, self._pause = ExitStack(), ExitStack()
         self.phase = BodyPhase.UNDONE
-        self.is_last_micro_batch = True
+        self.is_first_micro_batch = self.is_last_micro_batch = True
         self._loss = 0.0
+        self._gradient_guard: GradientGuard | None = None
+        """For a step with several contributors, until `run_backward` creates the loop's guard."""
         self.dry_run_losses: list[Tensor] = []
         """The arguments of the dry run's `backward` calls."""
         self._epoch = 0
         self._is_epoch_complete = self._is_exit_undone = False
+        self._is_last_batch = self._has_reported_end = False
+        """Whether the latest batch ends its epoch, and whether the script has read that."""
         self._trigger_step: int | None = None
         self._outer_exception = sys.exception()
         self._is_exit_clean = False
@@ -84,7 +94,7 @@ class EpochDriver:
             return
         step_index, barrier_count, _ = self._get_position()
         self._position = step_index, barrier_count + 1, 0
-        with self.loop.extend_deadline():
+        with self.loop.suspend_timers():
             if self.loop.step is None:
                 self._barrier.wait_for_processes(self.loop.list_contributors())
             else:
@@ -104,7 +114,7 @@ class EpochDriver:
 
         step_index, barrier_count, check_count = self._position
         self._position = step_index, barrier_count, check_count + 1
-        with loop.extend_deadline():
+        with loop.suspend_timers():
             return loop.replica.settings.group in self._barrier.wait_for_contributors(select_main)
 
     @property
@@ -152,6 +162,7 @@ class EpochDriver:
                 if (epoch := self._get_next_epoch()) is None:
                     return
                 self._epoch, self._is_epoch_complete = epoch, False
+                self._is_last_batch = self._has_reported_end = False
                 with observe_exit_calls(self._record_exit):
                     yield epoch
                 if not self._is_epoch_complete and self.loop.step is not None:
@@ -199,8 +210,16 @@ class EpochDriver:
                 self.phase = BodyPhase.COMPUTATION
             batches, self._loss = self.loop.load_batches(), 0.0
             batches = batches[-1:] if self.phase is BodyPhase.DRY_RUN else batches
+            step = self.loop.step
+            has_peers = step and max(self._process_count, step.contributor_count) > 1
+            self._gradient_guard = GradientGuard() if has_peers else None
+            step_index = self.loop.completed_index + (self.phase is BodyPhase.COMPUTATION)
+            is_last_step = step_index % self._epoch_step_count == 0
             for index, batch in enumerate(batches, 1):
+                self.is_first_micro_batch = index == 1
                 self.is_last_micro_batch = index == len(batches)
+                self._is_last_batch = self.is_last_micro_batch and is_last_step
+                self._is_epoch_complete = self._has_reported_end = False
                 self.has_dry_run_values = self.phase is BodyPhase.DRY_RUN
                 yield batch
                 self.has_dry_run_values = self._is_exit_clean = False
@@ -211,8 +230,26 @@ class EpochDriver:
                     "the loop did not call step() of each prepared optimizer for the step's last "
                     "batch; to accumulate, pass gradient_accumulation_steps to the Accelerator"
                 )
+        self._complete_epoch()
+
+    def _complete_epoch(self) -> None:
         self._is_epoch_complete = True
         self._pause.enter_context(self.loop.extend_deadline())
+
+    def report_epoch_end(self) -> bool:
+        """Return `end_of_dataloader`. After the optimizer's step, wait until that is saved."""
+        if self._is_last_batch and not self._is_undone and self.loop.is_loop_thread:
+            self._has_reported_end = True
+            self.complete_reported_epoch()
+        return self._is_last_batch and not self._is_undone
+
+    def complete_reported_epoch(self) -> None:
+        """A script that has read `end_of_dataloader` need not exhaust the training loader."""
+        if not (self._has_reported_end and self.expects_batches):
+            return
+        if not (self.is_computing or (self.loop.step and self.loop.is_updating)):
+            self.confirm_step()
+            self._complete_epoch()
 
     @property
     def is_computing(self) -> bool:
@@ -225,9 +262,17 @@ class EpochDriver:
 
     def run_backward(self, loss: Tensor, *, is_last: bool, **keywords: Any) -> None:
         self._loss += loss.item()
+        self._gradient_guard = None
         # The script may read the gradients of a dry run too.
         is_last = is_last and self.is_last_micro_batch and self.phase is BodyPhase.COMPUTATION
         self.loop.run_backward(loss, is_last=is_last, **keywords)
+
+    def record_gradient(self, name: str, optimizer: Optimizer, parameter: Tensor) -> None:
+        """Call from a gradient hook. The norm is recorded after the backward pass's other hooks."""
+        if optimizer in self.pending_steps:  # A plain loop has updated `parameter` by now.
+            self.check_before_step("backward()")
+        if guard := self._gradient_guard:
+            Variable._execution_engine.queue_callback(partial(guard.record_norm, name, parameter))
 
     def check_before_step(self, call: str) -> None:
         if self.phase is not BodyPhase.UNDONE and (not self.is_computing or self.pending_steps):
@@ -254,8 +299,11 @@ class EpochDriver:
             if phase is BodyPhase.DRY_RUN:
                 self._dry_run.close()
                 self._restore_loss()
+                self.loop.expose_zero_gradients()
                 self.loop.record_state()  # A stale epoch also reverts the epilogue.
             else:
+                if self._gradient_guard:
+                    self._gradient_guard.check_unmodified()
                 self._position = index, MAX_STEP, 0
                 self._barrier.has_moved.set()
                 self.loop.submit_step({"loss": self._loss})

@@ -5,10 +5,12 @@ import dis
 import inspect
 import sys
 import threading
+import traceback
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
 from types import FrameType
+from typing import Any
 
 
 def is_leaving_loop(frame: FrameType | None) -> bool:
@@ -22,6 +24,18 @@ def is_leaving_loop(frame: FrameType | None) -> bool:
     return instruction in ("POP_TOP", "POP_ITER")
 
 
+def _list_exit_bindings() -> list[tuple[dict[str, Any], str]]:
+    """Include what the calling modules have bound by `from sys import exit`."""
+    callers = {id(frame.f_globals): frame.f_globals for frame, _ in traceback.walk_stack(None)}
+    aliases = [
+        (namespace, name)
+        for namespace in callers.values()
+        for name, value in list(namespace.items())
+        if value is sys.exit
+    ]
+    return [(vars(sys), "exit"), (vars(builtins), "exit"), (vars(builtins), "quit"), *aliases]
+
+
 @contextmanager
 def observe_exit_calls(record_exit: Callable[[object], None]) -> Iterator[None]:
     """Pass the code of this thread's `sys.exit` calls to `record_exit`. `atexit` cannot read it."""
@@ -33,8 +47,8 @@ def observe_exit_calls(record_exit: Callable[[object], None]) -> Iterator[None]:
         function(code)
 
     with ExitStack() as restorations:
-        for module, name in ((sys, "exit"), (builtins, "exit"), (builtins, "quit")):
-            if function := getattr(module, name, None):
-                restorations.callback(setattr, module, name, function)
-                setattr(module, name, partial(call_exit, function))
+        for namespace, name in _list_exit_bindings():
+            if function := namespace.get(name):
+                restorations.callback(namespace.update, {name: function})
+                namespace[name] = partial(call_exit, function)
         yield

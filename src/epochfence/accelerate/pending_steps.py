@@ -1,6 +1,7 @@
 """All optimizers step in one update, so each `step()` but the last is pending until then."""
 
 from collections.abc import Callable
+from functools import partial
 
 from torch import Tensor
 from torch.optim import Optimizer
@@ -19,6 +20,8 @@ class PendingSteps:
     def __init__(self) -> None:
         self._options: dict[Optimizer, str] = {}
         self._gradients: list[tuple[Tensor, Tensor, int]] = []
+        self._unused_parameters: set[Tensor] = set()
+        """They had no gradient, and have a placeholder that reveals a module's `zero_grad`."""
         self.deferred_calls: list[Callable[[], object]] = []
 
     def __len__(self) -> int:
@@ -29,11 +32,20 @@ class PendingSteps:
 
     def add_optimizer(self, optimizer: Optimizer) -> None:
         self._options[optimizer] = _format_options(optimizer)
-        parameters = (p for group in optimizer.param_groups for p in group["params"])
-        self._gradients += [(p, p.grad, p.grad._version) for p in parameters if p.grad is not None]
+        for parameter in (p for group in optimizer.param_groups for p in group["params"]):
+            if parameter.grad is None:
+                parameter.grad = parameter.new_zeros(()).expand_as(parameter)
+                self._unused_parameters.add(parameter)
+            elif parameter not in self._unused_parameters:  # An optimizer may list it twice.
+                self._gradients.append((parameter, parameter.grad, parameter.grad._version))
 
     def restore_inputs(self) -> None:
-        """Undo a `zero_grad` of a module, and refuse the changes that cannot be undone."""
+        """Defer a `zero_grad` of a module, and refuse the changes that cannot be undone."""
+        for parameter in [*self._unused_parameters, *(entry[0] for entry in self._gradients)]:
+            if parameter.grad is None:
+                self.deferred_calls.append(partial(setattr, parameter, "grad", None))
+        for parameter in self._unused_parameters:
+            parameter.grad = None
         is_changed = any(_format_options(each) != text for each, text in self._options.items())
         for parameter, gradient, version in self._gradients:
             is_changed |= gradient._version != version

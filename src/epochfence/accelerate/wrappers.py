@@ -11,6 +11,20 @@ from epochfence.errors import ConfigurationError
 logger = logging.getLogger(__name__)
 
 
+class TrainingIteration:
+    """Represents an iteration over the job's batches in Accelerate's `GradientState`."""
+
+    remainder = 0
+    """No sample is padded, so `gather_for_metrics` must truncate nothing."""
+
+    def __init__(self, report_epoch_end: Callable[[], bool]) -> None:
+        self._report_epoch_end = report_epoch_end
+
+    @property
+    def end_of_dataloader(self) -> bool:
+        return self._report_epoch_end()
+
+
 class PreparedLoader:
     """Has the job's batches if it is the training loader, and otherwise all of its own."""
 
@@ -31,6 +45,12 @@ class PreparedLoader:
         """Whether `len()` counts all batches, since an iteration has followed the script's loop."""
         self._reported_length: int | None = None
         self._is_evaluated = False
+        self.training_iteration: TrainingIteration | None = None
+        """None unless its latest batch is one of the job's."""
+
+    @property
+    def end_of_dataloader(self) -> bool:
+        return bool((self.training_iteration or self.whole).end_of_dataloader)
 
     @property
     def total_batch_size(self) -> int:

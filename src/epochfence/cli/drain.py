@@ -1,12 +1,57 @@
 """`epochfence drain`: a planned leave of one group."""
 
-from typing import Annotated
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from epochfence.cli import options
-from epochfence.cli.requests import execute_request
+from epochfence.cli.requests import RETRY_SECONDS, get_result_text, send_within_term
 from epochfence.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from epochfence.protocol.service_messages import Drain
+
+
+def _execute_drain(quorum: str, token_file: Path | None, request: "Drain", timeout: float) -> str:
+    """A new term gets the drain from the group, and may release it before `request` is repeated."""
+    from epochfence.protocol.records import get_lineage_id, parse_addresses
+    from epochfence.protocol.status import DRAIN_CAUSE
+    from epochfence.transport.client import fetch_status
+    from epochfence.transport.credentials import Credentials
+    from epochfence.transport.handshake import load_token
+
+    deadline = time.monotonic() + timeout
+    addresses, credentials = parse_addresses(quorum), Credentials(load_token(token_file=token_file))
+    status = fetch_status(addresses, credentials)
+    if status.job_id:  # The handshake refuses another job that starts at the same address.
+        credentials.learn_job_id(get_lineage_id(status.job_id))
+    is_request_due, is_repeated, is_unknown = True, False, False
+    while time.monotonic() < deadline:
+        with suppress(OSError):
+            result = None
+            if is_request_due:
+                is_request_due = False
+                result = send_within_term((addresses, credentials), request, deadline)
+            if result and (result.is_successful or not is_repeated):
+                return get_result_text(result)
+            status = fetch_status(addresses, credentials)
+            if status.stall_kind not in ("recovering", "standby"):
+                states = {group.group: group.state for group in status.group_details}
+                if (state := states.get(request.group)) == "drained":
+                    return f"group {request.group} {DRAIN_CAUSE}"
+                if result:
+                    return get_result_text(result)
+                is_unknown = state == "absent"
+                is_request_due = state not in ("absent", "starting", "silent")
+        is_repeated = True
+        time.sleep(RETRY_SECONDS)
+    raise TimeoutError(
+        f"group {request.group} was not released within --timeout={timeout:g} s; "
+        "the drain continues" + (", unless a lost service has completed it" if is_unknown else "")
+    )
 
 
 def drain_group(
@@ -27,9 +72,4 @@ def drain_group(
     if not 0 <= group < MAX_GROUP_COUNT:
         raise ConfigurationError(f"group {group} is outside 0..{MAX_GROUP_COUNT - 1}")
     options.require_positive("--timeout", timeout)
-    try:
-        print(execute_request(quorum, token_file, Drain(group, force), timeout))
-    except TimeoutError:
-        raise TimeoutError(
-            f"group {group} was not released within --timeout={timeout:g} s; the drain continues"
-        ) from None
+    print(_execute_drain(quorum, token_file, Drain(group, force), timeout))

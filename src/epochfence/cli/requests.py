@@ -2,6 +2,7 @@
 
 import sys
 import time
+from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -11,8 +12,10 @@ from epochfence.errors import ProtocolError
 from epochfence.monitoring.text import escape_control_characters
 
 if TYPE_CHECKING:
+    from epochfence.protocol.records import Address
     from epochfence.protocol.service_messages import CommandResult, ToService
     from epochfence.protocol.status import Status
+    from epochfence.transport.credentials import Credentials
 
 RECOVERY_TIMEOUT_SECONDS = 10.0
 PROGRESS_SECONDS = 3.0
@@ -65,33 +68,55 @@ def fetch_recovered_status(quorum: str, token_file: Path | None) -> "Status":
     return status
 
 
+def send_within_term(
+    service: "tuple[Sequence[Address], Credentials]",
+    request: "ToService",
+    deadline: float,
+    on_status: Callable[["Status"], None] = lambda _: None,
+) -> "CommandResult | None":
+    """Return the answer, or None at `deadline` or once a later term is active. Raises OSError."""
+    from epochfence.protocol.service_messages import CommandResult
+    from epochfence.transport.client import connect_service, fetch_status
+
+    with closing(connect_service(*service)) as client:
+        term = client.fetch_info().term.counter
+        client.send_message(request)
+        while (remaining_seconds := deadline - time.monotonic()) > 0:
+            with suppress(TimeoutError):
+                result = client.receive_message(min(remaining_seconds, PROGRESS_SECONDS))
+                return result if isinstance(result, CommandResult) else None
+            status = fetch_status(*service)
+            if status.term > term:  # A lost or frozen machine closes no connection.
+                break
+            on_status(status)
+    return None
+
+
 def execute_operation(
     quorum: str, token_file: Path | None, job_id: str | None, request: "ToService", timeout: float
 ) -> str:
     """Send an idempotent `request` to each new term until one answers, and print its progress."""
     from epochfence.protocol.records import get_lineage_id, parse_addresses
-    from epochfence.protocol.service_messages import CommandResult
-    from epochfence.transport.client import connect_service, fetch_status
     from epochfence.transport.credentials import Credentials
     from epochfence.transport.handshake import load_token
 
     deadline, progress = time.monotonic() + timeout, None
+
+    def print_progress(status: "Status") -> None:
+        nonlocal progress
+        if status.operation not in (None, progress):
+            progress = status.operation
+            print(escape_control_characters(str(progress)), file=sys.stderr)
+
     # The handshake refuses another job that starts at the same address.
     lineage_id = job_id and get_lineage_id(job_id)
     credentials = Credentials(load_token(token_file=token_file), job_id=lineage_id)
     service = (parse_addresses(quorum), credentials)
     while time.monotonic() < deadline:
-        with suppress(OSError), closing(connect_service(*service)) as client:
-            client.send_message(request)
-            while (remaining_seconds := deadline - time.monotonic()) > 0:
-                with suppress(TimeoutError):
-                    result = client.receive_message(min(remaining_seconds, PROGRESS_SECONDS))
-                    if isinstance(result, CommandResult) and not result.is_retryable:
-                        return get_result_text(result)
-                    break
-                if (text := fetch_status(*service).operation) not in (None, progress):
-                    progress = text
-                    print(escape_control_characters(str(text)), file=sys.stderr)
+        with suppress(OSError):
+            result = send_within_term(service, request, deadline, print_progress)
+            if result and not result.is_retryable:
+                return get_result_text(result)
         time.sleep(RETRY_SECONDS)
     raise TimeoutError(
         f"no saved step confirmed the {request} within --timeout={timeout:g} s; "

@@ -8,9 +8,10 @@ state precedes its epilogue, and after any discontinuity a group first repeats t
 import copy
 import logging
 import math
+import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from dataclasses import replace
 from typing import Any, SupportsFloat
@@ -19,12 +20,13 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.utils.data import DataLoader
 
-from epochfence.errors import ConfigurationError, ProgramRefusedError
-from epochfence.frameworks.gradient_guard import GradientGuard
+from epochfence.errors import ConfigurationError, ProgramRefusedError, create_unsaved_change_error
+from epochfence.frameworks.gradient_guard import ClippingGuard, GradientGuard
 from epochfence.frameworks.options import WORLD_SIZE_INPUT, JobOptions
 from epochfence.frameworks.output import OutputWriter
 from epochfence.frameworks.output_directories import OutputDirectories
 from epochfence.frameworks.preparation import PreparationLock
+from epochfence.frameworks.zero_gradients import ZeroGradients
 from epochfence.protocol.steps import SavedStep, Step
 from epochfence.state.metrics import UNWEIGHTED_PREFIX, Metrics
 from epochfence.torch import Replica
@@ -33,12 +35,19 @@ from epochfence.torch.loader_options import is_stream
 
 logger = logging.getLogger(__name__)
 MAX_TERM_COUNT = 32
+GRADIENT_MASK_KEY = "gradient_mask"
+"""Of `values`. An update without it was logged before 0.5.0, and must replay without adding it."""
 _latest_writers: dict[str, OutputWriter] = {}
 """By lineage id: this process's position, for a framework instance that has no loop."""
 
 
 class StepUndoneError(Exception):
     """The job is not at the step that the framework's loop has reached."""
+
+
+def _get_batch_size(loader: DataLoader[Any]) -> int | None:
+    """Return None for a program's own batch sampler, whose size may vary."""
+    return getattr(loader.batch_sampler, "batch_size", None) if loader.batch_size else None
 
 
 class FrameworkLoop:
@@ -50,8 +59,13 @@ class FrameworkLoop:
         model: nn.Module,
         optimizers: Sequence[Optimizer],
         objects: Mapping[str, Any],
+        override_counters: Callable[[int], AbstractContextManager[object]],
         **keywords: Any,
     ) -> None:
+        """`override_counters` sets the framework's count of completed steps for a block.
+
+        Step hooks and schedulers may read it, also in a replay, which the framework does not see.
+        """
         if "override_hyperparameters" in options.replica_keywords and "scheduler" not in keywords:
             raise ConfigurationError(
                 "override_hyperparameters cannot change schedulers that the framework steps; "
@@ -65,24 +79,25 @@ class FrameworkLoop:
             )
         self.values: dict[str, Any] = {}
         """Saved with each step. Holds what the framework must restore after a discontinuity."""
-        self._model = model
+        self._model, self._thread = model, threading.current_thread()
         self._clipping = {"max_norm": math.inf}
         """Has the step that it applies to, so a group that clips overrules one that does not."""
         self._options, self._optimizers = options, optimizers
         self._objects = [*objects.values(), *filter(None, [keywords.get("scheduler")])]
         saved_names, buffers = model.state_dict(), model.named_buffers(remove_duplicate=False)
         self._buffer_names = [name for name, _ in buffers if name in saved_names]
-        self._initial_buffers: dict[str, Tensor] = {}
+        self._initial_buffers: list[Any] = []
         """The persistent buffers before the first micro-batch of the step in progress."""
         self._gradient_guard: GradientGuard | None = None
-        optimized_ids = {id(p) for group in self._list_param_groups() for p in group["params"]}
+        optimized_ids = set(map(id, self._list_parameters()))
         self._frozen_parameters = {
             name: parameter
             for name, parameter in model.named_parameters()
             if id(parameter) in optimized_ids and not parameter.requires_grad
         }
+        self._clipping_guard = ClippingGuard(model, optimized_ids)
         self._directories = OutputDirectories(options.settings.data_directory.parents[1])
-        self._restored_job_id: str | None = None
+        self._restored_history: object = None
         defaults: dict[str, Any] = {"max_grad_norm": self._get_max_norm, "seed": 0}
         keywords = defaults | keywords | options.replica_keywords
         self._seed, self._on_saved = keywords["seed"], keywords.get("on_saved")
@@ -96,6 +111,14 @@ class FrameworkLoop:
         """Of step `completed_index`, if this process has contributed to it."""
         state = {**objects, "framework": self.values, "clipping": self._clipping}
         self.replica = Replica(model, list(optimizers), state=state, **keywords)
+        self.replica._wrap_update = lambda step_index: override_counters(step_index - 1)
+        self.replica._state.on_optimizers_stepped = self._copy_mean_gradients
+        self._zero_gradients = ZeroGradients(self.replica._state.gradients)
+        self._buffers = self.replica._state.buffers
+        self._has_streamed, self._may_stream = False, True
+        """Streaming ends once a backward pass has followed the one expected to be a step's last."""
+        self._mean_gradients: list[tuple[Tensor, Tensor]] = []
+        self._has_exposed_gradients = False
         self.step: Step | None = None
         self.completed_index = 0
         """The step that the model equals."""
@@ -113,6 +136,8 @@ class FrameworkLoop:
     ) -> None:
         self.replica.declare_inputs(**{WORLD_SIZE_INPUT: self._options.world_size}, **inputs)
         self._loader = self.replica.create_loader(source, micro_batch_count=micro_batch_count)
+        self._source, self._initial_collate_fn = source, source.collate_fn
+        self._initial_batch_size = _get_batch_size(source)
         self._join_time = time.time()
         self.replica.__enter__()
         self._is_open, runtime = True, self.replica._core._get_runtime()
@@ -153,8 +178,13 @@ class FrameworkLoop:
 
     def _record_saved_step(self, saved: SavedStep) -> None:
         self._saved_step = saved
-        if self._on_saved:
-            self._on_saved(saved)
+        if self._on_saved:  # It may write or evaluate the model, which equals that step.
+            previous = self.completed_index, self._initial_buffers, self.is_undone
+            self.completed_index, self._initial_buffers, self.is_undone = saved.index, [], False
+            try:
+                self._on_saved(saved)
+            finally:
+                self.completed_index, self._initial_buffers, self.is_undone = previous
 
     def list_contributors(self) -> list[int]:
         """Return the groups of step `completed_index`, if it was saved with this process."""
@@ -207,9 +237,9 @@ class FrameworkLoop:
         return self.replica.job_id, self.completed_index, repr(self.replica.metrics)
 
     def _begin_step(self) -> None:
-        self._initial_buffers, self._gradient_guard = {}, None
-        self.is_undone = False
+        self._initial_buffers, self._gradient_guard = [], None
         self.step, self.gradient_norm = next(self._steps, None), None
+        self.is_undone = self._has_streamed = False
         if self.step is None:
             with self.replica.use_saved_state() as step_index:
                 self.completed_index = step_index
@@ -224,6 +254,16 @@ class FrameworkLoop:
     @property
     def is_warmup(self) -> bool:
         return self.step is not None and self.step.is_warmup
+
+    @property
+    def is_updating(self) -> bool:
+        """Whether the caller is a step hook or a scheduler, which cannot call `confirm_step`."""
+        return self.replica._core._executor.trainer.is_running_task
+
+    @property
+    def is_loop_thread(self) -> bool:
+        """Another thread may log, as a monitor does, but cannot call `confirm_step`."""
+        return threading.current_thread() is self._thread
 
     @property
     def has_epilogue(self) -> bool:
@@ -244,10 +284,29 @@ class FrameworkLoop:
             dataset.set_epoch(dataset_epoch)
         self._loader.begin_iteration()
 
+    def check_loader_settings(self) -> None:
+        """For a framework whose own loop would iterate the `source` of `join_job` in each epoch."""
+        source, initial_collate_fn = self._source, self._initial_collate_fn
+        if (batch_size := _get_batch_size(source)) != self._initial_batch_size:
+            raise create_unsaved_change_error(
+                f"the training loader's batch_size changed from {self._initial_batch_size} to "
+                f"{batch_size}, but the job keeps the first one; run each stage as a job of its own"
+            )
+        if source.collate_fn is not initial_collate_fn and source.collate_fn != initial_collate_fn:
+            raise create_unsaved_change_error(
+                "the training loader's collate_fn was replaced in training, but the job keeps "
+                "the first one; pass one callable object, and set its attributes from the epoch "
+                "at each epoch's start"
+            )
+
     def load_batches(self) -> list[Any]:
         """Return the micro-batches of the step in progress, or after the job's end, of batch 0."""
+        if self._has_exposed_gradients:
+            self._has_exposed_gradients = False
+            self._zero_gradients.reset_gradients(self.values.get(GRADIENT_MASK_KEY, ""))
+        self._clipping_guard.begin_step()
         step, loader = self.step, self._loader
-        forecast, self._initial_buffers = [], self._copy_buffers()
+        forecast, self._initial_buffers = [], self._buffers.copy_buffers()
         if step is not None:
             forecast = self.replica.predict_batch_indexes(step.index + 1, loader.prefetch_count)
         batch_index = step.batch_index if step else 0
@@ -261,12 +320,21 @@ class FrameworkLoop:
         self, loss: Tensor, *, is_last: bool, weight: Any = None, **keywords: Any
     ) -> None:
         self._check_gradients()
-        if is_last:
+        self._clipping_guard.record_initial_gradients()
+        if self._has_streamed:
+            self._withdraw_gradients()
+            self._may_stream = False
+        if is_last and self._may_stream and not keywords:
+            self._has_streamed = True
             self.replica.backward(loss, weight=weight)
         else:
             loss.backward(**keywords)  # type: ignore[no-untyped-call]
         if self.step and max(self._options.world_size, self.step.contributor_count) > 1:
             self._gradient_guard = GradientGuard(self._model)
+
+    def _withdraw_gradients(self) -> None:
+        self.replica._stream.withdraw_parts()
+        self.replica._stream.begin_step()
 
     def _check_gradients(self) -> None:
         if self._gradient_guard:
@@ -279,13 +347,46 @@ class FrameworkLoop:
                     "in on_step_begin or on_train_batch_start"
                 )
 
+    def _list_parameters(self) -> list[Tensor]:
+        return [parameter for group in self._list_param_groups() for parameter in group["params"]]
+
+    def _copy_mean_gradients(self, step_index: int) -> None:
+        """The update's gradients are views of arrays that the core stores and reuses."""
+        if GRADIENT_MASK_KEY in self.values:
+            self.values[GRADIENT_MASK_KEY] = self._zero_gradients.encode_mask()
+        if self.step and not self.step.is_warmup and self.step.index == step_index:
+            parameters = self._list_parameters()
+            self._mean_gradients = [(p, p.grad.clone()) for p in parameters if p.grad is not None]
+
+    def _expose_gradients(self, gradients: Iterable[tuple[Tensor, Tensor]]) -> None:
+        """Set `grad` for the hooks after the optimizer's step, until the next `load_batches`."""
+        for parameter, gradient in gradients:
+            parameter.grad = gradient
+        self._has_exposed_gradients = True
+
+    def expose_zero_gradients(self) -> None:
+        """No gradient is saved, but hooks also read `grad` after a repeated or undone step."""
+        mask = self.values.get(GRADIENT_MASK_KEY, "")
+        self._expose_gradients(self._zero_gradients.create_gradients(mask))
+
+    def clear_exposed_gradients(self) -> None:
+        """Also clears those of the parameters that are in no optimizer."""
+        self._has_exposed_gradients = False
+        for parameter in self._model.parameters():
+            parameter.grad = None
+
     def _get_max_norm(self) -> float:
         is_current = self._clipping.get("step") == self.values.get("step")
         return self._clipping["max_norm"] if is_current else math.inf
 
-    def clip_mean_gradient(self, max_norm: float) -> None:
+    def clip_mean_gradient(
+        self, max_norm: float, parameters: Iterable[Tensor] | None = None
+    ) -> None:
+        """A plain loop would clip `parameters`, by default the model's, and the optimizers'."""
         if not max_norm > 0:
             raise ConfigurationError(f"max_norm={max_norm} is not a positive number")
+        if not self.is_warmup:
+            self._clipping_guard.check_norm(max_norm, parameters)
         if self._clipping.get("step") == (step_index := self.completed_index + 1):
             max_norm = min(max_norm, self._clipping["max_norm"])
         self._clipping.update(max_norm=float(max_norm), step=step_index)
@@ -301,6 +402,7 @@ class FrameworkLoop:
         self._record_term()
         if not step.is_warmup and not self.is_repeated:
             self._reported_keys.append(self._get_state_key())
+        self.values.setdefault(GRADIENT_MASK_KEY, "")
         self.values["batch_count"] = step.consumed_batch_count
         self.values.update(jobs=self.get_first_steps(), step=self.completed_index + 1)
         self._check_gradients()
@@ -309,8 +411,12 @@ class FrameworkLoop:
         self.replica.submit_gradients(metrics=metrics, weight=weight)
         self._begin_step()
         is_next = (self.completed_index, self.replica.job_id) == (step.index, job_id)
+        gradients, self._mean_gradients = self._mean_gradients, []
         if step.is_warmup or self.is_warmup or not is_next:
+            self.clear_exposed_gradients()
+            self.expose_zero_gradients()
             raise StepUndoneError
+        self._expose_gradients(gradients)
         self.gradient_norm = self.replica.gradient_norm
 
     def confirm_step(self) -> bool:
@@ -325,11 +431,11 @@ class FrameworkLoop:
         return not self.is_undone
 
     def _restore_outputs(self) -> None:
-        """Complete interrupted writes after a start, and undo abandoned ones after a rollback."""
-        if self._restored_job_id != self.replica.job_id:
-            self._restored_job_id = self.replica.job_id
-            # A restored backup may run with new directories, to keep the abandoned outputs.
-            writer = replace(self._create_unconfirmed_writer(), terms={})
+        """Complete interrupted writes after a start, and undo those of abandoned steps."""
+        # Some histories are distinguishable only once a step of the new term is saved.
+        if self._restored_history != (history := (self.replica.job_id, self.get_terms())):
+            self._restored_history = history
+            writer = self._create_unconfirmed_writer()
             with self.extend_deadline():
                 for directory in self._directories.list_directories():
                     writer.restore_paths(directory)
@@ -337,44 +443,56 @@ class FrameworkLoop:
     def wait_until_saved(self) -> None:
         """Call before any effect that an abort cannot undo. Raises StepUndoneError."""
         if not self.confirm_step():
+            self._withdraw_gradients()
+            self.clear_exposed_gradients()
             self.replica.submit_gradients(weight=0)  # The step in progress is discarded too.
             self._begin_step()
+            self.expose_zero_gradients()
             raise StepUndoneError
 
     def extend_deadline(self) -> AbstractContextManager[object]:
         timeout = self._options.evaluation_timeout
         return self.replica.extend_deadline(timeout) if self._is_open else nullcontext()
 
+    @contextmanager
+    def suspend_timers(self) -> Iterator[None]:
+        """Wraps a wait for other groups. As a computation, it would raise the limits for hangs."""
+        started_at = time.monotonic()
+        with self.extend_deadline():
+            yield
+        self.replica._core._step_started_at += time.monotonic() - started_at
+
     def _list_param_groups(self) -> list[dict[str, Any]]:
         return [group for optimizer in self._optimizers for group in optimizer.param_groups]
 
+    def load_saved_buffers(self) -> None:
+        """Undo the changes of this step's micro-batches."""
+        if self.step and self._initial_buffers:
+            self._buffers.load_buffers(self._initial_buffers)
+
+    @contextmanager
+    def _use_saved_buffers(self) -> Iterator[None]:
+        step = self.step
+        current = self._buffers.copy_buffers() if step and self._initial_buffers else []
+        self.load_saved_buffers()
+        try:
+            yield
+        finally:
+            if current and self.step is step:
+                self._buffers.load_buffers(current)
+
     def copy_saved_buffers(self) -> dict[str, Tensor]:
-        """Return the earlier value of each buffer that this step's micro-batches have changed."""
-        buffers = self._initial_buffers.items() if self.step else ()
-        return {n: v.clone() for n, v in buffers if not v.equal(self._model.get_buffer(n))}
-
-    def _copy_buffers(self) -> dict[str, Tensor]:
-        return {name: self._model.get_buffer(name).detach().clone() for name in self._buffer_names}
-
-    def load_buffers(self, values: Mapping[str, Tensor]) -> None:
-        for name, value in values.items():
-            if not (buffer := self._model.get_buffer(name)).equal(value):
-                buffer.detach().copy_(value)
+        """Return the values before this step's micro-batches, or none outside of them."""
+        names = self._buffer_names if self.step and self._initial_buffers else ()
+        with self._use_saved_buffers():
+            return {name: self._model.get_buffer(name).detach().clone() for name in names}
 
     @contextmanager
     def use_saved_model(self) -> Iterator[bool]:
         """Wraps an evaluation, which may interrupt a step. Yields the result of `confirm_step`."""
         is_saved = self.confirm_step()
-        saved = self.copy_saved_buffers()
-        current = {name: self._model.get_buffer(name).detach().clone() for name in saved}
-        self.load_buffers(saved)
-        step = self.step
-        try:
-            with self.extend_deadline():
-                yield is_saved
-        finally:
-            if self.step is step:
-                self.load_buffers(current)
+        with self._use_saved_buffers(), self.extend_deadline():
+            yield is_saved
 
     def record_state(self) -> None:
         """Copy what a step may change, for `revert_changes`."""
@@ -385,7 +503,7 @@ class FrameworkLoop:
         tensors = {id(v): v for group in options for v in group.values() if isinstance(v, Tensor)}
         self._recorded_tensors = [(tensor, tensor.detach().clone()) for tensor in tensors.values()]
         self._recorded_state = copy.deepcopy(options, tensors), copy.deepcopy((states, self.values))
-        self._recorded_buffers = self._copy_buffers()
+        self._recorded_buffers = self._buffers.copy_buffers()
         self._recorded_clipping = dict(self._clipping)
         self._recorded_flags = [(p, p.requires_grad) for p in self._model.parameters()]
 
@@ -393,8 +511,9 @@ class FrameworkLoop:
         options, (states, values) = self._recorded_state
         for tensor, content in self._recorded_tensors:
             tensor.detach().copy_(content)
-        self.load_buffers(self._recorded_buffers)
-        self._recorded_buffers = {}
+        if self._recorded_buffers:
+            self._buffers.load_buffers(self._recorded_buffers)
+        self._recorded_buffers = []
         for parameter, requires_grad in self._recorded_flags:
             parameter.requires_grad = requires_grad
         for value, state in zip(self._objects, states, strict=True):
@@ -407,7 +526,7 @@ class FrameworkLoop:
         self.values.update(values)
         self._clipping.clear()
         self._clipping.update(self._recorded_clipping)
-        self._initial_buffers, self._gradient_guard = {}, None
+        self._initial_buffers, self._gradient_guard = [], None
         seed_generators(derive_seed("epilogue", self._seed, self.completed_index))
 
     @contextmanager

@@ -321,6 +321,17 @@ class OutputWriter:
         if (content := output.directory / "content").exists():
             files.mkdir(exist_ok=True)
             content.rename(files / path.name)
+        if record and not record.is_removed and self._is_abandoned(path, record):
+            # After a restored backup, the job has no other copy of the abandoned step.
+            backup = output.directory.with_name(f"{uuid4().hex}.replaced")
+            link_replaced_files(files, path.parent, backup)
+            logger.warning(
+                "restoring the files of step %d in %s; those of abandoned step %d are in %s",
+                output.written.step_index,
+                path.parent,
+                record.step_index,
+                backup,
+            )
         move_entries(files, path.parent)
         _write_record(path, output.written)
         shutil.rmtree(output.directory)

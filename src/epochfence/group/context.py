@@ -92,12 +92,16 @@ class GroupContext:
         self.progress = progress
         self.effects: list[GroupEffect] = []
         self.joined_ranks: tuple[int, ...] = ()
+        self.advanced_ranks: frozenset[int] = frozenset()
+        """The result of `RankTable.find_advanced_ranks`."""
+        self._finish_receivers: tuple[int, ...] = ()
+        """The ranks that have not got the Finish of `finished_step` yet."""
         self.final_step = NO_STEP
         self.finished_step = NO_STEP
         self.stop = Stop()
         self.has_computed = self.knows_saved_step = False
         self.has_other_update = False
-        """Its `apply_update` has failed to reproduce a step of a later stage."""
+        """Its `apply_update`, or that of too many groups, has not reproduced a later stage."""
         self.compute_times = ComputeTimes()
         self.stall_reason: str | None = None
         """The service's last one."""
@@ -122,8 +126,20 @@ class GroupContext:
         """End the ranks' iteration if their state, saved step `step`, is far enough."""
         if self.finished_step < self.final_step <= step:
             self.finished_step = step
+            self.broadcast_finish()
+
+    def broadcast_finish(self) -> None:
+        self._finish_receivers = self.joined_ranks
+        self.send_pending_finish()
+
+    def send_pending_finish(self) -> None:
+        """Omit `advanced_ranks`, whose close would release the others from an earlier Replica."""
+        step, pending = self.finished_step, self._finish_receivers
+        receivers = tuple(rank for rank in pending if rank not in self.advanced_ranks)
+        self._finish_receivers = tuple(rank for rank in pending if rank in self.advanced_ranks)
+        if receivers and step != NO_STEP:
             is_stopped = self.stop.step is not None and self.stop.step <= step
-            self.broadcast_command(Finish(step, is_stopped))
+            self.effects.append(SendToRanks(receivers, Finish(step, is_stopped)))
 
     def record_computation(self, replies: list[Computed]) -> None:
         self.has_computed = True

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
 from operator import attrgetter
 from typing import Protocol
@@ -56,6 +56,9 @@ class RecordStore(Protocol):
     is_current: bool
     """The loaded records are known to be the last ones that the previous process wrote."""
 
+    @property
+    def is_copy(self) -> bool: ...
+
     def load_records(self) -> tuple[HardState, ProgressRecord]: ...
 
     def write_record(
@@ -74,7 +77,10 @@ class Leader:
         execute_locally: Callable[[RankCommand], None],
         refusals: RefusalPolicy,
         history: HistoryWriter | None,
+        previous_releases: Mapping[int, Release],
     ) -> None:
+        """`previous_releases` has the ranks of the program's previous Replica, by process id."""
+        self._previous_releases = previous_releases
         self._addresses, self._memory, self._history = settings.quorum, memory, history
         self._execute_locally, self._refusals = execute_locally, refusals
         self._machine = GroupMachine(identity, *memory.load_records(), time.monotonic())
@@ -221,7 +227,13 @@ class Leader:
         if (exited.rank, exited.process_id) in identities and exited.rank in self._ranks:
             self._remove_rank(exited.rank)
 
+    def list_linked_processes(self) -> tuple[int, ...]:
+        return self._machine.released_process_ids
+
     def _admit_rank(self, join: Join, connection: Connection[RankReply]) -> bool:
+        if release := self._previous_releases.get(join.process_id):
+            connection.send_message(release)  # It was paused or cut off, and missed the first one.
+            return False
         if refusal := self._machine.handle_join(join, time.monotonic()):
             connection.send_message(refusal)
             if (session := self._context.session) in self._sessions:

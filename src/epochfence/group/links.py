@@ -59,7 +59,7 @@ class RankLink:
     """A leader's side. It lasts until another process joins as that rank."""
 
     def __init__(self, join: Join) -> None:
-        self._process_id = join.process_id
+        self.process_id = join.process_id
         self._first_count = self._confirmed_count = join.link.command_count
         self._unconfirmed: deque[RankCommand] = deque()
         self._reply_count = join.link.reply_count
@@ -90,7 +90,7 @@ class RankLink:
         """Return whether `join` is of the same process, which has followed no other leader."""
         link = join.link
         is_same_sequence = link.command_source == leader or link.command_count == self._first_count
-        return join.process_id == self._process_id and is_same_sequence
+        return join.process_id == self.process_id and is_same_sequence
 
     def is_outdated(self, position: LinkPosition) -> bool:
         """Return whether a later connection has overtaken the one that states `position`."""

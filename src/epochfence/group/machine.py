@@ -70,6 +70,8 @@ class GroupMachine:
         self._inputs = GroupInputs(self.context)
         self.role: StepDriver | HealDriver | None = None
         self.is_released = False
+        self.released_process_ids: tuple[int, ...] = ()
+        """Of the ranks above 0. A process that joins later belongs to the next Replica."""
         self.service = ServiceSession(identity, self.context, self.ranks, now)
         self._now = self._synchronized_at = now
         self._heartbeat_at = self._committed_at = -math.inf
@@ -89,6 +91,7 @@ class GroupMachine:
         effects, self.context.effects = self.context.effects, []
         for effect in effects:
             if type(effect) is SendToRanks:
+                self.ranks.record_command(effect.ranks, effect.command)
                 for link in filter(None, map(self._links.get, effect.ranks)):
                     link.record_command(effect.command)
         return effects
@@ -141,6 +144,7 @@ class GroupMachine:
         if join.rank:
             self._links[join.rank] = RankLink(join)
         self.ranks.add_rank(join, now)
+        self._release_repeating_ranks()
         self.context.knows_saved_step |= join.description.knows_saved_step
         self._inputs.record_declaration(join.rank, join.declaration)
         self._update_ranks()
@@ -162,10 +166,17 @@ class GroupMachine:
     def _update_ranks(self) -> None:
         self.context.joined_ranks = self.ranks.get_ranks()
         context = self.context
+        context.advanced_ranks = self.ranks.find_advanced_ranks()
         final_step, stop_step = self.ranks.get_final_step(), context.stop.step
         context.final_step = final_step if stop_step is None else min(final_step, stop_step)
         if context.final_step > context.finished_step:
             context.finished_step = NO_STEP  # After a rollback, this iteration may end below it.
+
+    def _announce_final_step(self) -> None:
+        """A report that still waits for a sync has the previous final step."""
+        self._update_ranks()
+        if heartbeat := self._create_heartbeat():
+            self.context.send_when_durable(heartbeat)
 
     def _handle_stop(self, stop: messages.Stop) -> None:
         context, known = self.context, self.context.stop
@@ -177,7 +188,7 @@ class GroupMachine:
             context.finished_step = NO_STEP  # A rollback has abandoned that step.
         self._update_ranks()
         if stop.step == context.finished_step:  # The ranks may start another iteration.
-            context.broadcast_command(ranks.Finish(context.finished_step, is_stopped=True))
+            context.broadcast_finish()
 
     def _break_group(
         self,
@@ -245,6 +256,8 @@ class GroupMachine:
                 self._checkpoints.handle_request(message)
             case messages.Retain() | messages.DescribeState() | messages.PrepareSource():
                 context.broadcast_command(message)
+            case messages.SkipClaimedStep():
+                context.has_other_update = True
             case messages.Stop():
                 self._handle_stop(message)
             case messages.PendingDrain():
@@ -418,10 +431,8 @@ class GroupMachine:
             case ranks.RankHeartbeat() | messages.KeepAlive():
                 return
             case ranks.SetFinalStep():
-                self._update_ranks()
-                # A report that still waits for a sync has the previous final step.
-                if heartbeat := self._create_heartbeat():
-                    context.send_when_durable(heartbeat)
+                self._announce_final_step()
+                context.send_pending_finish()
             case messages.Stop() if not context.stop.is_requested:
                 context.stop = replace(reply, run_number=context.stop.run_number)
                 context.send_message(reply)
@@ -429,7 +440,8 @@ class GroupMachine:
                 context.send_message(reply)
                 context.broadcast_command(Refusal(reply.reason, is_fatal=True))
             case Leave():
-                self._handle_leave(reply)
+                if reply.can_step or not self._release_repeating_ranks():
+                    self._handle_leave(rank, reply)
             case messages.StorageFailed():
                 self._checkpoints.cancel_write()
                 context.send_message(reply)
@@ -466,8 +478,11 @@ class GroupMachine:
             self._digests = {}
             self.context.send_message(messages.TensorDigests(digests))
 
-    def _handle_leave(self, leave: Leave) -> None:
+    def _handle_leave(self, rank: int, leave: Leave) -> None:
         if self._leave is None or (self._leave.can_step and not leave.can_step):
+            self.ranks.record_leaving_rank(rank)
+            if self.ranks.list_unhealed_ranks():
+                self._announce_final_step()
             is_drain = leave.can_step or self._leave is not None
             # A repeated stage is admitted only to save a claimed step, and does not join the run.
             is_repeated = self.context.is_in_earlier_stage(self._admission_commit)
@@ -482,15 +497,49 @@ class GroupMachine:
             if self.context.is_synchronized:
                 self.context.send_when_durable(leave)
 
+    def _release_repeating_ranks(self) -> bool:
+        """Return whether only earlier Replicas were closed. The other ranks stay in the job."""
+        closed = self.ranks.list_closed_ranks()
+        if self.is_released or (self._leave and self._leave.is_drain):
+            return False
+        if not (closed and all(map(self.ranks.is_in_earlier_replica, closed))):
+            return False
+        self._leave = None  # A close may precede the join of the rank that shows its repetition.
+        self.ranks.clear_leaving_rank()
+        reason = "closed a Replica that another rank had closed before"
+        for rank in closed:
+            self.context.send_command(rank, messages.Release(reason))
+        if 0 in closed:
+            self._break_group(f"lost rank 0: it {reason}", 0, has_exited=True)
+            self.is_released = True
+        return True
+
     def release_group(self, release: messages.Release) -> None:
-        self.is_released = True
+        was_released, self.is_released = self.is_released, True
         progress, commit = self.context.progress, release.commit
         if commit and progress.commit and commit.value == progress.commit.value:
             progress = replace(progress, commit=commit)
         if release.left_run_number is not None:
             progress = replace(progress, left_run_number=release.left_run_number)
+        # Otherwise another process of this group may be the member, under another service.
+        end, member_epoch = release.epoch_end, self.context.membership.member_epoch
+        if end and self.service.was_member and end.epoch == member_epoch:
+            progress = replace(progress, epoch_end=end)
         self.context.persist_record(progress)
-        self.context.broadcast_command(release)
+        if was_released:
+            return  # The next Replica of a released rank may have joined since.
+        # So may that of a rank which had no connection to this leader, and has left by itself.
+        is_close = self._leave is not None and not (self._leave.is_drain or release.is_drain)
+        later = self.ranks.list_later_ranks() if is_close else []
+        self.released_process_ids = tuple(
+            link.process_id for rank, link in self._links.items() if rank not in later
+        )
+        # A rank that was restarted after the loop cannot heal, since the others run no more tasks.
+        late = [rank for rank in self.ranks.list_unhealed_ranks() if is_close and rank not in later]
+        for rank in late:
+            self.context.send_command(rank, replace(release, has_missed_run_end=True))
+        receivers = tuple(rank for rank in self.context.joined_ranks if rank not in later + late)
+        self.context.effects.append(SendToRanks(receivers, release))
 
     def _advance_role(self) -> None:
         if not self._can_report:

@@ -4,7 +4,10 @@ from dataclasses import dataclass, field
 
 from epochfence.protocol.rank_messages import (
     Computed,
+    EnterEpoch,
+    Finish,
     Join,
+    RankCommand,
     RankHeartbeat,
     RankPosition,
     RankReply,
@@ -12,7 +15,7 @@ from epochfence.protocol.rank_messages import (
     SetFinalStep,
 )
 from epochfence.protocol.records import NO_STEP, HealProgress
-from epochfence.protocol.service_messages import KeepAlive, Refusal
+from epochfence.protocol.service_messages import KeepAlive, Leave, Refusal
 
 REPLACEMENT_SILENCE_SECONDS = 1.0
 
@@ -31,6 +34,9 @@ class _Rank:
     heartbeat: RankHeartbeat = field(default_factory=RankHeartbeat)
     extended_until: float = 0.0
     is_gil_held: bool = False
+    has_closed: bool = False
+    has_entered_epoch: bool = False
+    has_finished: bool = False
 
     def mark_idle(self, now: float) -> None:
         self.idle_at, self.interrupted_seconds = now, 0.0
@@ -40,6 +46,12 @@ class _Rank:
         seconds = now - max(self.idle_at, self.heartbeat_at)
         self.idle_at, self.heartbeat_at = self.idle_at + seconds, now
         self.interrupted_seconds += seconds
+
+    def is_in_earlier_replica(self, other: "_Rank") -> bool:
+        if self.join.closed_replica_count >= other.join.closed_replica_count:
+            return False
+        # A restarted program may skip finished stages, and then has its siblings' final step.
+        return self.final_step != other.final_step or self.final_step == NO_STEP
 
 
 @dataclass(frozen=True, slots=True)
@@ -75,6 +87,7 @@ class RankTable:
         self._group = group
         self._group_size = group_size
         self._ranks: dict[int, _Rank] = {}
+        self._leaving: _Rank | None = None
 
     @property
     def is_complete(self) -> bool:
@@ -95,7 +108,50 @@ class RankTable:
         )
 
     def get_final_step(self) -> int:
-        return min((rank.final_step for rank in self._ranks.values()), default=NO_STEP)
+        """An unhealed rank's earlier Replica must not make the group's close a repetition."""
+        counted = self._ranks.keys() - self.list_unhealed_ranks()
+        return min((self._ranks[rank].final_step for rank in counted), default=NO_STEP)
+
+    def list_closed_ranks(self) -> list[int]:
+        return [rank for rank, entry in self._ranks.items() if entry.has_closed]
+
+    def is_in_earlier_replica(self, rank: int) -> bool:
+        """Return whether `rank` repeats a Replica that another rank's program has closed."""
+        entry = self._ranks.get(rank)
+        return entry is not None and any(map(entry.is_in_earlier_replica, self._ranks.values()))
+
+    def find_advanced_ranks(self) -> frozenset[int]:
+        """Return the ranks with both a later Replica and a higher final step than another rank."""
+        entries = self._ranks.values()
+        stages = {(entry.join.closed_replica_count, entry.final_step) for entry in entries}
+        return frozenset(
+            entry.join.rank
+            for entry in entries
+            for replica_count, final_step in stages
+            if replica_count < entry.join.closed_replica_count and final_step < entry.final_step
+        )
+
+    def record_leaving_rank(self, rank: int) -> None:
+        self._leaving = self._ranks.get(rank)
+
+    def clear_leaving_rank(self) -> None:
+        self._leaving = None
+
+    def list_later_ranks(self) -> list[int]:
+        """Return the ranks above 0 whose Replicas follow that of the leaving rank."""
+        if (leaving := self._leaving) is None:
+            return []
+        return [r for r, entry in self._ranks.items() if r and leaving.is_in_earlier_replica(entry)]
+
+    def list_unhealed_ranks(self) -> list[int]:
+        """Return the open ranks that have neither trained nor finished, unlike the leaving rank."""
+        if not (self._leaving and self._leaving.has_closed and self._leaving.has_finished):
+            return []
+        return [
+            rank
+            for rank, entry in self._ranks.items()
+            if not (entry.has_closed or entry.has_entered_epoch or entry.has_finished)
+        ]
 
     def get_gradient_layouts(self) -> tuple[str, ...]:
         """Return an empty tuple until every rank has computed."""
@@ -124,9 +180,17 @@ class RankTable:
         return None
 
     def add_rank(self, join: Join, now: float) -> None:
-        self._ranks[join.rank] = _Rank(
-            join, join.description.final_step, now, join.description.gradient_layout, now, now
-        )
+        description = join.description
+        entry = _Rank(join, description.final_step, now, description.gradient_layout, now, now)
+        entry.has_entered_epoch = description.epoch_number > 0
+        entry.has_finished = description.has_finished
+        self._ranks[join.rank] = entry
+
+    def record_command(self, receivers: tuple[int, ...], command: RankCommand) -> None:
+        if type(command) is EnterEpoch or type(command) is Finish:
+            for entry in filter(None, map(self._ranks.get, receivers)):
+                entry.has_entered_epoch |= type(command) is EnterEpoch
+                entry.has_finished |= type(command) is Finish
 
     def remove_rank(self, rank: int) -> bool:
         return self._ranks.pop(rank, None) is not None
@@ -159,6 +223,8 @@ class RankTable:
             entry.mark_idle(now)
         elif type(message) is Reduced or type(message) is RankPosition:
             entry.mark_idle(now)
+        elif type(message) is Leave:
+            entry.has_closed |= not message.can_step
         elif type(message) is SetFinalStep and message.final_step != entry.final_step:
             # The work before or between `iter_steps` calls is no part of the next step.
             entry.final_step = message.final_step

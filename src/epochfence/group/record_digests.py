@@ -1,11 +1,13 @@
-"""The digests of a group's last records, in a memory file of its launcher.
+"""The digests of a group's last records, in a memory file of its launcher or else of its process.
 
-A restarted leader cannot tell its disk from an old copy. The launcher's memory is in no backup, so
+A new leader cannot tell its disk from an old copy. The memory file is in no backup, so
 records that match it are as trustworthy as those of a process that kept running.
 """
 
 import logging
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager
 from io import FileIO
 from pathlib import Path
 
@@ -13,16 +15,35 @@ import msgspec
 from xxhash import xxh3_128_digest
 
 from epochfence.protocol.records import HardState, ProgressRecord
-from epochfence.system.memory_file import RECORD_DIGESTS_FILE_NAME, open_memory_file
+from epochfence.system.memory_file import (
+    RECORD_DIGESTS_FILE_NAME,
+    create_memory_file,
+    get_descriptor_path,
+    open_memory_file,
+)
 
 logger = logging.getLogger(__name__)
 DIGEST_BYTES = 16
 _OFFSETS = {HardState: 0, ProgressRecord: 2 * DIGEST_BYTES}
 """Each type has the digest of its last synced record, and that of the write in progress."""
+_closed_replica_digests: dict[Path, bytes] = {}
+# Otherwise a parent and its child could each count another version of the records as current.
+os.register_at_fork(after_in_child=_closed_replica_digests.clear)
 
 
 def _compute_digest(record: HardState | ProgressRecord) -> bytes:
     return xxh3_128_digest(msgspec.msgpack.encode(record))
+
+
+@contextmanager
+def open_process_digests(data_directory: Path) -> Iterator[Path]:
+    """Yield a memory file with the digests of this process's last Replica on `data_directory`."""
+    with FileIO(create_memory_file(RECORD_DIGESTS_FILE_NAME), "r+") as file:
+        os.pwrite(file.fileno(), _closed_replica_digests.pop(data_directory, b""), 0)
+        try:
+            yield get_descriptor_path(file.fileno())
+        finally:
+            _closed_replica_digests[data_directory] = file.readall()
 
 
 class RecordDigests:

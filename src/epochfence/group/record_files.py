@@ -3,32 +3,46 @@
 import asyncio
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from epochfence.errors import StorageError
 from epochfence.group.record_digests import RecordDigests
 from epochfence.protocol.records import HardState, ProgressRecord
 from epochfence.storage import DiskStore
+from epochfence.storage.origin import DirectoryOrigin
+from epochfence.storage.record_file import RecordFile
 
 
 class RecordFiles:
     def __init__(self, store: DiskStore, digests_path: Path | None = None) -> None:
         self._store = store
+        self._origin = DirectoryOrigin(store.directory / "progress")
         # A repair rewrites them in this order. A disk that lacks either counts as empty.
-        self._progress = store.open_record("progress", ProgressRecord)
+        self._progress = store.open_record("progress", ProgressRecord, self._origin)
         self._membership = store.open_record("membership", HardState)
         self._has_progress = self._progress.load() is not None
         membership, progress = self.load_records()
         self._loaded_member_epoch = membership.member_epoch
+        self._last_acknowledgement = progress.acknowledgement
         self._digests = RecordDigests(digests_path)
         self.is_current = self._digests.has_record(membership) and self._digests.has_record(
             progress
         )
         if not self.is_current:
             self._digests.clear_digests()
+        if not self.is_copy:
+            self._origin.mark_original()
+        self._may_be_overwritten = False
         self._thread = ThreadPoolExecutor(1, "epochfence-memory")
+
+    @property
+    def is_copy(self) -> bool:
+        """Whether the files were copied or restored since their last acknowledgement."""
+        return self._origin.is_copy
 
     def load_records(self) -> tuple[HardState, ProgressRecord]:
         membership, progress = self._membership.load(), self._progress.load()
@@ -54,6 +68,24 @@ class RecordFiles:
             self._write_file(record)
         self._has_progress = True
 
+    def _is_membership_overwritten(self) -> bool:
+        stored = RecordFile(self._store.directory / "membership", HardState, is_read_only=True)
+        return stored.load() != self._membership.load()
+
+    def _refresh_origin(self) -> None:
+        """Record that the directory is no copy, after the write of a new acknowledgement."""
+        if self.is_copy:
+            self._origin.mark_original()
+            return
+        with suppress(OSError, StorageError):  # The next acknowledgement retries.
+            if self._origin.has_changed_attributes() or (
+                self._may_be_overwritten and self._is_membership_overwritten()
+            ):
+                # A restore in place changes the same attributes, and may still be running.
+                self._may_be_overwritten = True
+                self._membership.rewrite_file()
+                self._progress.rewrite_file()  # Also writes the identity of `_origin`.
+
     def _write_record(self, memory: HardState | ProgressRecord) -> str | None:
         is_admitted = (
             isinstance(memory, HardState) and memory.member_epoch != self._loaded_member_epoch
@@ -66,6 +98,10 @@ class RecordFiles:
                 for record in self.load_records():
                     self._digests.complete_write(record)
                 self.is_current = True
+            acknowledgement = memory.acknowledgement if isinstance(memory, ProgressRecord) else None
+            if acknowledgement not in (None, self._last_acknowledgement):
+                self._last_acknowledgement = acknowledgement
+                self._refresh_origin()
         except OSError as error:
             return str(error)
         return None

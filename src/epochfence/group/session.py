@@ -45,10 +45,10 @@ class LeaderIdentity:
     launcher_id: str | None = None
     batch_position: BatchPosition | None = None
     implicit_data: ImplicitData | None = None
-    stored_group: int | None = None
     highest_group: int | None = None
     has_current_disk: bool = False
     has_exclusive_service: bool = False
+    has_copied_disk: bool = False
 
 
 class ServiceSession:
@@ -65,6 +65,7 @@ class ServiceSession:
         self.was_member = False
         self._last_commit: tuple[int, float] | None = None
         self._left_run_number = context.progress.left_run_number
+        self._loaded_acknowledgement = context.progress.acknowledgement
         self._now = self._heard_at = now
         self._is_reported = self._is_layout_reported = False
         self._are_records_dirty = False
@@ -224,7 +225,9 @@ class ServiceSession:
             ),
             was_member=self.was_member,
             last_commit_age=commit and (commit[0], self._now - commit[1]),
-            stored_group=self._identity.stored_group,
+            stored_group=max(
+                (join.stored_group for join in joins if join.stored_group is not None), default=None
+            ),
             highest_group=self._identity.highest_group,
             stop=context.stop,
             knows_saved_step=context.knows_saved_step,
@@ -232,6 +235,11 @@ class ServiceSession:
             has_empty_rank=any(join.description.job_id is None for join in joins),
             learner_checksums=(
                 role.get_checksums() if isinstance(role, HealDriver) and not is_broken else ()
+            ),
+            finished_step=context.finished_step,
+            has_copied_disk=(
+                self._identity.has_copied_disk
+                and context.progress.acknowledgement in (None, self._loaded_acknowledgement)
             ),
         )
 

@@ -73,6 +73,7 @@ class HealSession:
         self._command = command
         self._sources: dict[int, Address] = {}
         self._history = History(self._fetcher, learner.rank, command.target)
+        self._adopt_equal_target()
         self._feed_error: BaseException | None = None
         self._unusable: set[StateVersion] = set()
         self._mismatch_count = 0
@@ -89,6 +90,13 @@ class HealSession:
         self._thread.start()
         threading.Thread(target=self._monitor_missing, name="epochfence-heal", daemon=True).start()
         threading.Thread(target=self._prefetch_layout, name="epochfence-heal", daemon=True).start()
+
+    def _adopt_equal_target(self) -> bool:
+        """The target's checksum may admit the rank at any time, so that state must not change."""
+        target = self._history.target
+        if is_equal := self._shard.position[1] == target.checksum:
+            self._shard.position = target[:2]
+        return is_equal
 
     def _prefetch_layout(self) -> None:
         """Otherwise the first all-reduce after the admission waits for the gradient layout."""
@@ -384,6 +392,9 @@ class HealSession:
         def run_closure() -> None:
             with self._learner.state_lock:
                 if scope.cancelled.is_set():
+                    return
+                if self._adopt_equal_target():
+                    self._cancel_attempt()
                     return
                 try:
                     outcome.set_result(mutate())

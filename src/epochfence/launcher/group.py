@@ -90,7 +90,8 @@ class GroupSupervisor:
         self._processes: dict[int, ChildProcess] = {}
         self._recorders: dict[int, ExceptionRecorder] = {}
         self._saved_copies: dict[int, SavedCopyFile] = {}
-        self._record_digests_path = ""
+        # It outlasts a supervision, so that a resumed one still knows that the disk is current.
+        self._record_digests = create_memory_file(RECORD_DIGESTS_FILE_NAME) if 0 in ranks else None
         self._raising_rank: int | None = None
         self._is_stopping = self._has_missed_end = False
         self._program_files = {rank: ProgramFile() for rank in ranks}
@@ -103,6 +104,8 @@ class GroupSupervisor:
     def close(self) -> None:
         for file in self._program_files.values():
             file.close()
+        if self._record_digests is not None:
+            os.close(self._record_digests)
 
     def _read_programs(self) -> list[ProgramState]:
         return [file.read_state() for file in self._program_files.values()]
@@ -110,6 +113,28 @@ class GroupSupervisor:
     @property
     def is_in_loop(self) -> bool:
         return any(each.is_open and each.finished_step is None for each in self._read_programs())
+
+    @property
+    def has_ended_loop(self) -> bool:
+        return any(each.finished_step is not None for each in self._read_programs())
+
+    @property
+    def has_refused_loop(self) -> bool:
+        """Its restart tried to train beyond the saved step, on which it had closed that Replica."""
+        return any(p.refused_after_step == self._watcher.saved_step for p in self._read_programs())
+
+    @property
+    def was_released_after_failure(self) -> bool:
+        """It failed after its loop, and its restart raised MemberReleased before that loop."""
+        is_released = any(each.is_released for each in self._read_programs())
+        return self.has_failed_after_run and is_released and not self.has_ended_loop
+
+    @property
+    def has_missed_last_run(self) -> bool:
+        """Its restart missed the last step of a run, and no program is known to have another."""
+        numbers = {each.left_run_number for each in self._read_programs()}
+        is_repeated = self.failures.count_at_saved_step > 1
+        return self._has_missed_end and is_repeated and self._watcher.run.needed_number in numbers
 
     @property
     def has_repeated_run(self) -> bool:
@@ -143,7 +168,7 @@ class GroupSupervisor:
         """
         is_retryable = (
             self.is_restartable
-            and not self._has_successful_rank
+            and not (self._has_successful_rank or self._is_drained)
             and self.failures.count_at_saved_step == 1
             and all(
                 each.finished_step is not None and not each.is_stopped
@@ -151,6 +176,12 @@ class GroupSupervisor:
             )
         )
         return len(self._assignment.ranks) if is_retryable else 0
+
+    def count_late_ranks(self) -> int:
+        """Return the rank count if the program is starting, or has failed before its loop's end."""
+        has_ended = self.has_ended_loop or self._has_successful_rank or self._is_drained
+        is_late = not (has_ended or (self.is_running and self.has_opened_replica))
+        return len(self._assignment.ranks) if is_late else 0
 
     @property
     def is_running(self) -> bool:
@@ -182,7 +213,7 @@ class GroupSupervisor:
         is_repeated = self.failures.count_at_saved_step > 1
         if not self._is_finished:
             is_last_step = self.failures.saved_step == watcher.saved_step
-            return (
+            return self.has_missed_last_run or (
                 is_repeated
                 and is_last_step
                 and self.count_left_runs() > (watcher.run.run_number or 0)
@@ -229,10 +260,6 @@ class GroupSupervisor:
         async with AsyncExitStack() as stack:
             for rank in self._assignment.ranks:
                 self._saved_copies[rank] = stack.enter_context(closing(SavedCopyFile()))
-            if 0 in self._assignment.ranks:
-                descriptor = create_memory_file(RECORD_DIGESTS_FILE_NAME)
-                stack.callback(os.close, descriptor)
-                self._record_digests_path = str(get_descriptor_path(descriptor))
             return await self._restart_until_done()
 
     async def resume_supervision(self) -> Outcome:
@@ -328,7 +355,8 @@ class GroupSupervisor:
             each.finished_step is None for each in self._read_programs()
         )
         if self.is_failure_final and (self.has_raised or not is_drained_early):
-            self._log_event(logging.WARNING, f"{cause}; not restarting, since the job has finished")
+            reason = "its loop was refused" if self.has_refused_loop else "the job has finished"
+            self._log_event(logging.WARNING, f"{cause}; not restarting, since {reason}")
             return Outcome.FAILED_AFTER_LEAVING if self._has_left_run else Outcome.MISSED_RUN_END
         if self._is_drained:
             self._log_event(logging.WARNING, f"{cause}; not restarting, since it was drained")
@@ -346,13 +374,26 @@ class GroupSupervisor:
             return Outcome.ABANDONED
         return None
 
+    def _find_close_position(self, program: ProgramState) -> tuple[int, int] | None:
+        """Return the program's last close, unless a saved step or another run has followed it."""
+        settings, status = self._settings, self._watcher.status
+        positions = filter(None, (program.close_position, program.previous_close_position))
+        position = max(positions, default=None)
+        # A sibling may wait in its next Replica, whose run cannot start without this rank.
+        has_siblings = settings.restart_scope is RestartScope.RANK and settings.group_size > 1
+        if position is None or status is None or has_siblings:
+            return None
+        has_ended = status.run_number < status.ended_run_count
+        is_last_run = has_ended or status.run_number == program.left_run_number
+        return position if is_last_run and position[1] == self._watcher.saved_step else None
+
     async def _run_ranks(self) -> str | None:
         """Run the ranks once. Return the cause of the failure, or None."""
         self.health = HealthMonitor(self._settings.silence_timeout)
         self.replicas = ReplicaMonitor()
         self._raising_rank, self._has_left, self._has_missed_end = None, False, False
         for file in self._program_files.values():
-            file.reset_state()
+            file.reset_state(self._find_close_position(file.read_state()))
         async with AsyncExitStack() as stack:
             try:
                 master = await self._agree_on_master(stack)
@@ -411,7 +452,8 @@ class GroupSupervisor:
         variables["EPOCHFENCE_EXCLUSIVE_QUORUM"] = (
             variables["EPOCHFENCE_QUORUM"] if is_whole_job else ""
         )
-        variables["EPOCHFENCE_RECORD_DIGESTS"] = self._record_digests_path
+        path = "" if self._record_digests is None else get_descriptor_path(self._record_digests)
+        variables["EPOCHFENCE_RECORD_DIGESTS"] = str(path)
         variables["EPOCHFENCE_PROGRAM_FILE"] = str(self._program_files[rank].path)
         await self._saved_copies[rank].fence_previous_process()
         variables["EPOCHFENCE_SAVED_COPY"] = str(self._saved_copies[rank].path)

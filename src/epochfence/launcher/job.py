@@ -25,7 +25,7 @@ from epochfence.launcher.exports import export_while_elected
 from epochfence.launcher.group import CHECK_SECONDS, GroupSupervisor, Outcome
 from epochfence.launcher.locator import ServiceLocator
 from epochfence.launcher.placement import Assignment
-from epochfence.launcher.policy import find_crash_loop
+from epochfence.launcher.policy import CONNECTED_STATES, find_crash_loop
 from epochfence.launcher.process import has_pending_output
 from epochfence.launcher.resizing import GroupSelection, assign_ranks
 from epochfence.launcher.runs import count_stored_run_ends
@@ -214,23 +214,71 @@ class Launcher:
             )
         self._start_task(self._check_outages())
         await self._supervise_groups(assignments)
+        exited_at = time.monotonic()
         await self._wait_until(self._start_task(watcher.refresh_status()).done)
         self._record_releases()
         is_whole_job = self._selection.is_whole_job
-        if run_service and not is_whole_job and await self._has_service():
+        has_moved_groups = is_whole_job and await self._has_moved_groups(exited_at)
+        if run_service and (has_moved_groups or not is_whole_job) and await self._has_service():
             serving = self._start_task(self._hand_over_or_serve(service_task, run_service))
             await self._wait_until(lambda: self._check_groups() and serving.done())
         await _cancel_tasks([exporter] if exporter else [])
         if not watcher.is_job_finished and (abandoned := self._find_groups(Outcome.ABANDONED)):
             raise self._create_abandonment_error(abandoned[0])
+        if refused := [group.group for group in self._groups if group.has_refused_loop]:
+            raise CommandError(
+                f"giving up: group {refused[0]} failed after closing its Replica at saved step "
+                f"{watcher.saved_step}, and its restart would train beyond that step; to train "
+                "further, repeat the command, or use `epochfence export` to keep that step",
+                ExitCode.MEMBERS_FAILED,
+            )
         final_status = self._find_final_status()
         if final_status is not None and final_status.saved_step is not None:
             if watcher.is_job_finished:
                 logger.info("the job finished at saved step %d", final_status.saved_step)
-            if is_whole_job:
-                export = export_final_step(settings, final_status)
+            if has_moved_groups and settings.export_directory and not self._has_final_step():
+                logger.warning(
+                    "writing no final export, since the job has continued outside this launcher; "
+                    "after its end, run `epochfence export` with every machine's --data-dir"
+                )
+            elif is_whole_job:
+                outcome = "finished" if watcher.is_job_finished else "was stopped"
+                export = export_final_step(settings, final_status, outcome)
                 await self._wait_until(self._start_task(export).done)
         self._check_final_failures()
+
+    async def _has_moved_groups(self, exited_at: float) -> bool:
+        """Return whether the run continues with processes that this launcher has not started.
+
+        Its own had exited by `exited_at`. Members without a launcher show only as group states.
+        """
+        watcher, saved_step = self._watcher, self._watcher.saved_step
+        if watcher.is_job_finished:
+            return False
+        if watcher.peers.is_running:
+            return True
+        if watcher.requested_at < exited_at:  # The states may be those of its own groups.
+            return False
+        # The service may not have processed the disconnects of this launcher's members yet.
+        drains = wait_for_drains(watcher.get_all_states, lambda: False)
+        await self._wait_until(self._start_task(drains).done)
+        return watcher.saved_step > saved_step or bool(watcher.get_all_states() & CONNECTED_STATES)
+
+    def _has_final_step(self) -> bool:
+        """Return whether a job with moved groups has ended at the step in --data-dir."""
+        watcher, directory = self._watcher, self._settings.data_directory
+        has_ended = (
+            watcher.is_job_finished
+            or self._settings.service is not None  # It was kept until all groups had left.
+            or any(group.has_closed_replica for group in self._groups)
+        )
+        if not (has_ended and directory):
+            return False
+        from epochfence.healing.resumability import find_stored_step  # It imports numpy.
+
+        with suppress(StorageError):  # A moved group may have locked its directory.
+            return find_stored_step(directory) == (self._get_status().job_id, watcher.saved_step)
+        return False
 
     async def _skip_left_runs(self, assignments: list[Assignment]) -> None:
         """The groups' previous programs may have closed their Replicas in the current run."""
@@ -366,14 +414,23 @@ class Launcher:
     def _count_retryable_ranks(self) -> int:
         return sum(group.count_retryable_ranks() for group in self._find_resumable_groups())
 
+    def _count_failed_ranks(self) -> int:
+        """Include those that cannot show whether the program has another Replica either."""
+        if not self._watcher.is_job_finished:
+            return self._count_retryable_ranks()
+        active = [group for group in self._find_active_groups() if not group.is_outcome_pending]
+        late = (*active, *self._find_groups(Outcome.MISSED_RUN_END))
+        return self._count_retryable_ranks() + sum(group.count_late_ranks() for group in late)
+
     def _resume_groups(self) -> None:
         """Restart the groups that failed between two runs."""
         watcher, run = self._watcher, self._watcher.run
         run.program_run_number = max((g.find_program_run() for g in self._groups), default=0)
-        rank_count = self._get_status().group_count * self._settings.group_size
-        if (count := self._count_retryable_ranks()) and watcher.is_job_finished:
+        if self._count_retryable_ranks() and watcher.is_job_finished:
+            group_count = self._get_status().group_count - watcher.peers.drained_group_count
+            count = max(self._count_failed_ranks(), watcher.peers.failed_rank_count)
             # If all have failed, only a restart can show whether the program has another Replica.
-            have_all_failed = max(count, watcher.peers.failed_rank_count) >= rank_count
+            have_all_failed = count >= group_count * self._settings.group_size
             run.skip_runs(run.needed_number + have_all_failed)
         for group in self._find_resumable_groups():
             if not (watcher.is_job_finished or group.is_failure_final):
@@ -383,7 +440,7 @@ class Launcher:
         runs = self._watcher.run.update_run_range()
         first_run = runs[0] if runs else 0
         expected = tuple((each.group, max(first_run, each.count_left_runs())) for each in active)
-        report = ProgramReport(runs, bool(active), self._count_retryable_ranks(), expected)
+        report = ProgramReport(runs, bool(active), self._count_failed_ranks(), expected)
         self._watcher.report_programs(report)
 
     def _may_peers_continue(self) -> bool:
@@ -498,15 +555,18 @@ class Launcher:
     def _check_final_failures(self) -> None:
         """Raise CommandError if a program failed after the last step."""
         watcher, failed = self._watcher, self._find_groups(Outcome.FAILED_AFTER_LEAVING)
-        succeeded, incomplete = self._find_groups(Outcome.SUCCEEDED), []
-        drained = self._get_status().drained_groups
-        if watcher.run.is_end_recorded:
-            incomplete = [g for g in self._groups if g not in succeeded and g.group not in drained]
+        exited, drained = self._find_groups(Outcome.SUCCEEDED), self._get_status().drained_groups
+        succeeded = [group for group in exited if not group.was_released_after_failure]
+        incomplete = [g for g in self._groups if g not in succeeded and g.group not in drained]
+        if not watcher.run.is_end_recorded:  # The close of a group that lacks a rank ends no run.
+            completed = {group.group for group in succeeded if group.has_ended_loop}
+            incomplete = [g for g in incomplete if g.group in completed or g.has_missed_last_run]
         if failed := failed or [group for group in incomplete if group.has_failed_after_run]:
             message = f"the job finished, but {failed[0].failures.last_cause}"
             raise CommandError(message, ExitCode.MEMBERS_FAILED)
         stopped = self._find_groups(Outcome.STOPPED)
-        left = {g.group for g in (*stopped, *succeeded) if not g.count_left_runs()}
+        stopped += [group for group in succeeded if not group.has_ended_loop]
+        left = {group.group for group in stopped if not group.count_left_runs()}
         for group in incomplete:
             if group.group not in left and not watcher.is_surplus(group.group):
                 logger.warning(

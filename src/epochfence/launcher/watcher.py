@@ -9,6 +9,8 @@ from collections.abc import Iterable, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from epochfence.errors import RefusedError, WrongPortError
 from epochfence.group.dialer import get_refusal_timeout
 from epochfence.launcher.locator import ServiceLocator
@@ -70,8 +72,10 @@ class StatusWatcher:
 
     def has_group_left(self, group: int) -> bool:
         """Return whether `group` has closed its Replica, or was drained but not by a launcher."""
+        is_drained = self.status is not None and group in self.status.drained_groups
         is_evicted = self.status is not None and group in self.status.stopping_groups
-        return self.get_group_state(group) in ("draining", "finished") and not is_evicted
+        has_left = is_drained or self.get_group_state(group) in ("draining", "finished")
+        return has_left and not is_evicted
 
     async def count_left_runs(self, directory: Path | None, defaults: dict[int, int | None]) -> int:
         """Call `runs.count_left_runs` for this job. Return 0 if the disk hangs."""
@@ -147,6 +151,16 @@ class StatusWatcher:
         self._record_status(answer, requested_at)
         return answer
 
+    def _keep_drains(self, answer: LauncherStatus) -> LauncherStatus:
+        """A new term knows no confirmed drain, which holds until its group connects again."""
+        kept = {
+            group
+            for group in (self.status.drained_groups if self.status else ())
+            if answer.group_states.get(group) in ("absent", "silent")
+            and group not in answer.stopping_groups
+        }
+        return replace(answer, drained_groups=tuple(kept.union(answer.drained_groups)))
+
     def _record_status(self, answer: LauncherStatus, requested_at: float) -> None:
         self.locator.known.learn_addresses(map(parse_address, answer.standbys))
         if answer.stall_kind == "standby":
@@ -158,7 +172,7 @@ class StatusWatcher:
                 logger.info(
                     "standbys of the quorum service: %s", ", ".join(answer.standbys) or "none"
                 )
-            self.status, self.requested_at = answer, requested_at
+            self.status, self.requested_at = self._keep_drains(answer), requested_at
             self.is_resuming |= answer.is_resuming
             if answer.saved_step is not None:
                 self.saved_step, self.is_resuming = answer.saved_step, False

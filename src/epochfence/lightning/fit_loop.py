@@ -5,7 +5,7 @@ A Strategy has no hook that sets the loop's counters, so this module alone uses 
 
 import copy
 import math
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from typing import Any
@@ -22,21 +22,38 @@ from epochfence.lightning.refusals import refuse_feature
 from epochfence.member.replica import MAX_STEP
 
 
+def copy_callback_states(callbacks: Iterable[Any]) -> dict[str, Any]:
+    """Return the nonempty states by state key."""
+    states = {
+        c.state_key: checkpoints.get_state(c) if isinstance(c, ModelCheckpoint) else c.state_dict()
+        for c in callbacks
+        if not isinstance(c, Timer)
+    }
+    return copy.deepcopy({key: state for key, state in states.items() if state})
+
+
 class FitDriver:
     """Also serves as the epoch loop's data fetcher."""
 
-    def __init__(self, trainer: Any, options: JobOptions, seed: int) -> None:
+    def __init__(
+        self, trainer: Any, options: JobOptions, seed: int, unloaded: dict[str, Any]
+    ) -> None:
+        """`unloaded` has callback states from before `ckpt_path` was loaded, by state key."""
         self._trainer, self._fit_loop = trainer, trainer.fit_loop
         self._epoch_loop = trainer.fit_loop.epoch_loop
         configs = enumerate(trainer.lr_scheduler_configs)
         schedulers = {f"scheduler_{index}": config.scheduler for index, config in configs}
         module, names = trainer.lightning_module, LoggedNames()
         objects = {**schedulers, "logged_names": names}
-        self.loop = FrameworkLoop(options, module, trainer.optimizers, objects, seed=seed)
-        self._logged = LoggedValues(self.loop, names, self._epoch_loop._results, options.world_size)
+        self.loop = FrameworkLoop(
+            options, module, trainer.optimizers, objects, self._override_counters, seed=seed
+        )
+        self._logged = LoggedValues(self.loop, names, trainer, options.world_size)
         self._metric_objects = MetricObjects(module)
         self._micro_batch_count: int = trainer.accumulate_grad_batches
-        self._initial_states = self._get_callback_states()
+        self._optimizers = list(trainer.optimizers)
+        self._initial_states = copy_callback_states(trainer.callbacks) | unloaded
+        self._job_id: str | None = None
         self._batches: list[Any] = []
         self._dry_run: ExitStack | None = None
         self.done = self._is_position_new = False
@@ -72,25 +89,30 @@ class FitDriver:
             return {}
         return {k: v for k, v in metrics.items() if k not in self._logged.epilogue_names}
 
-    def _get_callback_states(self) -> dict[str, Any]:
-        states = {
-            c.state_key: checkpoints.get_state(c)
-            if isinstance(c, ModelCheckpoint)
-            else c.state_dict()
-            for c in self._trainer.callbacks
-            if not isinstance(c, Timer)
-        }
-        return copy.deepcopy({key: state for key, state in states.items() if state})
+    def _load_empty_states(self) -> None:
+        """After a rollback, load `{}` into each callback whose state was empty until that step."""
+        previous_id, self._job_id = self._job_id, self.loop.replica.job_id
+        if previous_id in (None, self._job_id):
+            return
+        nonempty_keys = {*self._initial_states, *self.loop.values.get("callbacks", ())}
+        for callback in self._trainer.callbacks:
+            if callback.state_key not in nonempty_keys and copy_callback_states([callback]):
+                with suppress(Exception):  # Lightning passes no empty state, so it may be refused.
+                    callback.load_state_dict({})
 
     def _load_callback_states(self) -> None:
         states = copy.deepcopy(self.loop.values.get("callbacks", self._initial_states))
         for callback in self._trainer.callbacks:
-            if callback.state_key not in states:
+            if not states.get(callback.state_key):
                 continue
             if isinstance(callback, ModelCheckpoint):
                 checkpoints.load_state(callback, states[callback.state_key])
             else:
                 callback.load_state_dict(states[callback.state_key])
+
+    def _load_callback_metrics(self) -> None:
+        saved_metrics = copy.deepcopy(self.loop.values.get("callback_metrics", {}))
+        self._trainer._logger_connector._callback_metrics.update(saved_metrics)
 
     def _adopt_checkpoints(self, last_step: int) -> None:
         if not self.loop.is_warmup:
@@ -166,13 +188,13 @@ class FitDriver:
         epoch_loop._batches_that_stepped = step_count
         self._trainer.training, self._batches = True, []
         self._trainer._logger_connector.reset_metrics()
-        saved_metrics = copy.deepcopy(loop.values.get("callback_metrics", {}))
-        self._trainer._logger_connector._callback_metrics.update(saved_metrics)
+        self._load_callback_metrics()
         self._trainer._logger_connector.epoch_end_reached()
         for results in (epoch_loop._results, epoch_loop.val_loop._results):
             results.reset()
         for callback in checkpoints.list_callbacks(self._trainer):
             callback._last_global_step_saved, callback.best_k_models = step_count, {}
+        self._load_empty_states()
         self._load_callback_states()
         self._adopt_checkpoints(loop.completed_index - 1)
         self._is_position_new = True
@@ -183,17 +205,39 @@ class FitDriver:
                 dry_run.enter_context(loop.undo_changes())
             yield
 
+    @contextmanager
+    def _override_counters(self, step_count: int) -> Iterator[None]:
+        """Set `global_step` and `current_epoch`."""
+        steps = self._epoch_loop.automatic_optimization.optim_progress.optimizer.step.total
+        epochs = self._fit_loop.epoch_progress.current
+        previous = steps.completed, epochs.completed
+        steps.completed, epochs.completed = step_count, step_count // self._epoch_step_count
+        try:
+            yield
+        finally:
+            steps.completed, epochs.completed = previous
+
+    def _start_epoch(self) -> None:
+        """The hooks of a dry run see the `global_step` with which the epoch began."""
+        if self._trainer.current_epoch == 0:
+            self._logged.restore_train_start()
+        with (
+            self._override_counters(self._trainer.current_epoch * self._epoch_step_count),
+            self.loop.extend_deadline(),
+            self._logged.track_epoch_start(self.is_dry_run),
+        ):
+            self._fit_loop.on_advance_start()
+        self.loop.begin_epoch()
+
     def _run_epochs(self) -> None:
         fit_loop, epoch_loop = self._fit_loop, self._epoch_loop
         while self.has_work() and not fit_loop.done:
-            with self.loop.extend_deadline():
-                fit_loop.on_advance_start()
-            self.loop.begin_epoch()
+            self._start_epoch()
             while self.has_work() and not epoch_loop.done:
                 self._run_batch()
             self.loop.wait_until_saved()
             if self._batches:  # A stop between two micro-batches discards their step.
-                self.loop.load_buffers(self.loop.copy_saved_buffers())
+                self.loop.load_saved_buffers()
                 self._batches = []
             self._logged.publish_epoch()
             with self.loop.extend_deadline():
@@ -230,7 +274,9 @@ class FitDriver:
             self._batches and not offset, "skipping optimizer.step()", "return None as the loss"
         )
         self._check_accumulation()
+        self._check_optimizers()
         if not self._batches:
+            self.loop.check_loader_settings()
             self._batches = self.loop.load_batches()
         self._logged.is_recording = True
         self.done = batch_index + 1 == self._trainer.num_training_batches
@@ -243,12 +289,19 @@ class FitDriver:
             "run each stage as a job of its own",
         )
 
+    def _check_optimizers(self) -> None:
+        refuse_feature(
+            list(self._trainer.optimizers) != self._optimizers,
+            "replacing the optimizer in training",
+            "change its param_groups, or run each stage as a job of its own",
+        )
+
     def _store_progress(self) -> None:
         trainer, values = self._trainer, self.loop.values
         if self._is_position_new:  # An earlier run may have ended with a checkpoint of this step.
             self._is_position_new = False
             self._adopt_checkpoints(self.loop.completed_index)
-        values["callbacks"] = self._get_callback_states()
+        values["callbacks"] = copy_callback_states(trainer.callbacks)
         values["callback_metrics"] = select_callback_metrics(trainer)
         if not trainer.should_stop:
             values.pop("deferred_stop", None)
@@ -283,10 +336,14 @@ class FitDriver:
         """Replaces the optimizer's step."""
         refuse_feature(not self._batches, "two optimizer steps for a batch", "step once")
         self._check_accumulation()
+        self._check_optimizers()
         self._logged.is_recording, self._batches = False, []
+        self._logged.remove_local_metrics()
         if dry_run := self._dry_run:
             self._dry_run, self._is_epilogue_repeated = None, True
             dry_run.close()
+            self._load_callback_metrics()  # Callbacks such as LearningRateMonitor assign them.
+            self.loop.expose_zero_gradients()
             self._logged.discard_step()
         else:
             try:

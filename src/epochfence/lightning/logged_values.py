@@ -2,6 +2,8 @@
 
 import re
 import zlib
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import torch
@@ -15,6 +17,7 @@ SLOT_COUNT = 32
 _REDUCTIONS: dict[str, Any] = {"mean": sum, "sum": sum, "max": max, "min": min}
 _EMPTY_SLOT: dict[str, float | None] = {"name": None, "last": None, "total": 0, "size": 0}
 _EPILOGUE_HOOKS = ("optimizer_step", "on_train_batch_end")
+_EPOCH_START_HOOK = "on_train_epoch_start"
 MAX_CALLBACK_METRIC_COUNT = 64
 
 
@@ -50,8 +53,11 @@ class LoggedValues:
     """Takes the calls of `results.log` from the start of a step to its optimizer step."""
 
     def __init__(
-        self, loop: FrameworkLoop, names: LoggedNames, results: Any, world_size: int
+        self, loop: FrameworkLoop, names: LoggedNames, trainer: Any, world_size: int
     ) -> None:
+        results, self._connector = trainer.fit_loop.epoch_loop._results, trainer._logger_connector
+        self._local_metrics: dict[str, torch.Tensor] = {}
+        """This group's values in `callback_metrics`, for names that have no mean yet."""
         self._loop, self._results, self._log = loop, results, results.log
         results.log = self._record_value
         self._world_size, self.is_recording = world_size, False
@@ -60,6 +66,8 @@ class LoggedValues:
         self._records: dict[str, list[tuple[float, int]]] = {}
         self._submitted_rows: dict[str, list[Any]] = {}
         self._last_values: dict[str, float] = {}
+        self._restored_start_values: dict[str, list[Any]] | None = None
+        self._train_start_values = self._collect_values("on_train_start")
         self.epilogue_names: set[str] = set()
         """The loggers' names of the values that hooks have logged after an optimizer step."""
 
@@ -69,7 +77,53 @@ class LoggedValues:
         return self._names.rows
 
     def discard_step(self) -> None:
+        self.remove_local_metrics()
         self.is_recording, self._records, self._last_values = False, {}, {}
+
+    def _expose_local_metric(self, name: str, value: torch.Tensor) -> None:
+        metrics = self._connector._callback_metrics
+        if metrics.get(name) is self._local_metrics.get(name):
+            metrics[name] = self._local_metrics[name] = value.detach().clone()
+
+    def remove_local_metrics(self) -> None:
+        """Call before `callback_metrics` are saved, since groups must propose equal ones."""
+        metrics = self._connector._callback_metrics
+        while self._local_metrics:
+            name, value = self._local_metrics.popitem()
+            if metrics.get(name) is value:
+                del metrics[name]
+
+    def _collect_values(self, hook: str) -> list[tuple[str, list[Any]]]:
+        return [
+            (each.meta.name, [each.compute().item(), each.meta.prog_bar, each.meta.logger])
+            for _, each in self._results.valid_items()
+            if each.meta.fx == hook and each.is_tensor
+        ]
+
+    def _restore_values(self, hook: str, rows: Iterable[tuple[str, list[Any]]]) -> None:
+        for name, (value, is_shown, is_logged) in rows:
+            tensor = torch.tensor(value)
+            self._log(hook, name, tensor, prog_bar=is_shown, logger=is_logged, batch_size=1)
+
+    def restore_train_start(self) -> None:
+        """The values of `on_train_start` belong to epoch 0, but each new position resets them."""
+        self._restore_values("train_start", self._train_start_values)
+
+    @contextmanager
+    def track_epoch_start(self, is_dry_run: bool) -> Iterator[None]:
+        """Save what the hook logs. In a dry run it sees a later model, so log the saved values."""
+        values = self._loop.values
+        self._restored_start_values = values.get("epoch_start") if is_dry_run else None
+        self._restore_values("epoch_start", (self._restored_start_values or {}).items())
+        yield
+        if not is_dry_run:
+            values["epoch_start"] = dict(self._collect_values(_EPOCH_START_HOOK)[:SLOT_COUNT])
+
+    def _is_restored(self, hook: str, name: str) -> bool:
+        """Return whether `track_epoch_start` has replaced the calls for `name` in `hook`."""
+        if hook != _EPOCH_START_HOOK or (restored := self._restored_start_values) is None:
+            return False
+        return name in restored or len(restored) < SLOT_COUNT
 
     def _declare_name(self, name: str, options: list[Any]) -> None:
         table = self._table
@@ -86,6 +140,8 @@ class LoggedValues:
             f"sync_dist=True for {name!r} in {hook}, which is outside a step's all-reduce",
             "log it in training_step with on_epoch=True, or omit sync_dist if groups agree on it",
         )
+        if isinstance(value, torch.Tensor) and self._is_restored(hook, name):
+            return
         if hook in _EPILOGUE_HOOKS and options["on_step"] and not self.is_recording:
             self.epilogue_names.add(f"{name}_step" if options["on_epoch"] else name)
         if not (self.is_recording or (hook in _EPILOGUE_HOOKS and options["on_epoch"])):
@@ -114,6 +170,10 @@ class LoggedValues:
         if self.is_recording:
             self._records.setdefault(name, []).append((value.item() * size, size))
             self._last_values[name] = value.item()
+            if options["on_step"]:
+                self._expose_local_metric(name, value)
+                if options["on_epoch"]:
+                    self._expose_local_metric(f"{name}_step", value)
             return
         if options["on_step"]:
             self._log_value(name, float(value.item()), is_step=True)

@@ -9,17 +9,19 @@ from typing import Any
 
 import torch
 from lightning.fabric.utilities.data import sized_len
+from lightning.pytorch.callbacks import EarlyStopping, ModelCheckpoint
 from lightning.pytorch.loggers import CSVLogger, TensorBoardLogger
 from lightning.pytorch.strategies import SingleDeviceStrategy
 from lightning.pytorch.utilities.model_helpers import is_overridden
 from torch import Tensor
+from torch.utils._pytree import tree_unflatten
 from torch.utils.data import DataLoader
 
 from epochfence.frameworks.loop import write_output
 from epochfence.frameworks.options import JobOptions
 from epochfence.frameworks.output import OutputWriter
 from epochfence.lightning import checkpoints
-from epochfence.lightning.fit_loop import FitDriver
+from epochfence.lightning.fit_loop import FitDriver, copy_callback_states
 from epochfence.lightning.refusals import refuse_feature, validate_trainer
 
 
@@ -39,6 +41,27 @@ class _EpochLength:
         return self._batch_count
 
 
+class _LoaderProxy:
+    """`trainer.train_dataloader`: the batches and attributes of `source`, with a group's length."""
+
+    _source: DataLoader[Any]
+
+    def __init__(self, length: _EpochLength, source: DataLoader[Any]) -> None:
+        vars(self).update(_length=length, _source=source)
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(self._source)
+
+    def __len__(self) -> int:
+        return len(self._length)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(object.__getattribute__(self, "_source"), name)
+
+    def __setattr__(self, name: str, value: object) -> None:
+        setattr(self._source, name, value)
+
+
 class EpochfenceStrategy(SingleDeviceStrategy):
     """Pass it as `strategy=` to a Trainer. `options` are keywords for the Replica."""
 
@@ -49,6 +72,7 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         self._options = JobOptions(options)
         self._sources: list[DataLoader[Any]] = []
         self._driver: FitDriver | None = None
+        self._unloaded_states: dict[str, Any] = {}
         self._is_configured = False
 
     @property
@@ -66,14 +90,29 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         with self._options.lock_preparation():
             type(connector).prepare_data(connector)
 
+    def _restore_callbacks(self) -> None:
+        """Record the states of step 0 before `ckpt_path` replaces them.
+
+        Other callback classes may complete theirs in `on_fit_start` or `on_train_start`.
+        """
+        trainer = self._trainer
+        connector = trainer._checkpoint_connector
+        if trainer.state.fn == "fit" and connector._loaded_checkpoint:
+            self._unloaded_states = copy_callback_states(
+                each for each in trainer.callbacks if type(each) in (EarlyStopping, ModelCheckpoint)
+            )
+        type(connector).restore_callbacks(connector)
+
     def setup_environment(self) -> None:
         super().setup_environment()
         trainer = self._trainer
         trainer._data_connector.prepare_data = self._prepare_data
+        trainer._checkpoint_connector.restore_callbacks = self._restore_callbacks
         if trainer.state.fn == "fit":
             refuse_feature(self._driver, "a second fit()", "run each stage as a job of its own")
             validate_trainer(trainer)
             trainer.fit_loop.run = self._run_fit_loop
+            trainer.fit_loop.setup_data = self._setup_data
             # Lightning's handler exits with code 0, as a finished loop does. The Replica's drains.
             trainer._signal_connector.register_signal_handlers = lambda: None
         if not self._is_configured:
@@ -98,7 +137,7 @@ class EpochfenceStrategy(SingleDeviceStrategy):
     def _log_metrics(
         self, log: Callable[..., None], metrics: Any, *arguments: Any, **keywords: Any
     ) -> None:
-        driver = self._driver
+        driver = self._driver if self._driver and self._driver.loop.is_loop_thread else None
         if (
             driver
             and driver.has_work()
@@ -123,6 +162,15 @@ class EpochfenceStrategy(SingleDeviceStrategy):
             length = self._options.count_epoch_steps(length, micro_batch_count) * micro_batch_count
         return _EpochLength(length, dataloader)
 
+    def _setup_data(self) -> None:
+        """Lightning's loop keeps `flattened`, so it calls no `set_epoch` in a sampler's pass."""
+        fit_loop = self._trainer.fit_loop
+        type(fit_loop).setup_data(fit_loop)
+        if self._sources:
+            combined = fit_loop._combined_loader
+            proxy = _LoaderProxy(combined.flattened[0], self._sources[0])
+            combined._iterables = tree_unflatten([proxy], combined._spec)
+
     def _run_fit_loop(self) -> None:
         fit_loop = self._trainer.fit_loop
         fit_loop.setup_data()
@@ -133,9 +181,10 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         fit_loop.reset()
         fit_loop.on_run_start()
         seed = int(os.environ.get("PL_GLOBAL_SEED", 0))
-        driver = self._driver = FitDriver(self._trainer, self._options, seed)
+        driver = FitDriver(self._trainer, self._options, seed, self._unloaded_states)
+        self._driver = driver
         vars(self.precision_plugin).update(
-            clip_grad_by_norm=lambda _, max_norm: driver.loop.clip_mean_gradient(max_norm),
+            clip_grad_by_norm=lambda _, max_norm: driver.loop.clip_mean_gradient(max_norm, ()),
             clip_grad_by_value=lambda *_: refuse_feature(True, "clipping by value", "clip by norm"),
         )
         driver.run_job(self._sources[0])

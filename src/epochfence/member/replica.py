@@ -12,7 +12,7 @@ from functools import partial
 from types import MappingProxyType, TracebackType
 from typing import Any, Self, SupportsFloat, Unpack
 
-from epochfence.errors import ConfigurationError, MemberReleased, StepRefusedError
+from epochfence.errors import ConfigurationError, MemberReleased, RefusedError, StepRefusedError
 from epochfence.healing import describe_environment
 from epochfence.member.inputs import InputValue, MemberInputs
 from epochfence.member.program import ProgramRecorder
@@ -23,7 +23,7 @@ from epochfence.monitoring.logs import configure_member_logging
 from epochfence.protocol.rank_messages import Compute, Finish, SetFinalStep
 from epochfence.protocol.records import LAST_CHECKPOINT_TIMEOUT_SECONDS, NO_STEP, parse_address
 from epochfence.protocol.schedule import get_batch_index
-from epochfence.protocol.service_messages import COMPRESSION_KEY, Leave, Stop
+from epochfence.protocol.service_messages import COMPRESSION_KEY, Leave, Release, Stop
 from epochfence.protocol.steps import JobRollback, SavedStep, Step
 from epochfence.rank.executor import RankExecutor
 from epochfence.rank.job_identity import JobIdentity
@@ -144,7 +144,8 @@ class Replica:
         self._is_wait_refused = self._is_iterator_new = False
         self._step_started_at = 0.0
         self._has_joined = self._is_in_callback = self._has_requested_drain = False
-        self._finished_step = NO_STEP
+        self._has_requested_stop = self._has_trained = False
+        self._finished_step = self._confirmed_step = NO_STEP
 
     def __enter__(self) -> Self:
         if self._runtime is not None:
@@ -153,29 +154,39 @@ class Replica:
             self._program.update_state(is_drained=False)
             raise MemberReleased(f"group {self.settings.group} was drained in its previous Replica")
         self._finished_step, self._unsubmitted, self._refused_gradients = NO_STEP, None, None
-        self._has_joined, self._opening_pid = False, os.getpid()
-        self._has_requested_drain = False
+        self._has_joined, self._opening_pid, self._confirmed_step = False, os.getpid(), NO_STEP
+        self._has_requested_drain = self._has_requested_stop = self._has_trained = False
         with ExitStack() as resources:
             resources.callback(configure_member_logging(self._get_log_fields))
             standbys = map(parse_address, previous.standbys)
             quorum = tuple(dict.fromkeys((*self.settings.quorum, *standbys)))
             settings = replace(self.settings, quorum=quorum)
-            runtime = MemberRuntime(settings, self._state, self._callbacks, self._environment)
+            reason = f"rank 0 of group {settings.group} has closed this Replica"
+            release = Release(reason, left_run_number=previous.left_run_number)
+            releases = dict.fromkeys(previous.released_process_ids, release)
+            runtime = MemberRuntime(
+                settings,
+                self._state,
+                self._callbacks,
+                self._environment,
+                releases,
+                previous.closed_replica_count,
+            )
             resources.callback(runtime.close)
-            number = 0 if previous.left_run_number is None else previous.left_run_number + 1
             self._program.update_state(
                 is_open=True,
                 finished_step=None,
+                close_position=None,
                 has_left=False,
                 is_released=False,
-                awaited_run_number=number,
+                awaited_run_number=previous.next_run_number,
             )
             runtime.executor.on_released = partial(self._program.update_state, is_released=True)
             resources.callback(self._record_close, runtime)
             self._runtime, self._identity = runtime, runtime.executor.identity
             runtime.send_reply(self._inputs.create_declaration())
             resources.callback(setattr, self, "_runtime", None)
-            resources.enter_context(handle_sigterm(self.request_drain))
+            resources.enter_context(handle_sigterm(partial(self._send_drain, is_from_signal=True)))
             self._resources = resources.pop_all()
         return self
 
@@ -191,10 +202,13 @@ class Replica:
         with self._resources:
             is_clean = error is None or (isinstance(error, SystemExit) and not error.code)
             if is_clean and not runtime.executor.trainer.has_failed:
+                self._program.record_close_position(runtime.executor.final_step)
                 self._leave_job(runtime)
+                release = runtime.executor.release
+                is_drained = self._has_requested_drain or bool(release and release.is_drain)
+                if not is_drained:
+                    self._program.count_closed_replica()
                 if error is None:
-                    release = runtime.executor.release
-                    is_drained = self._has_requested_drain or bool(release and release.is_drain)
                     self._program.update_state(is_drained=is_drained)
 
     def _record_close(self, runtime: MemberRuntime) -> None:
@@ -202,6 +216,7 @@ class Replica:
         changes: dict[str, object] = {"is_open": False, "standbys": tuple(map(str, standbys))}
         changes["has_missed_run_end"] = release is not None and release.has_missed_run_end
         changes["has_repeated_run"] = release is not None and release.has_repeated_run
+        changes["released_process_ids"] = runtime.client.list_linked_processes() if release else ()
         if release and release.left_run_number is not None:
             changes["left_run_number"] = changes["awaited_run_number"] = release.left_run_number
             changes["has_left"] = not release.has_missed_run_end
@@ -299,12 +314,18 @@ class Replica:
 
     def request_drain(self) -> None:
         """Leave the job at a step boundary. The iteration then raises MemberReleased."""
-        self._get_runtime().send_reply(Leave(can_step=True))
+        self._send_drain(is_from_signal=False)
+
+    def _send_drain(self, *, is_from_signal: bool) -> None:
+        self._get_runtime().send_reply(Leave(can_step=True, is_from_signal=is_from_signal))
         self._has_requested_drain = True
 
     def request_stop(self) -> None:
         """End the iteration of every member of the job on one saved step. Keep iterating."""
         self._get_runtime().send_reply(Stop(is_requested=True))
+        self._has_requested_stop = True
+        if self._program.read_state().finished_step is not None:  # Else the loop's end records it.
+            self._program.update_state(is_stopped=True)
 
     def iter_steps(self, final_step: int) -> Iterator[Step]:
         """Yield the steps to compute, until step `final_step` is saved and `state` equals it.
@@ -314,12 +335,29 @@ class Replica:
         if not 0 <= (final_step := operator.index(final_step)) <= MAX_STEP:
             raise ConfigurationError(f"final_step={final_step} is outside 0..{MAX_STEP}")
         runtime = self._get_runtime()
+        self._check_previous_close(runtime, final_step)
         runtime.executor.final_step = final_step
-        self._program.update_state(finished_step=None)
+        run_number = 0 if self._has_trained else self._program.read_state().next_run_number
+        self._program.update_state(finished_step=None, awaited_run_number=run_number)
         runtime.send_reply(SetFinalStep(final_step))
         # A step that an abandoned iterator yielded is yielded once more.
         self._is_iterator_new = True
         return iter(lambda: self._get_next_step(final_step), None)
+
+    def _check_previous_close(self, runtime: MemberRuntime, final_step: int) -> None:
+        """Raise if a restart has lost the variables that made the program close this Replica.
+
+        Yielding no step instead could let an unfinished program exit with 0.
+        """
+        step = runtime.executor.final_step
+        if final_step > step and self._program.has_closed_before_restart(step):
+            self._program.update_state(refused_after_step=step)
+            self._leave_job(runtime)  # A second failure is final only after a close.
+            self._record_close(runtime)
+            raise RefusedError(
+                f"final_step={final_step} exceeds step {step}, on which the program closed this "
+                "Replica before its restart; to train further, repeat the command"
+            )
 
     def _get_next_step(self, final_step: int) -> Step | None:
         executor = self._executor
@@ -336,19 +374,34 @@ class Replica:
         while self._unsubmitted is None:
             if self._finished_step >= final_step:
                 executor.threads.wait_for_readers()
-                step = executor.shard.position[0]
+                step = self._get_state_step(executor)
+                is_stopped = step < final_step or self._has_requested_stop
                 self._program.update_state(
-                    finished_step=step, is_stopped=step < final_step, awaited_run_number=0
+                    finished_step=step, is_stopped=is_stopped, awaited_run_number=0
                 )
                 return None
-            command = executor.trainer.run_until_step(remove=True)
+            command = self._wait_for_command(remove=True)
             self._has_joined = True
             if isinstance(command, Finish):
                 self._finished_step = MAX_STEP if command.is_stopped else command.step
             else:
                 self._unsubmitted = command
+                self._has_trained |= not command.is_warmup
         self._step_started_at, self._weight, self._has_parts = time.monotonic(), None, False
         return self._create_step(self._unsubmitted)
+
+    def _wait_for_command(self, *, remove: bool) -> Compute | Finish:
+        self._confirmed_step = NO_STEP  # A rollback may lower the step during this wait.
+        command = self._executor.trainer.run_until_step(remove=remove)
+        if isinstance(command, Finish):
+            self._confirmed_step = command.step
+        elif command.is_warmup:
+            self._confirmed_step = command.step - 1
+        return command
+
+    def _get_state_step(self, executor: RankExecutor) -> int:
+        """An unchanged shard has the confirmed step's checksum before its heal reaches it."""
+        return max(executor.shard.position[0], self._confirmed_step)
 
     @property
     def _is_step_discarded(self) -> bool:
@@ -436,7 +489,7 @@ class Replica:
         elif not self._is_wait_refused:
             raise RuntimeError("submit_gradients needs a step from iter_steps, and only one call")
         self._is_wait_refused = True
-        self._executor.trainer.run_until_step(remove=False)
+        self._wait_for_command(remove=False)
         self._is_wait_refused = False
 
     def _add_metrics(self, gradients: Gradients, metrics: Metrics | None) -> Gradients:
@@ -518,7 +571,7 @@ class Replica:
             )
         self._executor.threads.wait_for_readers()
         with self.extend_deadline(timeout):
-            yield self._executor.shard.position[0]
+            yield self._get_state_step(self._executor)
 
     def predict_batch_indexes(self, first_step: int, count: int) -> list[int]:
         """Return this group's batches in `count` steps from `first_step`, for prefetching.

@@ -2,17 +2,18 @@
 
 import asyncio
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import ExitStack, suppress
 from functools import partial
 
 import uvloop
 
+from epochfence.group.record_digests import open_process_digests
 from epochfence.group.record_files import RecordFiles
 from epochfence.protocol.member_settings import MemberSettings
 from epochfence.protocol.rank_messages import RankReply
 from epochfence.protocol.records import Address
-from epochfence.protocol.service_messages import KeepAlive
+from epochfence.protocol.service_messages import KeepAlive, Release
 from epochfence.rank.client import MemberClient
 from epochfence.rank.executor import RankExecutor
 from epochfence.rank.state_worker import Callbacks, State
@@ -29,6 +30,8 @@ class MemberRuntime:
         state: State,
         callbacks: Callbacks,
         environment: dict[str, str],
+        previous_releases: Mapping[int, Release],
+        closed_replica_count: int,
     ) -> None:
         raise_file_limit()
         self._settings = settings
@@ -48,10 +51,19 @@ class MemberRuntime:
             resources.callback(self.executor.close)
             memory = None
             if settings.rank == 0:
-                memory = RecordFiles(self.executor.store, settings.record_digests_path)
+                digests_path = settings.record_digests_path or resources.enter_context(
+                    open_process_digests(settings.data_directory)
+                )
+                memory = RecordFiles(self.executor.store, digests_path)
                 resources.callback(memory.close)
             self.client: MemberClient = MemberClient(
-                settings, self.executor, memory, environment, self._record_heartbeat
+                settings,
+                self.executor,
+                memory,
+                environment,
+                self._record_heartbeat,
+                previous_releases,
+                closed_replica_count,
             )
             if self.client.history:
                 resources.callback(self.client.history.close)

@@ -1,10 +1,14 @@
 """What each stall and group state means for an operator, and what to do about it."""
 
-from epochfence.protocol.status import STARTING_REASON, GroupState, StallKind
+from epochfence.protocol.status import LARGE_PACKETS_REASON, STARTING_REASON, GroupState, StallKind
 
 _FORCE_WARNING = (
     "Only if those disks are permanently lost, run `epochfence recover`, which changes nothing and "
     "prints what --force would abandon. Forcing can discard saved steps."
+)
+_LINK_ADVICE = (
+    "Check the firewalls, routes and MTU of the named groups' machines. Training continues by "
+    "itself once their links work."
 )
 STALL_TITLES: dict[StallKind, str] = {
     "recovering": "The service waits for the groups' reports",
@@ -91,14 +95,23 @@ _REASON_ADVICE: dict[StallKind, dict[str, str]] = {
     "below_minimum": {
         STARTING_REASON: "Nothing. Training starts once these groups hold the saved state.",
         "initial state of": "Start the named groups, or wait until they have entered their loops.",
+        LARGE_PACKETS_REASON: _LINK_ADVICE,
     },
+    "unconfirmed_epoch": {LARGE_PACKETS_REASON: f"{_LINK_ADVICE} {_FORCE_WARNING}"},
     "missing_data": {
         "with the saved state responds": (
             "Resume or reconnect the named groups, or restart them with their data directories."
         ),
         "cannot be rebuilt": (
             "Start the absent groups with their data directories, and delete none. If they are "
-            "permanently lost, start a new job from your last export."
+            "permanently lost, use `epochfence rollback` with a complete retained checkpoint, or "
+            "start a new job from your last export."
+        ),
+    },
+    "blocked": {
+        "the checkpoint writes": (
+            "Nothing, unless the named groups' disks hang. A run saves its first step once its "
+            "initial checkpoint is written."
         ),
     },
     "checksum_mismatch": {

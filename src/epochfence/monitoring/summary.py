@@ -128,7 +128,7 @@ def _iter_notes(status: Status) -> Iterator[str]:
     if status.operation:
         yield f"In progress: {status.operation}."
     if status.parent_job_id:
-        yield f"A rollback forked this job from job {status.parent_job_id}."
+        yield f"The last rollback in this job's history was of job {status.parent_job_id}."
     if status.skipped_batches:
         ranges = ", ".join(f"{start} to {end - 1}" for start, end in status.skipped_batches)
         yield f"Skipped batches: {ranges}."

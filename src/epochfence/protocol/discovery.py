@@ -7,6 +7,8 @@ from epochfence.protocol.records import Address, Message, Term
 MAX_LEARNED_ADDRESSES = 8
 RELAY_DELAY_SECONDS = 5.0
 """A member that has not reached the active service for this long asks standbys for a relay."""
+SavedPosition = tuple[tuple[str, int, int], int]
+"""A history key and a saved step. A job's later positions are higher."""
 
 
 class GetServiceInfo(Message, frozen=True):
@@ -30,6 +32,8 @@ class ServiceInfo(Message, frozen=True):
     """The standbys in contact with the sender. A standby also names the working service."""
     settings: dict[str, int | float | None]
     run_id: str = ""
+    saved_position: SavedPosition | None = None
+    """That of its log. A recovered, working service omits it, since each step changes it."""
 
     @property
     def preference(self) -> tuple[bool, bool, Term]:

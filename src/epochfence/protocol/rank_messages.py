@@ -208,6 +208,8 @@ class RankDescription(Record, frozen=True):
     knows_saved_step: bool = False
     applied_step: int | None = None
     """A step that the rank has applied, and neither saved nor undone."""
+    has_finished: bool = False
+    """Its Replica has received a Finish."""
 
 
 class LinkPosition(Record, frozen=True):
@@ -232,6 +234,10 @@ class Join(Message, frozen=True):
     description: RankDescription
     declaration: Declaration = Declaration()
     link: LinkPosition = LinkPosition()
+    stored_group: int | None = None
+    """The highest group that has a job beside this rank's empty directory."""
+    closed_replica_count: int = 0
+    """The Replicas that its program has closed since its start."""
 
 
 class RankHeartbeat(Message, frozen=True):

@@ -297,6 +297,10 @@ class Claim(Record, frozen=True):
     """A group that lacks the acknowledgement, but whose disk may be an old copy."""
     is_confirmed: bool = False
     """At least two groups have acknowledged `checksums`."""
+    acknowledging_group: int | None = None
+    """The first group that has reported an acknowledgement of `checksums`."""
+    is_retained: bool = False
+    """A restore point has shown that the step was saved, although an old disk lacks it."""
 
 
 class AdoptedStep(Record, frozen=True):
@@ -482,6 +486,8 @@ class ProgressRecord(Message, frozen=True, tag="ProgressMemory"):
     """The longest so far. It bounds a hang when the service and all members have restarted."""
     left_run_number: int | None = None
     """The run that the group's program has ended. The next acknowledgement clears it."""
+    epoch_end: EpochEnd | None = None
+    """That of its release. It voids all groups' acknowledgements of that epoch's next step."""
 
 
 class HealProgress(Record, frozen=True):

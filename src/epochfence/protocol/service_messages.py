@@ -115,6 +115,10 @@ class Report(Message, frozen=True):
     has_empty_rank: bool = False
     """A rank knew no job when it joined this leader."""
     stop: Stop = Stop()
+    finished_step: int = NO_STEP
+    """The saved step on which its iteration has ended."""
+    has_copied_disk: bool = False
+    """The leader's files were copied or restored since the group's last acknowledgement."""
 
 
 class Vote(Message, frozen=True):
@@ -301,6 +305,8 @@ class Leave(Message, frozen=True):
     """From a leader: a drain was requested before the program closed its Replica."""
     was_member: bool = False
     """From a leader: its process has been in an epoch."""
+    is_from_signal: bool = False
+    """The program did not request this drain, so it stays in its loop."""
 
 
 class GroupBroken(Message, frozen=True):
@@ -442,6 +448,10 @@ class OpenTransfer(Message, frozen=True):
     stage_start_step: int = NO_STEP
 
 
+class SkipClaimedStep(Message, frozen=True):
+    """Too few groups can reproduce that step, so an earlier stage's iteration ends below it."""
+
+
 class Follow(Message, frozen=True):
     """The newest saved step, for a learner."""
 
@@ -516,6 +526,8 @@ class Release(Message, frozen=True):
     is_drain: bool = False
     has_repeated_run: bool = False
     """Its final step is that of an earlier run, so it has not left the current one."""
+    epoch_end: EpochEnd | None = None
+    """The current epoch has saved no later step, and can save none without this group."""
 
 
 # Operator commands. Each is the first message of its connection.
@@ -540,6 +552,7 @@ class PendingDrain(Message, frozen=True):
 
     is_forced: bool = False
     is_cancelled: bool = False
+    is_from_launcher: bool = False
 
 
 class Recover(Message, frozen=True):
@@ -644,4 +657,5 @@ FromService = (
     | AbortTransfers | WriteCheckpoint | Retain | DescribeState | Release | Status | LauncherStatus
     | ConfirmReport | CommandResult | SnapshotGrant | PrepareSource | ProbeLinks | LogWarning
     | Stop | PackedProposal | RestorePoints | CopyCheckpoint | PendingDrain
+    | SkipClaimedStep
 )  # fmt: skip

@@ -20,6 +20,7 @@ FINAL_STATUS_SECONDS = 1.3
 """A service outlives its finished job by this long after a viewer's last poll."""
 STARTING_REASON = "the next step waits for the start or heal of"
 """The reason of a `below_minimum` stall that ends without an operator."""
+LARGE_PACKETS_REASON = "as on a link that loses large packets"
 DRAIN_CAUSE = "was drained"
 RESIZE_CAUSE = "was removed by a resize"
 SURPLUS_CAUSE = "must keep its data directory for the next run, since this one ended"
@@ -42,7 +43,7 @@ class GroupStatus(Record, frozen=True):
     is_launcher_stopping: bool = False
     """One of its launchers has requested its drain, so the others wait for a replacement."""
     is_drain_confirmed: bool = False
-    """An operator's `drain` has succeeded, so no launcher restarts it."""
+    """A `drain` command or a member's SIGTERM has drained it, so no launcher restarts it."""
 
 
 class TransferStatus(Record, frozen=True):
@@ -129,7 +130,7 @@ class Status(Message, frozen=True, omit_defaults=False):
     group_limit: int = 0
     """`group_count`, or the higher count of a requested resize."""
     waiting_group_limit: int = 0
-    """The groups below this index may connect, and wait for a resize that adds them."""
+    """The groups below this index may connect with empty disks, for a resize or a recovery."""
     suggestions: tuple[str, ...] = ()
     """Settings that would make the job faster."""
     planned_contributor_count: int = 0
@@ -152,7 +153,7 @@ class ProgramReport(Message, frozen=True):
     """The launcher's first run, and the run that its programs are in or wait for."""
     is_running: bool = False
     failed_rank_count: int = 0
-    """The ranks that failed after the end of a run, and that may be restarted together."""
+    """The ranks that may be restarted together after the end of a run, or have not reached it."""
     expected_groups: tuple[tuple[int, int], ...] = ()
     """Each running group, with the first run whose last step it still needs."""
 
@@ -164,6 +165,8 @@ class PeerPrograms(Record, frozen=True, array_like=True):
     is_running: bool = False
     """Whether another launcher than the receiver has a running program."""
     failed_rank_count: int = 0
+    drained_group_count: int = 0
+    """The job's groups with `is_drain_confirmed`, whose launchers may have exited."""
 
 
 class Subscribe(Message, frozen=True):

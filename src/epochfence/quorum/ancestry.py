@@ -68,6 +68,10 @@ def _find_diverged_commit(
         return None
     if commit is None or commit.epoch != known.number:
         commit = known.base_commit
+    fork = epoch.job.fork
+    is_parent = fork is not None and known.job.fork_epoch == fork.parent_epoch
+    if commit and fork and is_parent and commit.value.step > fork.parent_step:
+        return commit  # The rollback has abandoned only the steps up to `parent_step`.
     if commit is None or commit.epoch < max(known.job.fork_epoch, epoch.job.fork_epoch):
         return None  # A rollback has kept or abandoned it.
     is_kept = known.job.fork_epoch == epoch.job.fork_epoch and is_ancestor(commit, known, epoch)

@@ -3,7 +3,7 @@
 import math
 
 from epochfence.protocol.records import NO_STEP, STRIPE_COPY_COUNT
-from epochfence.quorum import departures
+from epochfence.quorum import checkpoints, departures
 from epochfence.quorum.membership import (
     get_ready_learners,
     is_admissible,
@@ -22,8 +22,6 @@ STEADY_LAG_SECONDS = 10.0
 MAX_STEADY_CATCH_UP_SECONDS = 10.0
 MAX_HOLD_DOUBLINGS = 3
 THROTTLE_HOLD_SECONDS = 3.0
-MAX_FETCH_STEPS = 3
-"""No job is throttled for a fetch that exceeds both this many steps and THROTTLE_HOLD_SECONDS."""
 MAX_LEARNER_ITERATIONS = 2
 """After this many `iter_steps` calls of a learner have ended, a boundary waits for its program."""
 DEFERRAL_COST_STEPS = 4.0
@@ -114,11 +112,8 @@ def _plan_learner_hold(state: JobState, group: Group, members: list[Group]) -> f
     update_seconds = max(replay_seconds, heal.get_mean_update_seconds())
     throttle_seconds = THROTTLE_HOLD_SECONDS + 2 * update_seconds
     is_replaying = state.now - heal.marker_changed_at < THROTTLE_HOLD_SECONDS + 2 * interval_seconds
-    heal.record_step_time(state.history.get_step_seconds() or 0.0)
-    max_fetch_seconds = max(THROTTLE_HOLD_SECONDS, MAX_FETCH_STEPS * heal.unthrottled_step_seconds)
-    # As a member, a group with a longer update would slow every all-reduce, or be removed as hung.
-    max_update_seconds = min(replay_seconds + max_fetch_seconds, state.settings.progress_timeout)
-    if is_replaying and heal.get_mean_update_seconds() < max_update_seconds:
+    # As a member, a group with a longer update would be removed as hung.
+    if is_replaying and heal.get_mean_update_seconds() < state.settings.progress_timeout:
         heal.sample_lag(lag, state.now)
     else:
         heal.reset_lag_samples()
@@ -172,7 +167,9 @@ def plan_hold(state: JobState) -> Hold | None:
     if state.change.causes or not (
         estimates or is_resizing or is_leaving or _needs_other_holders(state, members)
     ):
-        state.change.cancel_due_change()
+        # The end of an `iter_steps` call admits no learner, and must not restart its delay.
+        if state.change.causes or any(map(state.has_step_left, members)):
+            state.change.cancel_due_change()
         return None
     due_since = state.change.mark_due(state.now)
     has_other_transfers = any(g.heal.transfer and g not in estimates for g in state.groups)
@@ -187,8 +184,23 @@ def plan_hold(state: JobState) -> Hold | None:
     return Hold(math.inf, tuple(estimates), True, duration_seconds=max(hold_seconds, free_seconds))
 
 
+def _start_drains(state: JobState, members: list[Group]) -> None:
+    for group in members:
+        if group.departure.is_drain:
+            departures.start_leaving(state, group, "was drained")
+
+
+def _start_changes_without_hold(state: JobState) -> None:
+    """Abort the unsaved step for any requested drain or resize."""
+    _start_drains(state, state.get_members())
+    if not state.change.causes and is_resize_ready(state):
+        require_epoch_change(state, str(state.requested_resize))
+
+
 def resolve_hold(state: JobState) -> None:
     """End the hold with an epoch change, or release it."""
+    if checkpoints.is_base_checkpoint_overdue(state):  # Only a commit starts a hold.
+        _start_changes_without_hold(state)
     state.change.start_hold_timer(state.now)
     _track_learner_iterations(state)
     hold = state.change.hold
@@ -210,9 +222,7 @@ def resolve_hold(state: JobState) -> None:
     state.change.resolve_hold()
     if hold.is_voluntary_change:
         members = state.get_members()
-        for group in members:
-            if group.departure.is_drain:
-                departures.start_leaving(state, group, "was drained")
+        _start_drains(state, members)
         if _needs_other_holders(state, members):
             require_epoch_change(state, "the holders changed")
         # An admission adds no cause: if the learner dies first, the epoch goes on.

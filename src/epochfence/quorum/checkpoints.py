@@ -5,6 +5,8 @@ from epochfence.protocol.service_messages import Retain, StorageFailed, WriteChe
 from epochfence.quorum import restore_points
 from epochfence.quorum.removal import suspend_storage
 from epochfence.quorum.state import Counter, Group, JobState
+from epochfence.quorum.state.departure import DeparturePhase
+from epochfence.quorum.state.storage import CheckpointWrite
 
 LOG_SHARD_RATIO = 8
 """A checkpoint is due once the log is this many times the shard and at least MIN_LOG_BYTES."""
@@ -108,6 +110,19 @@ def is_freeing_space(state: JobState) -> bool:
     """Return whether steps must wait, since they would use the reserve before it frees the log."""
     is_requested = bool(state.checkpoints.write or state.checkpoints.needs_repair)
     return is_requested and _needs_space(state) and not _is_truncation_pending(state)
+
+
+def lacks_base_checkpoint(state: JobState) -> bool:
+    """Return whether `apply_update` may have changed since the newest complete checkpoint.
+
+    The next step must wait for another one, since no program could replay the whole log.
+    """
+    complete, commit = state.checkpoints.complete, state.commit
+    if complete is None or commit is None:
+        return False
+    head_step = commit.value.step if commit.has_head_checkpoint else NO_STEP
+    base_steps = (head_step, commit.stage_start_step, state.run_end.closed_step)
+    return any(complete.step < step <= commit.value.step for step in base_steps)
 
 
 def handle_full_disk(state: JobState, group: Group, failure: StorageFailed) -> None:
@@ -238,26 +253,60 @@ def _repair_stalled_job(state: JobState) -> None:
             _start_write(state, order_by_host(writers), is_intact=False)
 
 
+def _is_required_base_writer(state: JobState, group: Group) -> bool:
+    """Return whether the next step needs a checkpoint on the disk of `group` in any epoch.
+
+    A timeout would only repeat its write. A leaving group is no member, so a run can still end.
+    """
+    others = (writer for writer in list_possible_writers(state) if writer is not group)
+    working_count = sum(state.now >= writer.disk.retry_at for writer in others)
+    is_required = working_count < min(STRIPE_COPY_COUNT, state.settings.min_replicas)
+    return group.is_member and is_required and lacks_base_checkpoint(state)
+
+
+def _is_write_overdue(state: JobState, write: CheckpointWrite) -> bool:
+    return write.majority_seconds is not None and state.now - write.started_at > max(
+        SLOW_CHECKPOINT_SECONDS, SLOW_CHECKPOINT_FACTOR * write.majority_seconds
+    )
+
+
+def is_base_checkpoint_overdue(state: JobState) -> bool:
+    """Return whether the next commit waits, without a timeout, for a disk that may be hung."""
+    if (write := state.checkpoints.write) is None or not _is_write_overdue(state, write):
+        return False
+    return any(_is_required_base_writer(state, state.groups[group]) for group in write.pending)
+
+
+def _has_draining_group(state: JobState) -> bool:
+    """Return whether the release of a drained group may wait for the end of the running write."""
+    return any(group.departure.phase is DeparturePhase.DRAINING for group in state.groups)
+
+
 def advance_checkpoints(state: JobState) -> None:
     if write := state.checkpoints.write:
         elapsed = state.now - write.started_at
-        is_overdue = write.majority_seconds is not None and elapsed > max(
-            SLOW_CHECKPOINT_SECONDS, SLOW_CHECKPOINT_FACTOR * write.majority_seconds
-        )
+        is_overdue = _is_write_overdue(state, write)
         for group in [state.groups[group_id] for group_id in sorted(write.pending)]:
             if not group.is_member and not state.is_responsive(group):
                 end_write(state, group, is_written=False)
             elif is_overdue and state.is_responsive(group):
+                # After another holder's failure, only a new write restores its stripe.
+                has_failure = state.checkpoints.failed_at <= state.now
+                needs_timeout = has_failure or _has_draining_group(state)
+                if _is_required_base_writer(state, group) and not needs_timeout:
+                    continue
                 suspend_storage(state, group, f"a checkpoint takes more than {elapsed:.0f} s")
                 end_write(state, group, is_written=False)
     if state.change.causes:
         _repair_stalled_job(state)
+    # A pending truncation needs commits, so it cannot precede the checkpoint that they wait for.
+    lacks_base = lacks_base_checkpoint(state)
     if (
         state.checkpoints.complete
         and state.commit
         and not state.change.causes
         and not state.checkpoints.write
-        and not (_is_truncation_pending(state) and _needs_space(state))
+        and (lacks_base or not (_is_truncation_pending(state) and _needs_space(state)))
     ):
         log_length = state.saved_step - state.checkpoints.complete.step
         # A repair's writes would delay the syncs of the step that the epoch change has held up.
@@ -266,9 +315,7 @@ def advance_checkpoints(state: JobState) -> None:
             or _has_failed_holder(state)
             or state.has_reached(state.history.epoch_started_at + MAX_REPAIR_DELAY_SECONDS)
         )
-        # After a rollback, an earlier stage's Replica may be unable to replay even its own steps.
-        lacks_stage = state.checkpoints.complete.step < state.stage_start_step <= state.saved_step
-        if is_repair_due or lacks_stage or _is_checkpoint_due(state, log_length):
+        if is_repair_due or lacks_base or _is_checkpoint_due(state, log_length):
             start_checkpoint(state)
 
 
@@ -280,6 +327,9 @@ def select_snapshot(state: JobState, learner: Group) -> Snapshot:
         return state.head.snapshot
     # The previous run's updates cannot be replayed if `apply_update` has changed since.
     has_head_checkpoint = state.commit is not None and state.commit.has_head_checkpoint
+    if state.is_adopted_step_claimed and not get_head_holders(state):
+        # The lost commit of a stage's first step may have been the first to name this checkpoint.
+        has_head_checkpoint |= state.stage_start_step == state.saved_step
     if has_head_checkpoint and learner.heal.failed_snapshot != state.head.snapshot:
         return state.head.snapshot
     # Silent members are not removed if too few groups would remain.

@@ -3,7 +3,7 @@
 import statistics
 from collections.abc import Iterator
 
-from epochfence.protocol.adoption import can_save_value
+from epochfence.protocol.adoption import can_epoch_save, can_save_value
 from epochfence.protocol.records import CommitRecord, StepValue
 from epochfence.protocol.schedule import count_contributors, get_batch_index
 from epochfence.protocol.service_messages import (
@@ -18,6 +18,7 @@ from epochfence.protocol.service_messages import (
 from epochfence.quorum import checkpoints, restore_points, transfers
 from epochfence.quorum.boundary import plan_hold
 from epochfence.quorum.links import remove_link_cover
+from epochfence.quorum.quorums import FORCE_COMMAND
 from epochfence.quorum.removal import (
     remove_member,
     require_epoch_change,
@@ -64,7 +65,7 @@ def _find_majority_value(state: JobState) -> StepValue | None:
     for value, groups in state.attempt.tally.results.items():
         if 2 * len(groups) > group_count:
             is_valid = state.adopted is None or can_save_value(state.adopted, value, group_count)
-            return value if is_valid else None
+            return value if is_valid and can_epoch_save(state.epoch, value) else None
     return None
 
 
@@ -83,6 +84,7 @@ def try_commit(state: JobState) -> None:
         or state.history.rollback
         or state.job != state.epoch.job
         or checkpoints.is_freeing_space(state)
+        or checkpoints.lacks_base_checkpoint(state)
     ):
         return
     # Had the repeated computation changed the state again, the members would have named the tensor.
@@ -130,6 +132,9 @@ def _commit_step(state: JobState, value: StepValue) -> None:
         state.send_message(learners, Follow(value, plan_warmup(state)))
     if previous is None:
         state.restore_points.set_candidate(restore_points.describe_head(state, state.epoch.holders))
+        for holder in state.epoch.holders:
+            if not state.groups[holder].is_member:  # It failed after its acknowledgement.
+                state.restore_points.distrust_disk(holder)
         restore_points.add_candidate(state)
     else:
         checkpoints.update_retention(state, members, previous.checkpoint)
@@ -206,7 +211,9 @@ def _repeat_attempt(state: JobState) -> None:
     is_irreproducible = bool(state.attempt.failure_streak) and len(results) == 1
     if is_irreproducible:
         text = f"step {step} may have been saved, but no group reproduces its checksum"
-    _delay_after_mismatch(state, text, is_irreproducible=is_irreproducible)
+    advice = f"; restore the apply_update of that step, or drop it with {FORCE_COMMAND}"
+    reason = text + advice if is_irreproducible else text
+    _delay_after_mismatch(state, reason, is_irreproducible=is_irreproducible)
     state.change.set_hold(Hold(state.change.earliest_at))
     start_attempt(state, state.attempt.number + 1)
     if state.adopted:

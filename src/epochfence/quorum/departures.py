@@ -4,7 +4,7 @@ import math
 
 from msgspec.structs import replace
 
-from epochfence.protocol.records import LAST_CHECKPOINT_TIMEOUT_SECONDS, STRIPE_COPY_COUNT
+from epochfence.protocol.records import LAST_CHECKPOINT_TIMEOUT_SECONDS, STRIPE_COPY_COUNT, EpochEnd
 from epochfence.protocol.service_messages import (
     CommandResult,
     Drain,
@@ -24,10 +24,23 @@ LATE_CAUSE = "arrived after the job had finished"
 DRAIN_SILENCE_SECONDS = 5.0
 
 
+def _has_reported_head(state: JobState, group: Group) -> bool:
+    """In a new session, a leader repeats its leave before it sends a position."""
+    report = group.session.report
+    if report is None or group.position or group.is_hung or state.history.rollback:
+        return False
+    commit, checksums = report.progress.commit, report.learner_checksums
+    # The ranks withhold their positions during a checkpoint's write.
+    if commit and (report.attempt is not None or report.finished_step == commit.value.step):
+        checksums = commit.value.checksums
+    return state.commit is not None and checksums == state.commit.value.checksums
+
+
 def remove_at_head(state: JobState, group: Group, cause: str) -> None:
     """Take `group` out of the epoch. Its saved copy serves learners and the last checkpoint."""
-    holds_head = group.is_member and group.has_reported
+    holds_head = group.has_reported if group.is_member else _has_reported_head(state, group)
     remove_member(state, group, cause, is_failure=False)
+    state.attempt.revoke_acknowledgement(group.id)  # A later head would lack the last checkpoint.
     if holds_head and state.head:
         group.record_position(Position(state.head.step, state.head.checksums, True))
     if state.is_at_head(group):
@@ -78,10 +91,10 @@ def handle_drain(state: JobState, connection: int, command: Drain) -> None:
     group = state.groups[command.group] if 0 <= command.group < len(state.groups) else None
     if group:
         group.run.record_drain_command(is_from_launcher=command.launcher_id is not None)
-    if group is None:
-        failure = f"group {command.group} is outside 0..{state.settings.group_count - 1}"
-    elif not group.has_reported:
-        failure = f"group {group.id} is not connected"
+    if group is None and not 0 <= command.group < state.group_limit:
+        failure = f"group {command.group} is outside 0..{state.group_limit - 1}"
+    elif group is None or not group.has_reported:
+        failure = f"group {command.group} is not connected"
     elif (
         command.launcher_id
         and group.session.hello
@@ -100,7 +113,10 @@ def handle_drain(state: JobState, connection: int, command: Drain) -> None:
         return
     else:
         group.departure.request_drain(connection, is_forced=command.force)
-        state.send_message([group], PendingDrain(group.departure.is_forced))
+        pending = PendingDrain(
+            group.departure.is_forced, is_from_launcher=group.run.is_launcher_stopping
+        )
+        state.send_message([group], pending)
         state.request_advance()
         return
     state.send_reply(connection, CommandResult(False, failure))
@@ -117,20 +133,34 @@ def needs_last_step(state: JobState, group: Group) -> bool:
     return group.id < state.group_limit and not is_drained
 
 
+def _find_epoch_end(state: JobState, group: Group) -> EpochEnd | None:
+    """Return None unless the release of `group` leaves the next step unsaved in this epoch."""
+    epoch, history = state.epoch, state.history
+    if not (state.is_recovered and epoch and state.commit and group.id in epoch.groups):
+        return None
+    # A forced recovery changes `state.job`, and proves nothing about the steps of `epoch`.
+    is_history_open = state.job != epoch.job or history.rollback or history.unresolved_proposals
+    if is_history_open or state.is_adopted_step_claimed:
+        return None
+    return EpochEnd(epoch.term, epoch.number, state.saved_step)
+
+
 def release_group(state: JobState, group: Group) -> None:
     group.release_processes()
     commit = state.history.logged_commit
     position = f"at saved step {commit.value.step}" if commit else "before step 0"
     text = f"group {group.id} {group.removal_cause} {position}"
     needs_run = group.run.number == state.run_end.number and state.is_in_earlier_stage(group)
-    has_ended = state.run_end.has_run_ended(group.run.number)
+    has_ended = state.run_end.has_run_ended(group.run.number) or group.run.has_completed_stage
     has_left_run = group.run.has_closed or (has_ended and not needs_run)
     number = min(group.run.number or 0, state.run_end.number) if has_left_run else None
     is_late = group.removal_cause == LATE_CAUSE and needs_last_step(state, group)
     is_drain = group.departure.is_drain and group.id < state.group_limit
     is_repeated = needs_run and state.run_end.number > 0 and not (has_left_run or is_drain)
-    state.send_message([group], Release(text, commit, number, is_late, is_drain, is_repeated))
-    if group.departure.drain_connections:
+    end = _find_epoch_end(state, group)
+    state.send_message([group], Release(text, commit, number, is_late, is_drain, is_repeated, end))
+    is_commanded = group.departure.drain_connections or group.departure.is_command_repeated
+    if is_commanded or group.run.is_drained_by_signal:
         group.run.confirm_drain()
     answer_drains(state, group, CommandResult(True, text))
 
@@ -179,7 +209,7 @@ def _is_blocked_by_silence(state: JobState) -> bool:
 
 def has_readers(state: JobState) -> bool:
     """Return whether an export or a learner still needs chunks."""
-    return bool(state.readers.leases) or any(
+    return bool(state.readers.list_responsive_leases(state.now)) or any(
         g.is_learner
         and state.is_responsive(g)
         and not (g.is_hung or g.run.has_reached_end or state.is_at_head(g))

@@ -38,6 +38,7 @@ def subtract_pause(state: JobState, seconds: float) -> None:
         group.heal.renew_lease(group.heal.progressed_at + seconds)
     if state.operation:
         state.operation.subtract_pause(seconds)
+    state.readers.subtract_pause(seconds)
     state.suspicion.record_pause(seconds, state.now)
 
 

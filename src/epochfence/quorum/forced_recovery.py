@@ -3,6 +3,7 @@
 from epochfence.protocol.service_messages import CommandResult, Recover
 from epochfence.quorum import adoption, recovery, status
 from epochfence.quorum.ancestry import find_lost_commit
+from epochfence.quorum.quorums import find_missing_old_quorum
 from epochfence.quorum.removal import require_epoch_change
 from epochfence.quorum.state import JobState, format_groups
 
@@ -22,6 +23,15 @@ def _can_lower_minimum(state: JobState) -> bool:
     return bool(epoch and recovery.find_forced_size(state, epoch.job, is_recovered=True))
 
 
+def _is_force_required_for_rollback(state: JobState) -> bool:
+    """Return whether enough groups respond for a rollback, but too few disks can confirm it."""
+    job, responsive = state.job, state.get_responsive_ids()
+    if job is None or state.history.rollback or not state.restore_points.points:
+        return False
+    has_minimum = sum(group < job.group_count for group in responsive) >= job.min_replicas
+    return has_minimum and find_missing_old_quorum(state, job, responsive) is not None
+
+
 def _describe_risk(state: JobState) -> str:
     if state.is_recovered and _has_lost_update(state):
         origin = f"saved step {state.saved_step}" if state.commit else "a new initial state"
@@ -33,12 +43,18 @@ def _describe_risk(state: JobState) -> str:
     if not state.is_recovered:
         epoch = recovery.find_newest_epoch(state)
         commit = recovery.find_newest_commit(state, epoch) if epoch else None
-    absent = [group.id for group in state.groups if not state.is_responsive(group)]
-    if epoch and not state.is_recovered:
+    absent = [
+        group.id
+        for group in state.groups
+        if not state.is_responsive(group) or status.is_reconnecting(state, group)
+    ]
+    if epoch:
         reports = state.recovery.get_latest_reports().items()
         empty = {g for g, report in reports if not report.membership.has_participated}
-        ahead = {g for g, report in reports if find_lost_commit(report, epoch)}
-        absent = list({*absent, *ahead, *empty.intersection(range(epoch.job.group_count))})
+        absent = list({*absent, *empty.intersection(range(epoch.job.group_count))})
+        if not state.is_recovered:
+            ahead = {g for g, report in reports if find_lost_commit(report, epoch)}
+            absent = list({*absent, *ahead})
     holders = format_groups(absent) if absent else "groups outside this service's --groups"
     if epoch is None:
         return f"A new job starts at step 0, and abandons any job on the disks of {holders}."
@@ -72,14 +88,21 @@ def handle_recover(state: JobState, command: Recover) -> CommandResult:
     stall = status.find_stall(state)
     has_lost_update = state.is_recovered and _has_lost_update(state)
     lowers_minimum = _can_lower_minimum(state)
+    is_data_missing = stall is not None and stall[0] == "missing_data" and not has_lost_update
+    allows_rollback = is_data_missing and _is_force_required_for_rollback(state)
     if stall is None or not (
-        stall[0] in ("recovering", "unconfirmed_epoch") or has_lost_update or lowers_minimum
+        stall[0] in ("recovering", "unconfirmed_epoch")
+        or has_lost_update
+        or lowers_minimum
+        or allows_rollback
     ):
         text = f"; the job is stalled for another reason: {stall[1]}" if stall else ""
         return CommandResult(stall is None, f"no recovery is pending{text}")
     if not state.recovery.reports:
         return CommandResult(False, "no group has reported, so there is no history to adopt")
     risk = _describe_risk(state)
+    if allows_rollback:
+        risk += " While that step's data is missing, it also needs `epochfence rollback`."
     if not command.force:
         return CommandResult(False, stall[1], risk=risk)
     if command.accepted_risk not in (None, risk):

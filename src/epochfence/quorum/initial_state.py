@@ -171,6 +171,17 @@ def _is_adopted_step_recoverable(state: JobState) -> bool:
     return all(g.heal.failed_snapshot != value.snapshot for g in state.groups)
 
 
+def is_replacement_pending(state: JobState) -> bool:
+    """Return whether the choice of a new step 0 awaits only the positions of responsive learners.
+
+    A heal to the adopted one would outdate the position on which its learner is then admitted.
+    """
+    awaited = [state.groups[index] for index in find_awaited_groups(state)]
+    if not (awaited and state.adopted) or _is_adopted_step_recoverable(state):
+        return False
+    return all(group.is_learner and state.is_responsive(group) for group in awaited)
+
+
 def choose_initial_state(state: JobState) -> None:
     """Before step 0 is saved, make the state of the lowest eligible group the head."""
     if state.commit or state.is_adopted_step_claimed:

@@ -30,6 +30,7 @@ from epochfence.quorum import (
     recovery,
     rejections,
     restore_points,
+    runs,
     sessions,
     status,
     stopping,
@@ -175,6 +176,7 @@ class QuorumMachine:
             inputs.review_declarations(state)
             initial_state.choose_initial_state(state)
             membership.review_adopted_step(state)
+            runs.review_claimed_step(state)
             stopping.advance_stop(state)
             operations.advance_operation(state)
             boundary.resolve_hold(state)
@@ -182,7 +184,10 @@ class QuorumMachine:
             commit.try_commit(state)
             checkpoints.advance_checkpoints(state)
             restore_points.advance_repairs(state)
-            transfers.advance_transfers(state)
+            if not initial_state.is_replacement_pending(state):
+                transfers.advance_transfers(state)
+            if state.readers.take_source_change():
+                transfers.renew_leases(state)
             if state.history.rollback and state.run_end.is_stop_pending and state.operation:
                 operations.fail_operation(state, operations.RUN_ENDED_REASON)
                 self._raise_term(state.term)  # The recovery returns to the parent's last step.
@@ -294,6 +299,7 @@ class QuorumMachine:
                 if group.role is Role.LATE:
                     state.suspicion.record_false_exclusion(group.session.longest_busy_seconds)
                 group.record_position(message)
+                state.run_end.record_update_kind(group.id, is_other=message.has_other_update)
                 state.run_start.record_position(state.now)
                 if state.is_at_head(group):
                     state.change.arrivals.record_change(state.now)
@@ -333,7 +339,8 @@ class QuorumMachine:
             case messages.TransferFailed():
                 self._handle_transfer_failure(state, group, message)
             case messages.PendingDrain():
-                group.departure.request_drain(is_forced=message.is_forced)
+                group.run.record_drain_command(is_from_launcher=message.is_from_launcher)
+                group.departure.repeat_command(is_forced=message.is_forced)
                 state.request_advance()
             case messages.Leave():
                 stopping.handle_leave(state, group, message)
@@ -354,7 +361,7 @@ class QuorumMachine:
     def _handle_report(self, state: JobState, group: Group, report: messages.Report) -> None:
         if newer := recovery.find_newer_history(state, report):
             state.add_notice(f"remembers {newer}, so the recovery is repeated", group)
-            state.recovery.evidence.add_late_report(report)
+            state.recovery.evidence.add_late_report(group.id, report)
             state.recovery.add_report(group.id, report)
             self._raise_term(state.term)
         else:
@@ -454,6 +461,7 @@ class QuorumMachine:
             case messages.RequestSnapshot():
                 transfers.handle_lease_request(state, connection, message)
             case messages.ExportHeartbeat():
+                state.readers.record_liveness(connection, state.now)
                 if state.operation:
                     state.operation.record_export_heartbeat(connection, state.now)
             case _:

@@ -21,6 +21,7 @@ from epochfence.protocol.schedule import (
 from epochfence.protocol.service_messages import Directive, Propose, Resize
 from epochfence.protocol.status import RESIZE_CAUSE
 from epochfence.quorum import adoption, ancestry, checkpoints, quarantine, restore_points, transfers
+from epochfence.quorum.departures import remove_at_head
 from epochfence.quorum.quorums import (
     find_missing_confirmation,
     list_next_predecessors,
@@ -92,8 +93,23 @@ def select_holders(
     return checkpoints.order_by_host(chosen)
 
 
+def _remove_finished_members(state: JobState) -> None:
+    """Members that were admitted only for a claimed step wait for it until they are excluded."""
+    adopted = state.epoch.adopted if state.epoch and state.commit else None
+    if not (state.change.causes and adopted and adopted.value.step > state.saved_step):
+        return
+    members = state.get_members()
+    if not state.is_adopted_step_claimed and all(
+        group.has_reported and 0 <= group.session.final_step <= state.saved_step
+        for group in members
+    ):
+        for group in members:
+            remove_at_head(state, group, f"does not need the unsaved step {adopted.value.step}")
+
+
 def review_adopted_step(state: JobState) -> None:
     """Change the epoch if its members cannot obtain the update of the adopted step."""
+    _remove_finished_members(state)
     adopted = state.adopted
     adoption.record_fetch_progress(state)
     if state.change.causes or adopted is None or not adoption.is_fetch_stalled(state):
@@ -177,9 +193,8 @@ def _create_record(state: JobState, groups: list[Group], resize: Resize | None) 
     if rollback := state.history.rollback:
         causes = list(dict.fromkeys([f"rollback to step {state.saved_step}", *causes]))
         parent = (job.fork_epoch, rollback.parent_step)
-        assert state.epoch is not None
         fork = Fork(number, state.saved_step, *parent, rollback.skipped_batches)
-        job = replace(job, fork=replace(fork, parent_id_offset=state.epoch.job.id_offset))
+        job = replace(job, fork=replace(fork, parent_id_offset=rollback.parent_id_offset))
     is_new_history = state.epoch is not None and job.history_key != state.epoch.job.history_key
     points = state.restore_points.points if is_new_history else ()
     group_ids = tuple(sorted(group.id for group in groups))

@@ -5,7 +5,7 @@ Before its epoch, an operation exists only in this term's memory, so a new term 
 
 from msgspec.structs import replace
 
-from epochfence.protocol.records import MAX_GROUP_COUNT, RestorePoint
+from epochfence.protocol.records import MAX_GROUP_COUNT, JobRecord, RestorePoint
 from epochfence.protocol.schedule import MAX_BATCH_COUNT
 from epochfence.protocol.service_messages import CommandResult, Resize, RollBackJob
 from epochfence.protocol.status import RESIZE_CAUSE, SURPLUS_CAUSE
@@ -34,6 +34,12 @@ def _find_point(state: JobState, step: int) -> RestorePoint | None:
     return next((point for point in state.restore_points.points if point.step == step), None)
 
 
+def _find_parent_job(state: JobState, command: RollBackJob) -> JobRecord | None:
+    """Between a forced recovery and its first epoch, both the old and the new id are valid."""
+    assert state.epoch is not None and state.job is not None
+    return next((j for j in (state.epoch.job, state.job) if j.full_id == command.job_id), None)
+
+
 def _is_in_effect(state: JobState, command: Resize | RollBackJob) -> bool:
     """Return whether the current epoch has the result, as when a command is sent again."""
     assert state.epoch is not None
@@ -46,7 +52,7 @@ def _is_in_effect(state: JobState, command: Resize | RollBackJob) -> bool:
 
 
 def _find_error(state: JobState, command: Resize | RollBackJob) -> str | None:
-    assert state.epoch is not None
+    assert state.job is not None
     if state.run_end.stop.is_requested:
         return RUN_ENDED_REASON
     if isinstance(command, Resize):
@@ -56,8 +62,8 @@ def _find_error(state: JobState, command: Resize | RollBackJob) -> str | None:
             f"groups={command.group_count} and min_replicas={command.min_replicas} violate "
             f"1 <= min_replicas <= groups <= {MAX_GROUP_COUNT}"
         )
-    if command.job_id != state.epoch.job.full_id:
-        return f"the service runs job {state.epoch.job.full_id}, not {command.job_id}"
+    if _find_parent_job(state, command) is None:
+        return f"the service runs job {state.job.full_id}, not {command.job_id}"
     if not 0 <= command.skipped_batches[0] <= command.skipped_batches[1] < MAX_BATCH_COUNT:
         return f"the skipped batches {command.skipped_batches} are not a range of batch indexes"
     if _find_point(state, command.step) is None:
@@ -122,6 +128,7 @@ def fail_operation(state: JobState, reason: str) -> None:
     assert state.operation is not None
     if _get_operation_proposal(state):
         state.change.drop_proposal()
+    state.change.cancel_due_change()
     text = f"the {state.operation.command} was dropped"
     if str(state.operation.command) in state.change.causes:
         state.change.add_cause(text)
@@ -163,8 +170,8 @@ def _start_rollback(state: JobState, operation: JobOperation, command: RollBackJ
     if not departures.store_head(state):
         state.change.delay_until(state.now + 1)
         return
-    point = _find_point(state, command.step)
-    assert point is not None
+    point, parent_job = _find_point(state, command.step), _find_parent_job(state, command)
+    assert point is not None and parent_job is not None
     state.add_incident("rollback", f"{cause} from saved step {state.saved_step}")
     transfers.abort_all_transfers(state, cause)
     for group in state.configured_groups:
@@ -180,7 +187,7 @@ def _start_rollback(state: JobState, operation: JobOperation, command: RollBackJ
     commit = replace(
         point.commit, run_number=state.run_end.number, stage_start_step=state.stage_start_step
     )
-    state.history.begin_rollback(point, command.skipped_batches)
+    state.history.begin_rollback(point, command.skipped_batches, parent_job.id_offset)
     state.history.amend_commit(commit)
     state.checkpoints.adopt_checkpoint(point.commit.checkpoint, needs_repair=True)
     operation.enter_phase(OperationPhase.LOADING)
@@ -213,7 +220,7 @@ def _release_surplus_groups(state: JobState) -> None:
         return
     is_needed = is_surplus_needed(state)
     assert state.job is not None
-    leases = filter(None, state.readers.leases.values())
+    leases = filter(None, state.readers.list_responsive_leases(state.now))
     has_earlier_export = any(lease.epoch < state.job.resize_epoch for lease in leases)
     if has_earlier_export or (is_needed and departures.has_readers(state)):
         return

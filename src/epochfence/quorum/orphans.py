@@ -156,6 +156,8 @@ class OrphanDetector:
         def is_late(group: Group) -> bool:
             if state.is_recovered and group.is_learner and not _lacks_data(group):
                 return False  # It heals, and leaves by itself.
+            if has_source and state.run_end.has_ended and group.id in state.readers.expected_groups:
+                return False  # The closing groups still wait for its launcher's other ranks.
             since = max(self._started_at[group.id], self._connected_at.get(group.id, -math.inf))
             if state.now - since < RERUN_SECONDS or state.is_at_head(group):
                 return False

@@ -77,6 +77,8 @@ def apply_faults(state: JobState, schedule: Schedule, step: int, group_count: in
         previous = suspects.get(index)
         # An attempt is evidence against its batch only if other batches complete that step.
         if previous and previous.step >= step:
+            if fault == "hung":  # The next first row must still avoid the adjacent batches.
+                suspects[index] = replace(previous, fault=fault)
             continue
         groups = (*(previous.groups if previous else ()), group)
         batch = suspects[index] = FailedBatch(index, groups, step, fault)

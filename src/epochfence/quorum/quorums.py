@@ -1,7 +1,8 @@
 """Which groups must sync a proposal, and which reports prove that none is missed.
 
 Each record is judged in its own configuration, so both rules hold across resizes. Both tolerate
-fewer than `min_replicas` empty disks, and one disk that is an old copy.
+fewer than `min_replicas` empty disks, and one disk that is an old copy. A disk that detects that it
+is a copy counts only while no disk of the job is missing.
 """
 
 from collections.abc import Set
@@ -140,6 +141,23 @@ def _find_old_groups(
     return set(filter(is_old, _find_restarted_groups(state, groups).intersection(epoch.groups)))
 
 
+def _find_copied_groups(state: JobState, groups: Set[int]) -> set[int]:
+    reports = state.recovery.reports
+    return {g for g in groups if reports[g].has_copied_disk and not reports[g].has_current_disk}
+
+
+def _find_unverified_copies(
+    state: JobState, job: JobRecord, participants: Set[int], intact: Set[int]
+) -> set[int]:
+    """Return the copies among `intact`, unless the disks of `job` are all intact or all copies.
+
+    Their originals may have saved later steps together with the missing disks. A copy of an empty
+    or replaced disk is not in `participants`, so that disk is still missing.
+    """
+    groups, copies = set(range(job.group_count)), _find_copied_groups(state, participants)
+    return set() if groups <= intact or groups <= copies else copies & intact
+
+
 def _discount_restarted_group(
     state: JobState, record: EpochRecord | Configuration, groups: set[int], old_groups: set[int]
 ) -> set[int]:
@@ -156,7 +174,13 @@ def _describe_awaited_groups(
     lost = set(range(job.group_count)) - absent - participants
     old = {group for group in lost if state.recovery.reports[group].membership.has_participated}
     parts = [f"the job is not on the disks of {format_groups(lost - old)}"] if lost - old else []
-    parts += [f"the disks of {format_groups(old)} are old or were replaced"] if old else []
+    copies = _find_copied_groups(state, old)
+    if replaced := old - copies:
+        parts.append(f"the disks of {format_groups(replaced)} are old or were replaced")
+    if copies:
+        parts.append(
+            f"the data directories of {format_groups(copies)} are copies, and may lack saved steps"
+        )
     if not absent:
         awaited = "their data directories, for any group that a resize has added"
     else:
@@ -176,6 +200,8 @@ def _find_missing_sync(
     participants = _find_record_participants(state, previous, synced)
     assert state.epoch is not None
     old_groups = _find_old_groups(state, participants, state.epoch, state.history.logged_commit)
+    copies = _find_unverified_copies(state, old, participants, participants - old_groups)
+    old_groups |= copies
     intact = participants - old_groups
     has_few_lost_disks = (
         bool(participants) if is_exclusive else _has_enough_disks(state, old, len(intact))
@@ -204,7 +230,8 @@ def _find_missing_sync(
         )
     # Replacements can fill another service's epoch too, so fewer voters must be a majority. Two
     # quorums have one old disk together, so a discounted group counts as half a vote.
-    if len(voters) < old.min_replicas and len(voters) + len(participants) <= old.group_count:
+    participant_count = len(participants - copies) + bool(copies)
+    if len(voters) < old.min_replicas and len(voters) + participant_count <= old.group_count:
         reason = f"only {len(intact)} groups that remember the job synced it"
     elif voters.isdisjoint(previous.groups):
         reason = f"one of {format_groups(previous.groups)} of epoch {previous.number} must sync it"
@@ -256,6 +283,7 @@ def find_missing_reports(
     }
     has_all_reports = all(group in reporters for group in range(job.group_count))
     old_groups = _find_old_groups(state, participants, newest_epoch, commit)
+    old_groups |= _find_unverified_copies(state, job, participants, participants - old_groups)
     accounted = intact = participants - old_groups
     if not has_all_reports:
         accounted = intact & _discount_restarted_group(state, record, participants, old_groups)

@@ -9,7 +9,12 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from epochfence.protocol.adoption import find_adopted_step, refute_claims
+from epochfence.protocol.adoption import (
+    confirm_claims,
+    find_adopted_step,
+    has_epoch_end,
+    refute_claims,
+)
 from epochfence.protocol.records import (
     NO_STEP,
     STRIPE_COPY_COUNT,
@@ -40,7 +45,8 @@ MAX_ID_INCREMENT = 10**7
 
 
 def _get_all_reports(state: JobState) -> list[Report]:
-    return [*state.recovery.reports.values(), *state.recovery.evidence.late_reports]
+    late_reports = (report for _, report in state.recovery.evidence.late_reports)
+    return [*state.recovery.reports.values(), *late_reports]
 
 
 def knows_epoch(report: Report, epoch: EpochRecord) -> bool:
@@ -240,6 +246,8 @@ def _adopt_history(state: JobState, epoch: EpochRecord, newer: list[EpochRecord]
         if _is_same_history(report.membership.epoch, epoch.job)
     )
     state.history.adopt_step(find_adopted_step(epoch, state.saved_step, records, revision))
+    for group_id, report in state.recovery.evidence.late_reports:
+        _count_acknowledgement(state, group_id, report)
     for group_id, report in reports.items():
         apply_evidence(state, group_id, report)
         if knows_epoch(report, epoch) and report.attempt is not None:
@@ -248,11 +256,62 @@ def _adopt_history(state: JobState, epoch: EpochRecord, newer: list[EpochRecord]
         state.groups[group_id].resume_membership()
 
 
+def _count_acknowledgement(state: JobState, group: int, report: Report) -> None:
+    acknowledgement = report.progress.acknowledgement
+    if not (state.adopted and state.commit and acknowledgement):
+        return
+    # A later epoch's record may carry the claim of an epoch that has ended without this step.
+    known, claimed_epochs = report.membership.epoch, {c.epoch for c in state.adopted.claims}
+    has_ended = known and has_epoch_end(report.progress, known, state.saved_step)
+    if not (known and has_ended and claimed_epochs == {known.number}):
+        state.history.adopt_step(confirm_claims(state.adopted, group, acknowledgement.value))
+
+
+def _apply_epoch_end(state: JobState, report: Report) -> None:
+    """Drop the claim that `find_adopted_step` would not have created with `report`."""
+    epoch, adopted = state.epoch, state.adopted
+    if not (epoch and adopted and adopted.claims):
+        return
+    is_same_history = _is_same_history(report.membership.epoch, epoch.job)
+    if is_same_history and has_epoch_end(report.progress, epoch, state.saved_step):
+        carried = find_adopted_step(epoch, state.saved_step, [report.progress], None)
+        claims = tuple(claim for claim in adopted.claims if claim.epoch != epoch.number)
+        state.history.adopt_step(replace(carried, claims=claims) if carried else None)
+
+
+def _lacks_retained_step(state: JobState, report: Report) -> bool:
+    """Return whether `report` predates the adopted step, which a restore point shows as saved.
+
+    A group syncs a restore point at once, but a commit only with its next acknowledgement.
+    """
+    assert state.job is not None and state.adopted is not None
+    value, acknowledgement = state.adopted.value, report.progress.acknowledgement
+    if acknowledgement and acknowledgement.value.step >= value.step:
+        return False
+    # An epoch after that of a claim may have admitted an old disk.
+    has_later_epoch = any(c.epoch < report.membership.member_epoch for c in state.adopted.claims)
+    if (report.has_current_disk or report.attempt is not None) and not has_later_epoch:
+        return False
+    records = (each.membership.restore_points for each in _get_all_reports(state))
+    return any(claim.is_retained for claim in state.adopted.claims) or any(
+        record.points[-1].commit.value == value
+        for record in records
+        if record.points and record.history_key == state.job.history_key
+    )
+
+
 def apply_evidence(state: JobState, group: int, report: Report) -> None:
-    """Drop the claims on the adopted step that `report` contradicts."""
+    """Confirm the claims that `report` supports, and drop those that it contradicts."""
     assert state.job is not None
+    _apply_epoch_end(state, report)
+    _count_acknowledgement(state, group, report)
     if state.adopted is None or not report.membership.has_participated_in(state.job, group):
         return
+    if _lacks_retained_step(state, report):
+        # The recovery removes that restore point from the lists, so the claims keep the evidence.
+        claims = tuple(replace(claim, is_retained=True) for claim in state.adopted.claims)
+        state.history.adopt_step(replace(state.adopted, claims=claims))
+        return  # An old disk refutes no claim.
     live_attempt = None if report.attempt is None else (report.epoch_number, report.attempt)
     adopted = refute_claims(
         state.adopted,
@@ -261,6 +320,8 @@ def apply_evidence(state: JobState, group: int, report: Report) -> None:
         report.progress.acknowledgement,
         live_attempt,
         may_be_old=not report.has_current_disk,
+        member_epoch=report.membership.member_epoch,
+        is_copy=report.has_copied_disk,
     )
     in_epoch = state.epoch.adopted if state.epoch else None
     if adopted is None and in_epoch and in_epoch.value == state.adopted.value:
@@ -296,12 +357,26 @@ def _find_damaged_groups(state: JobState, holders: tuple[int, ...]) -> list[int]
     return [g for g, r in reports if g in holders and r.has_empty_rank and not r.was_member]
 
 
+def _has_refuting_copy(state: JobState, claim: Claim) -> bool:
+    """Return whether a copy ends just before `claim`, and no disk of it is absent or empty."""
+    step, has_refutation = state.saved_step, False
+    for report in map(state.recovery.reports.get, claim.groups):
+        if not (report and 0 < report.membership.first_epoch <= claim.epoch):
+            return False
+        if report.has_copied_disk:
+            last = record.order if (record := report.progress.acknowledgement) else (0, NO_STEP, 0)
+            has_previous_step = claim.is_first_step or last[:2] >= (claim.epoch, step)
+            has_refutation |= has_previous_step and last < (claim.epoch, step + 1, claim.attempt)
+    return has_refutation
+
+
 def _is_update_refuted(state: JobState, claim: Claim) -> bool:
     """Return whether too many disks are lost for that of the refuting group to be old as well."""
     assert state.epoch is not None
-    if claim.refuting_group is None:
+    if claim.refuting_group is None and not _has_refuting_copy(state, claim):
         return False
-    lacking, order = {claim.refuting_group}, (claim.epoch, state.saved_step + 1, claim.attempt)
+    lacking = set() if claim.refuting_group is None else {claim.refuting_group}
+    order = (claim.epoch, state.saved_step + 1, claim.attempt)
     for group in state.recovery.reports.keys() & claim.groups:
         report = state.recovery.reports[group]
         acknowledgement = report.progress.acknowledgement
@@ -332,10 +407,13 @@ def _assign_new_id(state: JobState, job: JobRecord) -> JobRecord:
 
 def find_forced_size(state: JobState, job: JobRecord, *, is_recovered: bool) -> JobRecord | None:
     """Return `job` with the size of the options, if only their minimum lets it continue."""
-    options, count = state.options, sum(map(state.is_responsive, state.groups[: job.group_count]))
-    if state.history.rollback or not options.min_replicas <= count < job.min_replicas:
+    options = state.options
+    responsive = [g.id for g in state.groups[: job.group_count] if state.is_responsive(g)]
+    if state.history.rollback or not options.min_replicas <= len(responsive) < job.min_replicas:
         return None
     if not job.resize_epoch:
+        if sum(group < options.group_count for group in responsive) < options.min_replicas:
+            return None
         return replace(job, group_count=options.group_count, min_replicas=options.min_replicas)
     # After a resize, the options are usually stale.
     return replace(job, min_replicas=options.min_replicas) if is_recovered else None

@@ -3,6 +3,7 @@
 from epochfence.protocol.service_messages import Exclude, LogWarning
 from epochfence.protocol.status import DRAIN_CAUSE
 from epochfence.quorum.state import Counter, Group, JobState
+from epochfence.quorum.state.departure import DeparturePhase
 from epochfence.quorum.state.group import Role
 
 
@@ -69,6 +70,8 @@ def suspend_storage(state: JobState, group: Group, reason: str) -> None:
     """Keep `group` out of the holders of the next epochs."""
     if state.now >= group.disk.retry_at:
         group.disk.suspend_storage(state.now)
-        group.record_cause(f"cannot store stripes: {reason}")
-        state.add_notice(group.removal_cause, group)
-        state.add_incident("fault", group.removal_cause, group)
+        cause = f"cannot store stripes: {reason}"
+        if group.departure.phase is not DeparturePhase.DRAINING:  # Its release names the drain.
+            group.record_cause(cause)
+        state.add_notice(cause, group)
+        state.add_incident("fault", cause, group)

@@ -7,6 +7,8 @@ or the group's program has already closed a Replica in it.
 
 from msgspec.structs import replace
 
+from epochfence.protocol.service_messages import SkipClaimedStep
+from epochfence.quorum.removal import remove_member
 from epochfence.quorum.state import Group, JobState
 
 
@@ -99,10 +101,28 @@ def assign_runs(state: JobState) -> None:
             _assign_run(state, group, end.number)
 
 
+def review_claimed_step(state: JobState) -> None:
+    """End the iterations of earlier stages once too few groups can save the claimed step."""
+    if state.min_final_step <= state.saved_step or state.commit is None:
+        return
+    unable = state.run_end.groups_with_other_update
+    able = [group for group in state.configured_groups if group.id not in unable]
+    if len(able) >= state.settings.min_replicas:
+        return
+    for group in able:
+        if group.has_reported and state.is_in_earlier_stage(group) and state.has_step_left(group):
+            cause = f"repeats a stage, and too few groups reproduce step {state.min_final_step}"
+            remove_member(state, group, cause, is_failure=False)
+            state.send_message([group], SkipClaimedStep())
+
+
 def start_next_run(state: JobState) -> None:
     state.run_end.start_next_run()
     number = state.run_end.number
     state.add_notice(f"run {number} starts")
+    for group in state.groups:
+        if group.run.has_closed and group.run.number == number:
+            group.run.assign_run(number - 1)  # It has only repeated that run, and is yet to leave.
     if state.commit:
         commit = replace(
             state.commit,
@@ -122,7 +142,8 @@ def is_next_run_due(state: JobState) -> bool:
     if not end.stop.is_requested or (end.is_stop_pending and list_open_groups(state)):
         return False
     # Only a commit can tell a silent group that its run has ended. Later runs help to save it.
-    if state.commit is None and any(
+    needs_step = state.commit is None or (end.is_stop_pending and state.is_adopted_step_claimed)
+    if needs_step and any(
         group.run.number == end.number and not group.departure.has_started for group in state.groups
     ):
         return False

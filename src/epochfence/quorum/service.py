@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from epochfence.protocol import service_messages as messages
-from epochfence.protocol.discovery import GetServiceInfo, ServiceInfo
+from epochfence.protocol.discovery import GetServiceInfo, SavedPosition, ServiceInfo
 from epochfence.protocol.records import Address, LogRecord, Term, TermRecord
 from epochfence.protocol.service_messages import CommandResult, FromService, Hello, ToService
 from epochfence.protocol.status import Status
@@ -14,7 +14,7 @@ from epochfence.quorum.effects import Close, Effect, Fenced, Notice, QueryPeer, 
 from epochfence.quorum.machine import PAUSE_SECONDS, QuorumMachine
 from epochfence.quorum.peers import Peers
 from epochfence.quorum.settings import QuorumSettings
-from epochfence.quorum.standby import Election, find_obstacle
+from epochfence.quorum.standby import Election, find_obstacle, get_saved_position
 from epochfence.quorum.state import JobState
 from epochfence.quorum.status import create_status
 
@@ -118,6 +118,12 @@ class ServiceMachine:
         if isinstance(self._role, QuorumMachine):
             self._role.count_refusal()
 
+    def _get_announced_position(self) -> SavedPosition | None:
+        if isinstance(role := self._role, Election):
+            return role.saved_position
+        is_training = self._is_working and role.state.is_recovered
+        return None if is_training else get_saved_position(role.state)
+
     def create_info(self) -> ServiceInfo:
         state = self.state
         referrals = () if state else self._peers.get_working_addresses()
@@ -129,6 +135,7 @@ class ServiceMachine:
             (*referrals, *self._peers.get_live_addresses()),
             state.options.get_copied_values() if state else {},
             self.run_id,
+            self._get_announced_position(),
         )
 
     def _is_foreign(self, job_id: str | None) -> bool:
@@ -229,6 +236,8 @@ class ServiceMachine:
         if info and (self._is_foreign(info.job_id) or info.term.service_id == self._service_id):
             info = None
         self._peers.record_answer(address, info, now)
+        if info and isinstance(self._role, Election):
+            self._role.record_peer_position(info)
         if info is None or not info.is_working:
             return
         if isinstance(self._role, Election):

@@ -16,6 +16,7 @@ from epochfence.quorum import checkpoints, commit, departures, recovery, transfe
 from epochfence.quorum.effects import Close, IncidentEvent
 from epochfence.quorum.membership import create_first_directive, get_ready_learners
 from epochfence.quorum.quarantine import record_fault
+from epochfence.quorum.quorums import get_predecessors
 from epochfence.quorum.removal import remove_member, send_exclusion
 from epochfence.quorum.restore_points import synchronize_points
 from epochfence.quorum.state import Counter, Group, JobState
@@ -60,11 +61,26 @@ def _check_group_size(state: JobState, group_size: int) -> str | None:
     return f"group_size={group_size}, but the job has {len(state.job.layouts)}"
 
 
+def count_proof_groups(state: JobState) -> int:
+    """Return the largest group count whose reports and syncs a proof needs."""
+    counts = [proposal.job.group_count for proposal in state.history.unresolved_proposals]
+    if state.is_recovered:
+        epoch, newest_commit = state.epoch, state.history.logged_commit
+    else:
+        epoch = recovery.find_newest_epoch(state)
+        newest_commit = recovery.find_newest_commit(state, epoch) if epoch else None
+        if epoch:  # Without a log, `state.settings` still has the service's `--groups`.
+            counts.append(epoch.job.group_count)
+    predecessors = get_predecessors(epoch, newest_commit) if epoch else ()
+    return max([0, *counts, *(each.job.group_count for each in predecessors)])
+
+
 def check_hello(state: JobState, hello: Hello) -> str | None:
     """Return why `hello` can never belong to this job."""
     # A group that belongs to a job may know a larger configuration than this service.
     limit = state.waiting_group_limit if state.is_recovered else len(state.groups)
-    limit = max([limit, *(p.job.group_count for p in state.history.unresolved_proposals)])
+    if hello.group >= limit and not hello.job_id:
+        limit = max(limit, count_proof_groups(state))
     if not 0 <= hello.group < (MAX_GROUP_COUNT if hello.job_id else limit):
         advice = "; to add groups, run `epochfence resize` first" if state.epoch else ""
         return f"group={hello.group} is outside 0..{limit - 1}{advice}"

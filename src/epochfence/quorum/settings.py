@@ -7,6 +7,7 @@ from typing import Any
 from epochfence.errors import ConfigurationError
 from epochfence.protocol.records import MAX_GROUP_COUNT, JobRecord
 
+MAX_RETAINED_CHECKPOINTS = 64
 RETENTION_SETTINGS = ("retained_checkpoints", "retention_interval")
 """A default could delete checkpoints, so a service without these options inherits them."""
 RECORDED_SETTINGS = (
@@ -60,7 +61,7 @@ class QuorumSettings:
             "contributors": (self.contributors, 1, self.group_count),
             "batch_lookahead": (self.batch_lookahead, 2, 1024),
             "checkpoint_interval": (self.checkpoint_interval, 1, 1 << 20),
-            "retained_checkpoints": (self.retained_checkpoints, 0, 64),
+            "retained_checkpoints": (self.retained_checkpoints, 0, MAX_RETAINED_CHECKPOINTS),
         }
         for name, (value, minimum, maximum) in integer_ranges.items():
             if value is not None and not minimum <= value <= maximum:
@@ -81,8 +82,15 @@ class QuorumSettings:
         size = {"group_count": self.group_count, "min_replicas": self.min_replicas}
         return {**self.get_recorded_values(), **size}
 
-    def inherit_values(self, job: JobRecord) -> "QuorumSettings":
-        recorded: dict[str, Any] = {**job.settings, "min_replicas": job.min_replicas}
+    def inherit_values(self, job: JobRecord, retained_count: int) -> "QuorumSettings":
+        """A job without recorded settings had a limit of at least its `retained_count`."""
+        recorded: dict[str, Any] = {
+            "retained_checkpoints": min(
+                max(self.retained_checkpoints, retained_count), MAX_RETAINED_CHECKPOINTS
+            ),
+            **job.settings,
+            "min_replicas": job.min_replicas,
+        }
         values = {name: recorded[name] for name in self.inherited_settings if name in recorded}
         if "min_replicas" in values:
             contributors = values.get("contributors") or 0

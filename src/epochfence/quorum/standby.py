@@ -15,8 +15,8 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from epochfence.protocol.discovery import ServiceInfo
-from epochfence.protocol.records import EpochRecord, LogRecord, Term
+from epochfence.protocol.discovery import SavedPosition, ServiceInfo
+from epochfence.protocol.records import NO_STEP, EpochRecord, LogRecord, Term
 from epochfence.protocol.service_messages import Hello, Redirect, Report
 from epochfence.quorum import recovery, sessions
 from epochfence.quorum.quorums import FORCE_COMMAND, find_missing_confirmation
@@ -50,6 +50,34 @@ def find_obstacle(state: JobState) -> str | None:
     return missing and f"no epoch could start: {missing}"
 
 
+def get_saved_position(state: JobState) -> SavedPosition | None:
+    """Return None until a rollback has saved a step, since a recovery may undo it."""
+    epoch, commit = state.epoch, state.history.logged_commit
+    if epoch is None or commit is None or commit.epoch < epoch.job.fork_epoch:
+        return None
+    return epoch.job.history_key, commit.value.step
+
+
+def _find_missing_step(state: JobState, position: SavedPosition | None) -> str | None:
+    """Return a reason if the reports of `state` lack another service's saved `position`."""
+    if position is None or (epoch := recovery.find_newest_epoch(state)) is None:
+        return None
+    history_key, saved_step = position
+    step = commit.value.step if (commit := recovery.find_newest_commit(state, epoch)) else NO_STEP
+    for report in state.recovery.reports.values():
+        known, acknowledgement = report.membership.epoch, report.progress.acknowledgement
+        is_same_history = known and known.job.history_key == epoch.job.history_key
+        if is_same_history and acknowledgement and acknowledgement.epoch >= epoch.job.fork_epoch:
+            step = max(step, acknowledgement.value.step)
+    if history_key[0] != epoch.job.job_id or (epoch.job.history_key, step) >= position:
+        return None
+    return (
+        f"another service has saved step {saved_step}, which the voting groups' disks lack; "
+        f"waiting for their current data directories, or for `{MANUAL_COMMAND}`, which computes "
+        "the missing steps again under the same job id"
+    )
+
+
 @dataclass(frozen=True, slots=True)
 class _Vote:
     hello: Hello
@@ -75,6 +103,16 @@ class Election:
         self._votes: dict[int, _Vote] = {}
         self._rehearsed_at = -math.inf
         self._viable_since: float | None = None
+        self.saved_position = get_saved_position(JobState(self.options, Term(), log, 0.0))
+        self._peer_position: SavedPosition | None = None
+
+    def record_peer_position(self, info: ServiceInfo) -> None:
+        """Keep the highest position of the other services until one has recovered and works."""
+        # A service without a log also counts as working at first, but it has no `job_id`.
+        if info.is_working and info.job_id and info.saved_position is None:
+            self._peer_position = self.saved_position = None
+        positions = filter(None, (self._peer_position, info.saved_position))
+        self._peer_position = max(positions, default=None)
 
     def adopt_settings(self, info: ServiceInfo) -> None:
         """Copy those of a working service. The job's record overrides them at a takeover."""
@@ -155,7 +193,8 @@ class Election:
                 sessions.synchronize_group(state, group)
         epoch = self.find_newest_epoch()
         lacks_settings = epoch and not (epoch.job.settings or self._knows_settings)
-        return find_obstacle(state) or (UNKNOWN_SETTINGS_REASON if lacks_settings else None)
+        obstacle = find_obstacle(state) or _find_missing_step(state, self._peer_position)
+        return obstacle or (UNKNOWN_SETTINGS_REASON if lacks_settings else None)
 
     def _explain_obstacle(self, obstacle: str) -> str:
         if self.find_newest_epoch() is None:

@@ -1,5 +1,6 @@
 """The status and the stall reason, derived from the service's state."""
 
+from collections.abc import Collection
 from datetime import UTC, datetime
 
 from epochfence.protocol.inputs import LAYOUT_PREFIX
@@ -10,6 +11,7 @@ from epochfence.protocol.schedule import (
     find_batch_position,
 )
 from epochfence.protocol.status import (
+    LARGE_PACKETS_REASON,
     STARTING_REASON,
     CheckpointStatus,
     EpochStatus,
@@ -20,16 +22,19 @@ from epochfence.protocol.status import (
     TransferStatus,
 )
 from epochfence.quorum import adoption, membership
-from epochfence.quorum.checkpoints import get_head_holders
+from epochfence.quorum.checkpoints import get_head_holders, lacks_base_checkpoint
 from epochfence.quorum.compression import suggest_compression
 from epochfence.quorum.initial_state import find_awaited_groups
+from epochfence.quorum.links import HEAL_TIMEOUT_SECONDS
 from epochfence.quorum.quarantine import describe_blocking_batch
 from epochfence.quorum.quorums import FORCE_COMMAND, find_missing_confirmation
 from epochfence.quorum.recovery import find_forced_size
 from epochfence.quorum.resizing import find_missing_resize_quorum, is_shrink_unfinished
 from epochfence.quorum.runs import get_run_number, is_waiting
+from epochfence.quorum.sessions import MAX_STALE_REPORTS, count_proof_groups
 from epochfence.quorum.state import Group, JobState, format_groups
 from epochfence.quorum.state.group import Role
+from epochfence.quorum.state.heal import RECONNECT_SECONDS
 
 REPORT_DELAY_SECONDS = 2.0
 OVERDUE_STEP_COUNT = 3
@@ -73,17 +78,42 @@ def _describe_missing_data(state: JobState, learners: list[Group]) -> str | None
     return missing and f"saved step {state.saved_step} cannot be rebuilt: {missing}"
 
 
-def _describe_shortage(state: JobState, healthy: set[int]) -> tuple[StallKind, str]:
+def is_reconnecting(state: JobState, group: Group) -> bool:
+    """Return whether `group` keeps reporting, as if no answer to its reports arrived."""
+    if state.now - group.session.reported_at >= RECONNECT_SECONDS:
+        return False
+    stale_count, _ = state.attempt.tally.stale_reports.get(group.id, (0, 0.0))
+    return (stale_count if group.is_member else group.heal.report_count) >= MAX_STALE_REPORTS
+
+
+def _is_heal_idle(state: JobState, group: Group) -> bool:
+    since = group.heal.idle_since
+    return since is not None and state.now - since > HEAL_TIMEOUT_SECONDS
+
+
+def _describe_link_faults(reconnecting: set[int], idle: Collection[int] = ()) -> str:
+    faults = [f"the sessions of {format_groups(reconnecting)} keep ending"] if reconnecting else []
+    faults += [f"the heal of {format_groups(idle)} receives no data"] if idle else []
+    return f"; {' and '.join(faults)}, {LARGE_PACKETS_REASON}" if faults else ""
+
+
+def _describe_shortage(
+    state: JobState, healthy: set[int], reconnecting: set[int]
+) -> tuple[StallKind, str]:
     if awaited := find_awaited_groups(state):
         return "below_minimum", f"step 0 waits for the initial state of {format_groups(awaited)}"
     learners = [g for g in state.configured_groups if g.is_learner and g.id not in healthy]
     learners = [group for group in learners if state.is_responsive(group) and not group.is_hung]
+    learners = [group for group in learners if group.id not in reconnecting]
     absent = set(range(state.settings.group_count)) - healthy - {group.id for group in learners}
     suffix = f"; waiting for {format_groups(absent)}" if absent else ""
     if text := _describe_missing_data(state, learners):
         if absent and state.commit is None and state.is_adopted_step_claimed:
             suffix += f", or for {FORCE_COMMAND}"
-        return "missing_data", text + suffix
+        return "missing_data", text + suffix + _describe_link_faults(reconnecting)
+    if idle := {group.id for group in learners if _is_heal_idle(state, group)}:
+        learners = [group for group in learners if group.id not in idle]
+        suffix = f"; waiting for {format_groups(absent | idle)}"
     # A grace period covers the members that have yet to reconnect to a new term.
     returning = [g for g in state.get_members() if g.id in absent and state.get_silence(g) < 0]
     if len(healthy) + len(learners) + len(returning) >= state.settings.min_replicas:
@@ -96,7 +126,7 @@ def _describe_shortage(state: JobState, healthy: set[int]) -> tuple[StallKind, s
         suffix += f"; {format_groups(group.id for group in learners)} healing or starting"
     subject = "group is" if len(healthy) == 1 else "groups are"
     text = f"{len(healthy)} healthy {subject} below min_replicas={state.settings.min_replicas}"
-    return "below_minimum", text + suffix
+    return "below_minimum", text + suffix + _describe_link_faults(reconnecting, idle)
 
 
 def _is_step_overdue(state: JobState, members: list[Group]) -> bool:
@@ -130,7 +160,8 @@ def _count_saved_batches(state: JobState) -> int:
 
 
 def _is_past_final_step(state: JobState, group: Group) -> bool:
-    return state.is_responsive(group) and 0 <= group.session.final_step <= state.saved_step
+    has_final_step = state.is_responsive(group) and group.session.final_step >= 0
+    return has_final_step and not state.has_step_left(group)
 
 
 def _describe_failed_links(state: JobState) -> str | None:
@@ -167,22 +198,35 @@ def find_stall(state: JobState) -> tuple[StallKind, str] | None:
     return stall
 
 
+def _describe_unconfirmed_epoch(state: JobState, reconnecting: set[int]) -> str | None:
+    proposal, responsive = state.change.proposal, state.get_responsive_ids()
+    if reconnecting and state.change.causes and state.job:
+        # Each of their sessions may replace the proposal before it is REPORT_DELAY_SECONDS old.
+        present = (responsive - reconnecting) | (proposal.confirmers if proposal else set())
+        job = proposal.record.job if proposal else state.job
+        if missing := find_missing_confirmation(state, job, present):
+            return f"the next epoch cannot start: {missing}{_describe_link_faults(reconnecting)}"
+    if proposal is None or state.now - proposal.proposed_at <= REPORT_DELAY_SECONDS:
+        return None
+    present = proposal.confirmers | (proposal.ineligible & responsive)
+    missing = find_missing_confirmation(state, proposal.record.job, present)
+    return f"epoch {proposal.record.number} cannot start: {missing}"
+
+
 def _find_epoch_stall(state: JobState, members: list[Group]) -> tuple[StallKind, str] | None:
     if state.epoch and (text := describe_blocking_batch(state.schedule, state.saved_step + 1)):
         return "bad_batches", text
     healthy = {g.id for g in members if state.is_responsive(g)}
     healthy.update(group.id for group in membership.get_ready_learners(state))
+    reconnecting = {g.id for g in state.configured_groups if is_reconnecting(state, g)}
+    healthy -= reconnecting
     is_loading = state.history.rollback and not state.change.proposal
     if is_loading and len(state.get_responsive_ids()) >= state.settings.min_replicas:
         return "rolling_back", f"the groups load the checkpoint of step {state.saved_step}"
     if len(healthy) < state.settings.min_replicas:
-        return _describe_shortage(state, healthy)
-    if (
-        proposal := state.change.proposal
-    ) and state.now - proposal.proposed_at > REPORT_DELAY_SECONDS:
-        present = proposal.confirmers | (proposal.ineligible & state.get_responsive_ids())
-        missing = find_missing_confirmation(state, proposal.record.job, present)
-        return "unconfirmed_epoch", f"epoch {proposal.record.number} cannot start: {missing}"
+        return _describe_shortage(state, healthy, reconnecting)
+    if text := _describe_unconfirmed_epoch(state, reconnecting):
+        return "unconfirmed_epoch", text
     if state.attempt.stall:
         return state.attempt.stall
     step = state.saved_step + 1
@@ -190,7 +234,14 @@ def _find_epoch_stall(state: JobState, members: list[Group]) -> tuple[StallKind,
         text = f"step {step} may have been saved, but the epoch's groups lack parts of its update"
         if absent := set(range(state.settings.group_count)) - healthy:
             text += f"; waiting for {format_groups(absent)}, or for {FORCE_COMMAND}"
+        elif state.is_adopted_step_claimed:
+            text += f"; waiting for those parts, or for {FORCE_COMMAND}"
         return "missing_data", text
+    write = state.checkpoints.write
+    is_write_slow = write is not None and state.now - write.started_at > REPORT_DELAY_SECONDS
+    if write and is_write_slow and lacks_base_checkpoint(state):
+        writers = format_groups(write.pending)
+        return "blocked", f"step {step} waits for the checkpoint writes of {writers}"
     blocking = [
         group.id
         for group in members
@@ -245,7 +296,7 @@ def _create_transfer_status(group: Group, step_seconds: float | None) -> Transfe
         progress,
         rate,
         remaining_bytes / rate if rate else None,
-        step_seconds is not None and replay_seconds > step_seconds,
+        group.heal.is_throttling or (step_seconds is not None and replay_seconds > step_seconds),
     )
 
 
@@ -336,7 +387,7 @@ def create_status(state: JobState) -> Status:
         skipped_batches=state.schedule.skipped if epoch else (),
         is_surplus_needed=is_shrink_unfinished(state),
         group_limit=state.group_limit,
-        waiting_group_limit=state.waiting_group_limit,
+        waiting_group_limit=max(state.waiting_group_limit, count_proof_groups(state)),
         operation=_describe_operation(state),
         counters={counter.value: count for counter, count in state.counters.items()},
     )

@@ -7,7 +7,7 @@ step. The end of an `iter_steps` call ends nothing, since the program may call i
 from msgspec.structs import replace
 
 from epochfence.protocol.service_messages import Leave, Stop
-from epochfence.quorum import departures, runs, transfers
+from epochfence.quorum import checkpoints, departures, runs, transfers
 from epochfence.quorum.state import Group, JobState, format_groups
 
 
@@ -17,15 +17,27 @@ def _request_stop(state: JobState, cause: str) -> None:
         state.add_notice(f"stopping the job: {cause}")
 
 
+def _has_longer_iteration(state: JobState, group: Group) -> bool:
+    """Return whether an open Replica of the current run has a higher final step than `group`."""
+    final_step = group.session.final_step
+    return any(other.session.final_step > final_step for other in runs.list_open_groups(state))
+
+
 def _is_repeating_earlier_run(state: JobState, group: Group, message: Leave) -> bool:
     """Return whether a restarted program may have closed a Replica that the job had passed."""
     end, final_step = state.run_end, group.session.final_step
-    if message.was_member or final_step > state.saved_step:
+    if final_step > state.saved_step:
         return False
+    if message.was_member:  # After a rollback, an earlier command has steps left again.
+        return state.is_in_earlier_stage(group) and any(
+            other.session.final_step > final_step
+            for other in state.configured_groups
+            if other.run.number == end.number and not other.departure.has_started
+        )
     is_completed = end.completed_step == state.saved_step
     if state.is_in_earlier_stage(group) and not (is_completed and state.is_at_head(group)):
         return True
-    if any(other.session.final_step > final_step for other in runs.list_open_groups(state)):
+    if _has_longer_iteration(state, group):
         return True
     # The programs with a higher final step may be unreachable, or not be in their loops yet.
     return final_step >= 0 and not (end.stop.is_requested or is_completed)
@@ -38,6 +50,9 @@ def _record_close(state: JobState, group: Group, message: Leave) -> None:
     if is_current:
         if group.session.final_step <= state.saved_step:
             end.record_closed_step(group.session.final_step)
+        is_stopped = end.has_ended and state.commit is not None and state.commit.is_stopped
+        if is_stopped and state.is_in_earlier_stage(group):
+            return  # The group stays in the run, so that the stop applies to its next Replica.
         if _is_repeating_earlier_run(state, group, message):
             closing += departures.list_repeating_groups(state)
             closed = end.stop.ended_groups.union(each.id for each in closing)
@@ -45,6 +60,8 @@ def _record_close(state: JobState, group: Group, message: Leave) -> None:
             have_all_closed = all(each.id in closed for each in state.configured_groups)
             has_head = any(map(state.is_at_head, closing)) and not state.is_adopted_step_claimed
             if not (have_all_closed and has_head):
+                if not (state.is_in_earlier_stage(group) or _has_longer_iteration(state, group)):
+                    group.run.record_stage_completion()
                 return
         end.set_ended_groups(end.stop.ended_groups.union(each.id for each in closing))
         if 0 <= group.session.final_step <= state.saved_step:
@@ -60,7 +77,7 @@ def handle_leave(state: JobState, group: Group, message: Leave) -> None:
         runs.assign_runs(state)
     if message.can_step or message.is_drain:
         group.departure.request_drain()
-        group.run.record_drain_request()
+        group.run.record_drain_request(is_from_signal=message.is_from_signal)
     if not message.can_step:
         if not group.departure.is_drain:
             _record_close(state, group, message)
@@ -94,7 +111,9 @@ def _can_end_run(state: JobState) -> bool:
     is_held = state.change.hold is not None and not (state.change.causes or state.adopted)
     # An earlier term may have saved an adopted step that has claims.
     is_last_step_known = not state.is_adopted_step_claimed
-    return is_held or (is_last_step_known and departures.is_boundary_unreachable(state))
+    is_stalled = departures.is_boundary_unreachable(state)
+    is_stalled |= checkpoints.is_base_checkpoint_overdue(state)
+    return is_held or (is_last_step_known and is_stalled)
 
 
 def _end_run(state: JobState) -> None:
@@ -106,6 +125,22 @@ def _end_run(state: JobState) -> None:
     state.append_record(commit)
     state.add_notice(f"the job stops at saved step {step}")
     departures.store_head(state)
+
+
+def _is_stop_step_unreachable(state: JobState, group: Group, step: int | None) -> bool:
+    """Return whether a rollback abandons the last `step` of the ended run of a learner."""
+    if group.departure.has_started or group.run.has_reached_end:
+        return False
+    if step is None:
+        return state.saved_step < state.stage_start_step
+    # The learner waits if enough groups can save `step` again.
+    if step <= state.saved_step or not state.is_at_head(group):
+        return False
+    active_count = sum(
+        state.is_responsive(other) and state.run_end.may_step(other.run.number)
+        for other in state.configured_groups
+    )
+    return active_count < state.settings.min_replicas
 
 
 def _announce_stop(state: JobState) -> None:
@@ -120,7 +155,12 @@ def _announce_stop(state: JobState) -> None:
         if run.number == end.number:
             receivers += [group] if known != end.stop else []
             run.record_known_stop(end.stop)
-        elif end.has_run_ended(run.number) and known.step is None and state.commit:
+        elif not (end.has_run_ended(run.number) and state.commit):
+            continue
+        elif _is_stop_step_unreachable(state, group, known.step):
+            departures.start_leaving(state, group, departures.LATE_CAUSE)
+            departures.release_group(state, group)
+        elif known.step is None:
             run.record_known_stop(stop := Stop(True, state.saved_step, run_number=run.number))
             state.send_message([group], stop)
     state.send_message(receivers, end.stop)

@@ -28,6 +28,7 @@ class Subscriptions:
     def __init__(self) -> None:
         self._subscriptions: dict[int, _Subscription] = {}
         self._status: Status | None = None
+        self._drained_count = 0
         self._reports: dict[int, ProgramReport] = {}
         self._running_counts = Counter[tuple[int, int]]()
         self._failed_counts = Counter[tuple[int, int]]()
@@ -55,6 +56,7 @@ class Subscriptions:
             max((runs[1] for runs in shared), default=last),
             sum(running[runs] for runs in shared) > own.is_running,
             sum(failed[runs] for runs in shared),
+            self._drained_count,
         )
 
     def __bool__(self) -> bool:
@@ -67,6 +69,7 @@ class Subscriptions:
         self._states = {group.group: group.state for group in status.group_details}
         self._stopping = {g.group for g in status.group_details if g.is_launcher_stopping}
         self._drained = {g.group for g in status.group_details if g.is_drain_confirmed}
+        self._drained_count = sum(group < status.group_count for group in self._drained)
         self._all_states = frozenset(self._states.values())
         self._job_key = (
             *(status.job_id, status.epoch > 0, bool(status.saved_step), status.standbys),

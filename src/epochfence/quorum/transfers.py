@@ -133,7 +133,7 @@ def resume_transfer(state: JobState, group: Group, reported: TransferRecord | No
         abort_transfers(state, [group], "the learner restarted or missed the transfer's start")
     elif state.head is None:
         abort_transfers(state, [group], "the initial state is chosen again")
-    heal.record_report()
+    heal.record_report(state.now)
     if reported is None:
         return
     if heal.snapshot is None and _is_available(state, reported):
@@ -185,7 +185,7 @@ def _open_transfer(state: JobState, group: Group, snapshot: Snapshot) -> None:
 def _announce_transfer(state: JobState, group: Group) -> None:
     heal = group.heal
     assert heal.transfer is not None and state.job is not None and state.head is not None
-    heal.record_announcement(state.readers.directory_version, state.now)
+    heal.record_announcement(state.readers.directory_version, state.min_final_step, state.now)
     sources = state.get_directory(g for g in state.groups if g.has_reported and g is not group)
     reports = map(state.recovery.reports.get, heal.transfer.sources)
     environment = next((report.environment for report in reports if report), {})
@@ -205,10 +205,17 @@ def _announce_transfer(state: JobState, group: Group) -> None:
     state.send_message([group], message)
 
 
+def _is_announcement_outdated(state: JobState, group: Group) -> bool:
+    """Return whether the sources have changed, or the learner's loop waits for a dropped step."""
+    if group.heal.directory_version != state.readers.directory_version:
+        return True
+    return group.heal.min_final_step > max(state.min_final_step, state.saved_step)
+
+
 def _needs_transfer(state: JobState, group: Group) -> bool:
     if not (group.is_learner and group.position and state.is_responsive(group)):
         return False
-    if group.run.has_reached_end:
+    if group.run.has_reached_end or group.id >= state.group_limit:
         return False
     if state.is_at_head(group):
         # A learner that the job may leave behind follows the commits. One whose admission is
@@ -244,7 +251,7 @@ def advance_transfers(state: JobState) -> None:
     if state.head is None:
         return
     due_learners = []
-    for group in state.groups[: state.group_limit]:
+    for group in state.groups:  # A cancelled growth leaves heals beyond `group_limit` to expire.
         if group.is_member:
             continue
         heal = group.heal
@@ -258,7 +265,7 @@ def advance_transfers(state: JobState) -> None:
         elif state.now - heal.progressed_at > LEASE_SECONDS and group.position:
             abort_transfers(state, [group], f"no progress for {LEASE_SECONDS:g} s")
             heal.retain_snapshot(None)
-        elif heal.directory_version != state.readers.directory_version and state.has_reached(
+        elif _is_announcement_outdated(state, group) and state.has_reached(
             heal.announced_at + SOURCE_UPDATE_SECONDS
         ):
             due_learners.append(group)
@@ -311,6 +318,7 @@ def renew_leases(state: JobState) -> None:
                 id_number=state.job.id_number,
             )
             state.readers.grant_lease(connection, lease)
+            state.readers.record_liveness(connection, state.now)
         sources = state.get_directory(group for group in state.groups if group.has_reported)
         grant = replace(lease, epoch=state.epoch_number, sources=sources)
         state.send_reply(connection, grant, is_last=False)

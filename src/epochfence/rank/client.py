@@ -7,8 +7,9 @@ import math
 import secrets
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
+from types import MappingProxyType
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -84,10 +85,12 @@ class MemberClient:
         memory: RecordStore | None,
         environment: dict[str, str],
         on_heartbeat: Callable[[Address | None], None] = lambda _: None,
+        previous_releases: Mapping[int, Release] = MappingProxyType({}),
+        closed_replica_count: int = 0,
     ) -> None:
         """Rank 0 needs `memory`. `on_heartbeat` gets the receiver of this member's heartbeats."""
         self._settings, self._executor, self._on_heartbeat = settings, executor, on_heartbeat
-        self.process_id = secrets.randbits(62)
+        self.process_id, self._closed_replica_count = secrets.randbits(62), closed_replica_count
         has_launcher = settings.launcher_id is not None
         has_job = executor.describe_rank().job_id is not None
         # A launcher knows whether its job has finished, and a new member has no job.
@@ -110,6 +113,7 @@ class MemberClient:
         self._requests: dict[Leave | Stop, float] = {}
         """What every new link repeats, with the time at which it was first sent."""
         self._declaration = Declaration()
+        self._stored_group = find_stored_sibling(settings.data_directory)
         self._is_released = False
         self._run_check_at = 0.0
         # Of a rank above 0.
@@ -133,9 +137,9 @@ class MemberClient:
                 settings.launcher_id,
                 settings.batch_position,
                 executor.find_implicit_data(),
-                stored_group=find_stored_sibling(settings.data_directory),
                 highest_group=settings.highest_group,
                 has_current_disk=memory.is_current,
+                has_copied_disk=memory.is_copy,
                 has_exclusive_service=settings.has_exclusive_service,
             )
             self._leader = Leader(
@@ -146,7 +150,12 @@ class MemberClient:
                 self._handle_command,
                 self._refusals,
                 self.history,
+                previous_releases,
             )
+
+    def list_linked_processes(self) -> tuple[int, ...]:
+        """Return the process ids of the other ranks to which this leader's release applies."""
+        return self._leader.list_linked_processes() if self._leader else ()
 
     async def run(self) -> None:
         """Serve until cancelled."""
@@ -224,8 +233,14 @@ class MemberClient:
     def _create_join(self) -> ranks.Join:
         settings = self._settings
         identity = (settings.group, settings.rank, settings.group_size, self.process_id)
+        description = self._executor.describe_rank()
         return ranks.Join(
-            *identity, self.address, self._executor.describe_rank(), self._declaration
+            *identity,
+            self.address,
+            description,
+            self._declaration,
+            stored_group=self._stored_group,
+            closed_replica_count=self._closed_replica_count,
         )
 
     async def _accept_client(self, client: socket.socket, channel: int) -> None:

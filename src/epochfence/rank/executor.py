@@ -75,6 +75,7 @@ class RankExecutor:
         self.on_released: Callable[[], None] = lambda: None
         """Called on the training thread, before it raises MemberReleased."""
         self._min_extension_seconds = 0.0
+        self._has_finished = False
 
         with ExitStack() as resources:
             self.shard = Shard(state, callbacks.update_only, settings.saved_copy_path)
@@ -145,6 +146,7 @@ class RankExecutor:
             epoch_number=self._machine.epoch.epoch if self._machine.epoch else 0,
             knows_saved_step=self._machine.knows_saved_step,
             applied_step=self._machine.applied_step,
+            has_finished=self._has_finished,
         )
 
     def find_implicit_data(self) -> ImplicitData | None:
@@ -250,6 +252,8 @@ class RankExecutor:
             case ranks.LogStack():
                 _log_stacks(effect.reason)
             case ranks.Finish():
+                self._has_finished = True
+                self.identity.announce_healed_id()
                 self.trainer.put_item(effect)
             case messages.Release():
                 self.trainer.put_item(partial(self._raise_released, effect))
@@ -326,7 +330,8 @@ class RankExecutor:
         self._updates.enter_epoch(command)
         self._copier.enter_epoch(command)
         self.identity.enter_epoch(command)
-        self.threads.read_state(partial(self._states.save_healed_state, command.value.step))
+        step, checksum = command.value.step, command.value.checksums[self._rank]
+        self.threads.read_state(partial(self._states.save_healed_state, step, checksum))
         self._has_reserved_pin_memory = False
 
     def _handle_commit(self) -> None:

@@ -2,12 +2,16 @@
 
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 
 from epochfence.protocol.rank_messages import CommitStep, EnterEpoch, Heal
 from epochfence.protocol.records import format_job_id
 from epochfence.protocol.steps import JobRollback
 from epochfence.rank.trainer import Trainer
 from epochfence.storage import DiskStore
+
+_entered_fork_epochs: dict[tuple[Path, str], int] = {}
+"""By data directory and job id. A program's own variables outlast its Replicas."""
 
 
 class JobIdentity:
@@ -23,16 +27,26 @@ class JobIdentity:
         self._fork_epoch: int | None = None
         self._id_number: int | None = None
         self._purged_fork_epoch = 0
+        self._heal: Heal | None = None
 
     def start_heal(self, command: Heal) -> None:
         """A process that heals to the final step enters no epoch."""
-        if self._fork_epoch is None and command.checkpoint is not None:
-            full_id = format_job_id(command.job_id, command.id_number)
+        self._heal = command if command.checkpoint is not None else None
+        if self._fork_epoch is None:
+            self.announce_healed_id()
+
+    def announce_healed_id(self) -> None:
+        """A former member keeps its id during a heal, until its loop ends or it is admitted."""
+        if self._heal and self._heal.id_number != self._id_number:
+            self._id_number = None  # The next epoch announces its id, and any rollback.
+            full_id = format_job_id(self._heal.job_id, self._heal.id_number)
             self._trainer.put_item(partial(self._announce_id, full_id, None))
 
     def enter_epoch(self, command: EnterEpoch) -> None:
-        fork, previous, rollback = command.fork, self._fork_epoch, None
-        self._fork_epoch = fork.epoch if fork else 0
+        self._heal = None
+        key = (self._store.directory, command.job_id)
+        fork, previous, rollback = command.fork, _entered_fork_epochs.get(key), None
+        self._fork_epoch = _entered_fork_epochs[key] = fork.epoch if fork else 0
         if command.id_number == self._id_number:
             return
         self._id_number = command.id_number

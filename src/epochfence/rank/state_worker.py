@@ -196,7 +196,13 @@ class StateWorker:
         is_copied = self.initial_state.is_replaced
         self._complete(work.StateRestored(effect.request_id, *shard.position, is_copied))
 
-    def save_healed_state(self, step: int) -> None:
+    def save_healed_state(self, step: int, expected_checksum: str) -> None:
+        checksum = self._shard.position[1]  # An empty one has been reported as a fault.
+        if step > 0 and checksum not in ("", expected_checksum):
+            raise EpochfenceError(
+                f"this rank was admitted on step {step}, but its state has checksum {checksum} "
+                f"instead of {expected_checksum}; a restart heals it"
+            )
         # Admission compares checksums, and an initial state may equal a later step's.
-        self._shard.position = (step, self._shard.position[1])
+        self._shard.position = (step, checksum)
         self._shard.ensure_saved()

@@ -2,7 +2,7 @@
 
 import os
 import threading
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 from typing import Generic, TypeVar
 
@@ -10,6 +10,7 @@ import msgspec
 
 from epochfence.errors import StorageError
 from epochfence.storage import files
+from epochfence.storage.origin import DirectoryOrigin
 
 MAGIC = b"EFRECORD"
 MIN_REGION_BYTES = 64 << 10
@@ -23,9 +24,14 @@ class RecordFile(Generic[RecordT]):
     """Writes alternate between two preallocated slots. A slot holds the record twice."""
 
     def __init__(
-        self, path: Path, record_type: type[RecordT], *, is_read_only: bool = False
+        self,
+        path: Path,
+        record_type: type[RecordT],
+        *,
+        is_read_only: bool = False,
+        origin: DirectoryOrigin | None = None,
     ) -> None:
-        self._path = Path(path)
+        self._path, self._origin = Path(path), origin
         self._decoder = msgspec.msgpack.Decoder(record_type)
         self._lock = threading.Lock()
         self._region_bytes = 0
@@ -82,7 +88,8 @@ class RecordFile(Generic[RecordT]):
             with files.open_descriptor(temporary, os.O_WRONLY | os.O_CREAT | os.O_TRUNC) as target:
                 files.write_at(target, 0, [padded, padded, empty, empty])
                 files.sync_data(target)
-            temporary.replace(self._path)
+            with self._origin.allow_replacement() if self._origin else nullcontext():
+                temporary.replace(self._path)
         finally:
             temporary.unlink(missing_ok=True)
         self._region_bytes = 0

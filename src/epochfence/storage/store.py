@@ -23,6 +23,7 @@ from epochfence.storage.checkpoint_file import (
     is_worth_reusing,
     read_chunk_digests,
 )
+from epochfence.storage.origin import DirectoryOrigin
 from epochfence.storage.record_file import RecordFile, RecordT
 from epochfence.storage.space_reserve import FULL_DISK_ERRNOS, ReserveExhaustedError, SpaceReserve
 from epochfence.storage.stripe_file import StripeFile, create_stripe_files, encode_header
@@ -99,10 +100,12 @@ class DiskStore:
             elif not is_read_only:
                 path.unlink(missing_ok=True)
 
-    def open_record(self, name: str, record_type: type[RecordT]) -> RecordFile[RecordT]:
+    def open_record(
+        self, name: str, record_type: type[RecordT], origin: DirectoryOrigin | None = None
+    ) -> RecordFile[RecordT]:
         """Open a record file that `repair_directory` restores. Raises StorageError."""
         try:
-            record_file = RecordFile(self.directory / name, record_type)
+            record_file = RecordFile(self.directory / name, record_type, origin=origin)
         except OSError as error:
             raise StorageError(f"cannot read {self.directory / name}: {error}") from error
         self._records.append(record_file)

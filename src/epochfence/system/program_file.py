@@ -21,7 +21,7 @@ class ProgramState(msgspec.Struct, frozen=True):
     finished_step: int | None = None
     """The saved step on which the last `iter_steps` call ended. None while that call runs."""
     is_stopped: bool = False
-    """That call ended below its `final_step`."""
+    """That call ended below its `final_step`, or its Replica has requested a stop."""
     has_missed_run_end: bool = False
     """Its last Replica was released without the run's last step."""
     has_left: bool = False
@@ -31,7 +31,7 @@ class ProgramState(msgspec.Struct, frozen=True):
     left_run_number: int | None = None
     """The last run that any Replica has left, even before a restart."""
     awaited_run_number: int = 0
-    """The first run to which the last Replica can belong, until its loop ends or it leaves."""
+    """The first run to which the last Replica can belong, except after a loop or its close."""
     is_drained: bool = False
     """The last Replica was drained after its loop, so it raised no MemberReleased."""
     extended_until: float = 0.0
@@ -39,6 +39,20 @@ class ProgramState(msgspec.Struct, frozen=True):
     is_released: bool = False
     """The last Replica has raised MemberReleased."""
     standbys: tuple[str, ...] = ()
+    released_process_ids: tuple[int, ...] = ()
+    """Of rank 0: those of its last Replica's other ranks, if the group was released."""
+    closed_replica_count: int = 0
+    """Since the program's start."""
+    close_position: tuple[int, int] | None = None
+    """The last Replica's index and `final_step`, if a close without an error began on it."""
+    previous_close_position: tuple[int, int] | None = None
+    """The `close_position` before the restart, beyond which that Replica must not train."""
+    refused_after_step: int | None = None
+    """The step of `previous_close_position`, once `iter_steps` has refused a higher one."""
+
+    @property
+    def next_run_number(self) -> int:
+        return 0 if self.left_run_number is None else self.left_run_number + 1
 
 
 class ProgramFile:
@@ -52,9 +66,10 @@ class ProgramFile:
         self._state = _decode_state(data) or self._state
         return self._state
 
-    def reset_state(self) -> None:
+    def reset_state(self, close_position: tuple[int, int] | None) -> None:
         """Prepare a restart of the program."""
-        state = ProgramState(left_run_number=self.read_state().left_run_number)
+        number = self.read_state().left_run_number
+        state = ProgramState(left_run_number=number, previous_close_position=close_position)
         write_program_state(self.path, state)
 
     def close(self) -> None:

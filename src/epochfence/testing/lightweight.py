@@ -60,6 +60,7 @@ class Behavior:
 
 class VolatileRecords:
     is_current = False
+    is_copy = False
 
     def load_records(self) -> tuple[HardState, ProgressRecord]:
         return HardState(), ProgressRecord()

@@ -5,7 +5,7 @@ new values travel in the update, and the model's buffers are overwritten from th
 """
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 import torch
@@ -42,15 +42,18 @@ MAX_WORD_ROUNDING_ERROR = 4e-6
 @dataclass
 class _Buffer:
     name: str
-    module: nn.Module
-    attribute: str
     tensor: Tensor
     live: Array
     saved: Array
+    owners: list[tuple[nn.Module, str]] = field(default_factory=list)
+    """The modules and attributes, of which a tied buffer has several."""
+    is_assigned_tensor: bool = False
+    is_assigned_memory: bool = False
+    """Whether the program has supplied it after the Replica's creation, and may still use it."""
 
     def get_live_array(self) -> Array:
         """A forward pass may have assigned another tensor to the attribute."""
-        tensor = getattr(self.module, self.attribute)
+        tensor = getattr(*self.owners[0])
         if tensor is not self.tensor or tensor.data_ptr() != self.live.ctypes.data:
             live = view_as_array(tensor)
             if (live.shape, live.dtype) != (self.saved.shape, self.saved.dtype):
@@ -58,8 +61,31 @@ class _Buffer:
                     f"buffer {self.name!r} changed from {self.saved.dtype}{list(self.saved.shape)} "
                     f"to {live.dtype}{list(live.shape)}; register a cache with persistent=False"
                 )
+            self.is_assigned_tensor |= tensor is not self.tensor
+            self.is_assigned_memory |= live.ctypes.data != self.live.ctypes.data
             self.tensor, self.live = tensor, live
         return self.live
+
+    def bind_tensor(self) -> None:
+        for module, attribute in self.owners:
+            if getattr(module, attribute) is not self.tensor:
+                setattr(module, attribute, self.tensor)
+
+    def write_values(self, values: Array) -> None:
+        """Never write into assigned memory, which may be that of a schedule or a dataset."""
+        live = self.get_live_array()
+        if self.is_assigned_memory and live.tobytes() != values.tobytes():
+            with torch.inference_mode(False):
+                duplicate = self.tensor.detach().clone()
+            if self.is_assigned_tensor:
+                self.tensor = duplicate
+                self.bind_tensor()
+            else:
+                self.tensor.data = duplicate
+            self.live = view_as_array(self.tensor)
+            self.is_assigned_tensor = self.is_assigned_memory = False
+        if not self.is_assigned_memory:
+            self.live[...] = values
 
     def has_changed(self) -> bool:
         return self.get_live_array().tobytes() != self.saved.tobytes()
@@ -85,19 +111,21 @@ class _Buffer:
 class ModelBuffers:
     def __init__(self, model: nn.Module, group: int = 0) -> None:
         self._priority = (MAX_GROUP_COUNT - group).to_bytes(PRIORITY_BYTES, "big")
-        self._buffers: list[_Buffer] = []
         self._model = model
         self._names = self._list_names()
-        seen_ids = set()
+        by_id: dict[int, _Buffer] = {}
         for prefix, module in model.named_modules():
             for attribute, tensor in module.named_buffers(recurse=False):
-                if attribute in module._non_persistent_buffers_set or id(tensor) in seen_ids:
+                if attribute in module._non_persistent_buffers_set:
                     continue
-                seen_ids.add(id(tensor))
-                name = f"{prefix}.{attribute}".removeprefix(".")
-                validate_tensor(name, tensor)
-                live = view_as_array(tensor)
-                self._buffers.append(_Buffer(name, module, attribute, tensor, live, live.copy()))
+                if id(tensor) not in by_id:
+                    name = f"{prefix}.{attribute}".removeprefix(".")
+                    validate_tensor(name, tensor)
+                    live = view_as_array(tensor)
+                    by_id[id(tensor)] = _Buffer(name, tensor, live, live.copy())
+                aliases = (alias for alias, each in module._buffers.items() if each is tensor)
+                by_id[id(tensor)].owners += [(module, alias) for alias in aliases]
+        self._buffers = list(by_id.values())
         self.arrays = {MODEL_PREFIX + buffer.name: buffer.saved for buffer in self._buffers}
         self._large = [b for b in self._buffers if b.saved.size > MAX_SMALL_ELEMENT_COUNT]
         by_name = sorted(self._buffers, key=lambda buffer: strip_wrappers(buffer.name))
@@ -108,10 +136,23 @@ class ModelBuffers:
         self._legacy_entries = _assign_keys(BUFFERS_KEY, self._buffers)
         self._sent_large_names: set[str] | None = None
 
-    def load_buffers(self, values: list[Array] | None = None) -> None:
+    def load_buffers(self, copies: list[tuple[_Buffer, Array]] | None = None) -> None:
         """Overwrite the model's buffers with the state, or with a result of `copy_buffers`."""
         for index, buffer in enumerate(self._buffers):
-            buffer.get_live_array()[...] = buffer.saved if values is None else values[index]
+            values = buffer.saved
+            if copies is not None:
+                binding, values = copies[index]
+                if getattr(*buffer.owners[0]) is not binding.tensor:
+                    vars(buffer).update(vars(binding))
+                    buffer.bind_tensor()
+            buffer.write_values(values)
+
+    def record_assignments(self, previous: Mapping[Tensor, Tensor]) -> None:
+        """`previous` maps the model's buffers before a hook of the loop to their memory then."""
+        for buffer in self._buffers:
+            memory = previous.get(tensor := buffer.tensor)
+            buffer.is_assigned_tensor = memory is None
+            buffer.is_assigned_memory = memory is None or memory.data_ptr() != tensor.data_ptr()
 
     def store_buffers(self) -> None:
         """Overwrite the state with the model's buffers, which the update's hooks may write."""
@@ -155,8 +196,10 @@ class ModelBuffers:
                 "created; give it a tensor before that, or register a cache with persistent=False"
             )
 
-    def copy_buffers(self) -> list[Array]:
-        return [buffer.get_live_array().copy() for buffer in self._buffers]
+    def copy_buffers(self) -> list[tuple[_Buffer, Array]]:
+        """Return each buffer's current tensor and values."""
+        values = [buffer.get_live_array().copy() for buffer in self._buffers]
+        return list(zip(map(replace, self._buffers), values, strict=True))
 
     def collect_changes(self) -> dict[str, Array]:
         changed = [buffer for buffer in self._large if buffer.has_changed()]

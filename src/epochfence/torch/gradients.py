@@ -205,6 +205,9 @@ class GradientBuckets:
         ]
         self.dense_parameters = [p for bucket in self.buckets for p in bucket.parameters]
 
+    def is_sparse(self, name: str) -> bool:
+        return name in self._sparse_names
+
     def list_gradient_keys(self) -> list[str]:
         return [bucket.key for bucket in self.buckets] + [each.key for each in self._sparse]
 

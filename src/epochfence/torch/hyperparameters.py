@@ -97,18 +97,22 @@ def _copy_flags(saved: Any, step: Any) -> Any:
     return result
 
 
-def _merge_changes(name: str, saved: Any, step: Any, block: Any, assigned: list[str]) -> Any:
+def _merge_changes(
+    name: str, saved: Any, step: Any, block: Any, assigned: list[str], reset: list[str]
+) -> Any:
     """Combine the changes of `saved` by a step and by a later block that read `saved`.
 
     `assigned` names entries that the block has assigned, perhaps with their saved values.
+    `reset` names dicts that it has cleared or replaced, which cannot remove the step's new keys.
     """
     saved_text, step_text, block_text = (
         None if value is _ABSENT else _format_state(value) for value in (saved, step, block)
     )
-    is_assigned = any(each.startswith(name) for each in assigned)
+    is_assigned = any(each.startswith(name) for each in (*assigned, *reset))
     if saved_text == step_text or (saved_text == block_text and not is_assigned):
         return step if block_text == saved_text else block
-    if not all(isinstance(value, dict) for value in (saved, step, block)):
+    are_dicts = all(isinstance(value, dict) for value in (saved, step, block))
+    if not are_dicts or (name in reset and step.keys() - saved.keys()):
         raise ConfigurationError(
             f"{name} changed in the step and then inside use_saved_state(), which shows its saved "
             "value; move one of the two changes after the block"
@@ -116,7 +120,7 @@ def _merge_changes(name: str, saved: Any, step: Any, block: Any, assigned: list[
     merged = copy.copy(step)
     for key in [*step, *block]:
         values = saved.get(key, _ABSENT), step.get(key, _ABSENT), block.get(key, _ABSENT)
-        merged[key] = _merge_changes(f"{name}[{key!r}]", *values, assigned)
+        merged[key] = _merge_changes(f"{name}[{key!r}]", *values, assigned, reset)
         if merged[key] is _ABSENT:
             del merged[key]
     return merged
@@ -282,11 +286,10 @@ class Hyperparameters:
                 self._block_texts = list(map(_format_object, objects.values()))
             # Groups may share a tensor, so all objects are read before one is loaded.
             names = [name for observer in observers for name in observer.list_assigned_names()]
+            reset = [name for observer in observers for name in observer.list_reset_names()]
+            merge = partial(_merge_changes, assigned=names, reset=reset)
             merged = [
-                (
-                    value,
-                    _merge_changes(name, parse_value(text), changed, _copy_object(value), names),
-                )
+                (value, merge(name, parse_value(text), changed, _copy_object(value)))
                 for (name, value, _, changed), text in zip(hidden, saved_texts, strict=True)
             ]
             for value, state in merged:

@@ -2,14 +2,14 @@
 
 import logging
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import AbstractContextManager
+from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
+from contextlib import AbstractContextManager, suppress
 from functools import partial
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 from torch.utils.data import DataLoader, Dataset, default_collate, default_convert, get_worker_info
 
-from epochfence.errors import ConfigurationError
+from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.protocol.steps import Step
 from epochfence.torch.batch_digests import BatchVerifier, PartDigests
 from epochfence.torch.determinism import derive_seed, seed_generators
@@ -21,6 +21,7 @@ from epochfence.torch.sequential_source import MAX_STEP_PARTS, SequentialSource
 from epochfence.torch.source_digest import compute_source_digest
 
 logger = logging.getLogger(__name__)
+SAMPLER_DIGEST_CPU_SECONDS = 0.5
 
 
 class _Seek(NamedTuple):
@@ -154,8 +155,11 @@ class BatchLoader:
         # The iterator never ends, so its workers persist, and stop when it is dropped.
         self._has_persistent_workers = options.pop("persistent_workers", False)
         self._worker_inputs = dataset, collate_fn, options.get("worker_init_fn")
-        self._worker_digest: int | None = None
+        self._worker_digest: int | str | None = None
         self._is_iteration_new = False
+        self._index_source = None if is_stream(dataset) else source
+        self._pass_lengths: set[int | None] = set()
+        """Of the sampler at the start of each iteration, if there is no worker."""
         self._loader = DataLoader(
             self._batches,
             batch_size=None,
@@ -169,9 +173,10 @@ class BatchLoader:
         self._iterator: LoaderIterator | None = None
         self._suspects: set[_Request | None] = set()
         """The requests that were outstanding at the last failure, which are not prefetched."""
-        self._has_replacement = getattr(getattr(source, "sampler", source), "replacement", False)
-        """Such a sampler's draws are independent, so they may differ between groups."""
-        self._verifier, self.part_digests = verifier, PartDigests(order)
+        has_replacement = getattr(getattr(source, "sampler", source), "replacement", False)
+        self.compared_sources = [] if source is None or has_replacement else [source]
+        """Draws with replacement are independent, so they may differ between groups."""
+        self._verifier, self.part_digests = verifier, PartDigests(order, self._batches.source)
         self.prefetch_count = self._loader.num_workers * (self._loader.prefetch_factor or 0)
 
     def get_sample_indexes(self, batch_index: int) -> list[int]:
@@ -200,12 +205,24 @@ class BatchLoader:
 
     def load_batch(self, batch_index: int, forecast: Sequence[int] = ()) -> Any:
         """Return batch `batch_index` and prefetch `forecast`. A wrong forecast costs only time."""
+        self._check_length()
         self._on_load(batch_index)
         self._stop_outdated_workers()
-        batch = self._fetch_with_retry(batch_index, forecast)
-        if self._batches.source and not self._has_replacement:
+        with self._verifier.monitor.observe_read(self.compared_sources):
+            batch = self._fetch_with_retry(batch_index, forecast)
+        if self.compared_sources:
             self._verifier.record_load(self.part_digests, batch_index)
         return batch
+
+    def _check_length(self) -> None:
+        """A sampler chooses its own indexes, so its dataset may grow."""
+        expected = self.order.sample_count
+        if self._batches.source is None and (length := len(self.dataset)) != expected:
+            raise create_unsaved_change_error(
+                f"len(dataset) is {length}, but was {expected} when its loader was created, which "
+                "fixed the sample order; call create_loader again after the change, or under a "
+                "framework, keep the length and let __getitem__ choose the samples"
+            )
 
     def _fetch_with_retry(self, batch_index: int, forecast: Sequence[int]) -> Any:
         """Raise only for `batch_index` itself, since the service blames the batch in progress."""
@@ -257,26 +274,45 @@ class BatchLoader:
                 sampler.loaded[index] = batch
         return sampler.loaded.pop(request)
 
-    def _compute_worker_digest(self) -> int | None:
-        """Only a stream needs one, since its new worker reads the current pass from the start."""
-        is_needed = self._has_temporary_workers() and is_stream(self.dataset)
-        return compute_source_digest(self._worker_inputs) if is_needed else None
+    def _compute_worker_digest(self) -> int | str | None:
+        """Return a digest of what a new iteration must see, or None if it always restarts."""
+        if self._has_temporary_workers():  # A stream's new worker reads the pass from its start.
+            return compute_source_digest(self._worker_inputs) if is_stream(self.dataset) else None
+        if self._index_source is None or self._batches.source is None:
+            return None
+        if self._loader.num_workers:  # Persistent workers stay unless the indexes differ.
+            return self._batches.source.compute_start_digest()
+        return compute_source_digest(self._index_source, SAMPLER_DIGEST_CPU_SECONDS)
+
+    def _can_restart_sampler(self) -> bool:
+        """Without workers, a sampler of varying length continues, which keeps its pass starts."""
+        if (sampler := self._index_source) is None or self._loader.num_workers:
+            return sampler is not None
+        length = None
+        with suppress(TypeError, NotImplementedError):  # A BatchSampler asks its own sampler.
+            length = len(cast(Sized, sampler))
+        self._pass_lengths.add(length)
+        return length is not None and len(self._pass_lengths) == 1
 
     def _has_temporary_workers(self) -> bool:
         return self._loader.num_workers > 0 and not self._has_persistent_workers
 
     def begin_iteration(self) -> None:
-        """Like `iter()` of a DataLoader, give workers the current dataset, unless they persist."""
-        self._is_iteration_new = self._has_temporary_workers()
-        self.part_digests.clear_digests()  # The program may have changed its source.
-        self._verifier.discard_saved_record()
+        """As in a DataLoader, use the current sampler, and dataset unless workers persist."""
+        self._is_iteration_new = True
+        self.part_digests.begin_iteration()
+        self._verifier.monitor.check_sources(self.compared_sources)
+        self._verifier.has_epochs = True  # Unless `iter_steps` follows.
 
     def _stop_outdated_workers(self) -> None:
         """Runs at the first load, since a framework's hook may change the dataset before that."""
         is_new, self._is_iteration_new = self._is_iteration_new, False
-        digest = self._worker_digest
-        if is_new and (digest is None or digest != self._compute_worker_digest()):
-            self.close()
+        if is_new and (self._has_temporary_workers() or self._can_restart_sampler()):
+            digest = self._worker_digest
+            if digest is None or digest != self._compute_worker_digest():
+                self.close()
+                if self._batches.source:
+                    self._batches.source.discard_parts()
 
     def close(self) -> None:
         """Stop the workers. The next `load_batch` starts new ones."""

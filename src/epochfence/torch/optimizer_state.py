@@ -148,7 +148,11 @@ class OptimizerState:
             tensor = slot.tensor if slot else None
             layout = (getattr(value, "shape", None), getattr(value, "dtype", None))
             if tensor is None or layout != (tensor.shape, tensor.dtype):
-                reason = f"state {key!r} of {name!r} has another layout than after a first step"
+                reason = (
+                    f"state {key!r} of {name!r} has another layout than after a first step with "
+                    "the constructor's options. To enable an option such as momentum later, start "
+                    "a new job whose optimizer is created with it, and disable it in the steps"
+                )
                 raise create_refusal(self._optimizer, reason)
             get_local_tensor(tensor).copy_(get_local_tensor(value).detach())
             state[key] = tensor

@@ -129,6 +129,8 @@ class Replica:
         self._submitted_index = self._step_index = 0
         self._seed, self._on_saved = seed, on_saved
         self._on_rollback = on_rollback
+        self._wrap_update: Callable[[int], AbstractContextManager[object]] = nullcontext
+        """Receives the step index of each update, including replays."""
         exports = add_destinations([*model.modules()], [*training.arrays.values()])
         # No tensor is `update_only`, since only a checksum reveals a write through `data`.
         self._core = CoreReplica(
@@ -159,7 +161,8 @@ class Replica:
         self._loaders = LoaderInputs(self.declare_inputs, exports)
         self._refusal = RefusalRecord(self.settings.data_directory)
         self._verifier = BatchVerifier(self.settings.group)
-        self._created_loaders: list[BatchLoader] = []
+        self._created_loaders: weakref.WeakSet[BatchLoader] = weakref.WeakSet()
+        """Weak, so that the workers of a loader stop when the program releases it."""
         self._has_contributed = False
         self._ended_final_step = 0
         """The argument of the last `iter_steps` whose iteration has ended."""
@@ -176,6 +179,7 @@ class Replica:
         self._contribution: dict[str, Array] | None = None
         self._optimizer_guard = StepCallGuard(optimizers, lambda: training.is_updating)
         self._resources = ExitStack()
+        self._resources.callback(self._close_loaders)
         for member in optimizers:
             self._resources.enter_context(member.register_load_state_dict_pre_hook(_refuse_loading))
         self.extend_deadline = self._core.extend_deadline
@@ -238,7 +242,8 @@ class Replica:
         proposals = self._state.hyperparameters.proposals
         self._constructor_values.record_update(step_index)
         proposals.begin_update(is_contributed=step_index == self._submitted_index)
-        result = self._state.apply_update(arrays, update, step_index, self._core.update_metrics)
+        with self._wrap_update(step_index):
+            result = self._state.apply_update(arrays, update, step_index, self._core.update_metrics)
         self._scheduler_guard.check_schedulers()
         differences = (
             f"{s} differs from group {g}'s, which is used" for s, g in proposals.overruled.items()
@@ -361,15 +366,15 @@ class Replica:
             if not (is_discarded or is_continued):
                 self._constructor_values.assign_overrides(step.index)
             self._loaders.current_batch_index = step.batch_index
-            is_inside_loop = self._ended_final_step + 1 < step.index <= final_step
-            record = self._find_saved_batch_record() if is_inside_loop and not is_continued else ""
-            self._verifier.begin_step(step.batch_index, record)
+            is_inside_loop = self._ended_final_step + 1 < step.index and not is_continued
+            record = self._find_saved_batch_record() if step.index <= final_step else ""
+            self._verifier.begin_step(step.batch_index, record, is_inside_loop)
             self._step_index = 0 if is_discarded else step.index
             self._seed_step(step)
         return step
 
     def _find_saved_batch_record(self) -> str:
-        """A new process compares its source with the state's, if that is of the same loop."""
+        """A new process compares its source with the state's."""
         if self._has_contributed or "sample_order" in self.settings.override_inputs:
             return ""
         return str(self._state.hyperparameters.program_values.get(BATCH_DIGESTS_KEY, ""))
@@ -384,8 +389,12 @@ class Replica:
         """
         steps = self._core.iter_steps(final_step)
         begin_step = partial(self._refusal.record_errors()(self._begin_step), steps, final_step)
-        for loader in self._created_loaders:  # A source may change between two loops.
-            loader.part_digests.clear_digests()
+        for loader in self._created_loaders:
+            loader.part_digests.begin_iteration()
+        self._verifier.has_epochs = False
+        self._verifier.monitor.begin_loop(
+            source for loader in self._created_loaders for source in loader.compared_sources
+        )
         weakref.finalize(begin_step, self._record_break, id(steps))
         return iter(begin_step, None)
 
@@ -454,9 +463,12 @@ class Replica:
             **options,
         )
         self._loaders.record_creation(order)
-        self._created_loaders.append(loader)
-        self._resources.callback(loader.close)
+        self._created_loaders.add(loader)
         return loader
+
+    def _close_loaders(self) -> None:
+        for loader in list(self._created_loaders):
+            loader.close()
 
     def _extend_deadline_for_seek(self) -> AbstractContextManager[object]:
         is_in_loop = self._optimizer_guard.loop_thread is not None
@@ -511,7 +523,9 @@ class Replica:
             parameters = self._state.gradients.dense_parameters
             arrays[DUPLICATES_KEY] = find_duplicate_weights(parameters, self._clipped_stages)
         contribution = self._state.collect_contribution() | arrays
-        self._has_contributed |= not is_warmup
+        if not is_warmup:
+            self._has_contributed = True
+            self._verifier.monitor.stop_monitoring()
         return contribution
 
     def _submit_gradients(self, metrics: Metrics | None, weight: SupportsFloat | None) -> None:

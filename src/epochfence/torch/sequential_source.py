@@ -47,10 +47,30 @@ def _isolate_iteration() -> Iterator[None]:
         _set_generator_states(states)
 
 
+def _list_samplers(source: Iterable[Any]) -> tuple[Any, Any]:
+    """A BatchSampler passes neither its epoch nor its generator on to its sampler."""
+    return source, getattr(source, "sampler", None)
+
+
+@contextmanager
+def _preserve_samplers(source: Iterable[Any]) -> Iterator[None]:
+    """Undo what `_start_pass` assigns, since the program may read its sampler's epoch."""
+    samplers = _list_samplers(source)
+    attributes = [(vars(s), dict(vars(s))) for s in samplers if hasattr(s, "__dict__")]
+    generators = (getattr(sampler, "generator", None) for sampler in samplers)
+    states = [(each, each.get_state()) for each in generators if isinstance(each, torch.Generator)]
+    try:
+        yield
+    finally:
+        for current, previous in attributes:
+            current.update(previous)
+        for generator, state in states:
+            generator.set_state(state)
+
+
 def _start_pass(source: Iterable[Any], seed: int, pass_index: int) -> Iterator[Any]:
     seed_generators(seed := derive_seed("pass", seed, pass_index))
-    # A BatchSampler passes neither call on to its sampler.
-    for each in (source, getattr(source, "sampler", None)):
+    for each in _list_samplers(source):
         if set_epoch := getattr(each, "set_epoch", None):
             set_epoch(pass_index)
         if isinstance(generator := getattr(each, "generator", None), torch.Generator):
@@ -95,6 +115,15 @@ class SequentialSource:
     def close(self) -> None:
         """Call this before a fork, whose child would share the offsets of open files."""
         self._iterator, self._new_digests = None, {}
+
+    def compute_start_digest(self) -> str:
+        """Return the digest of the first items as they are now. Ends the iteration in progress."""
+        self._iterator = None  # It may share a position with the new ones.
+        with _preserve_samplers(self._source):
+            return compute_order_digest(self._source, self._seed)
+
+    def discard_parts(self) -> None:
+        self._recent = {}
 
     def take_new_pass_starts(self) -> dict[int, int]:
         """Return the positions of the passes that were found since the last call, by pass index."""

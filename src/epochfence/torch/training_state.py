@@ -89,6 +89,8 @@ class TrainingState:
         self._initial_mask: str | None = None
         self._extra_state = ExtraState(model, self.optimizers.members, self._unowned | self._frozen)
         self.is_updating = False
+        self.on_optimizers_stepped: Callable[[int], object] = lambda _: None
+        """Receives the step index, while each parameter still has its mean gradient."""
         self.gradient_norm: float | None = None
 
     def load_objects(self) -> None:
@@ -273,6 +275,7 @@ class TrainingState:
         try:
             for step in self._steps:
                 step.run_step(update, step_index)
+            self.on_optimizers_stepped(step_index)
         finally:
             self.is_updating = False
             self.clear_gradients()

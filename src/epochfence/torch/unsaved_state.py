@@ -2,12 +2,12 @@
 
 import inspect
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from functools import partial
-from typing import Any
+from typing import Any, cast
 
-from torch import Tensor, nn, ops, strided
+from torch import Generator, Tensor, default_generator, nn, ops, strided
 from torch.optim import Optimizer
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
@@ -51,22 +51,70 @@ def _read_counters(hook: Callable[..., Any]) -> dict[str, int]:
     return {name: value for name, value in values.items() if type(value) is int}
 
 
+class _GeneratorTracker:
+    """Finds a hook's generator whose state is carried from one update into the next."""
+
+    def __init__(self) -> None:
+        self._drawn: dict[int, Generator] = {}
+        """Those of this update, by the address of the native generator."""
+        self._previous: dict[int, Generator] = {}
+        """Those of the last earlier update that had any."""
+        self._initial_states: dict[int, Tensor] = {}
+
+    @property
+    def has_previous_draws(self) -> bool:
+        return bool(self._previous)
+
+    def begin_update(self) -> None:
+        self._previous, self._drawn = self._drawn or self._previous, {}
+        self._initial_states = {key: each.get_state() for key, each in self._previous.items()}
+
+    def record_draw(self, generator: Generator, state: Tensor, saved: Iterable[Tensor]) -> bool:
+        """Return whether the draw's `state` is that of the update's start, and is not `saved`."""
+        key, default_key = (cast(Any, each)._cdata for each in (generator, default_generator))
+        if key in self._drawn or key == default_key or state.equal(generator.get_state()):
+            return False
+        self._drawn[key] = generator
+        candidates = (t for t in saved if (t.dtype, t.shape) == (state.dtype, state.shape))
+        return (
+            key in self._initial_states
+            and state.equal(self._initial_states[key])
+            and not any(map(state.equal, candidates))
+        )
+
+
 class _AccessTracker(TorchDispatchMode):  # type: ignore[no-untyped-call]
     """Raises if one update reads the earlier value of an unsaved tensor, and writes that tensor."""
 
-    def __init__(self, saved_addresses: set[int]) -> None:
+    def __init__(
+        self,
+        saved: dict[int, Tensor],
+        generators: _GeneratorTracker,
+        describe_assignments: Callable[[], object],
+    ) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        self._saved_addresses, self._saved_write_count = saved_addresses, 0
-        self._defined_addresses = set(saved_addresses)
+        self._describe_assignments = describe_assignments
+        self._saved, self._saved_write_count, self._generators = saved, 0, generators
+        self._defined_addresses = set(saved)
         """Of the storages that are saved, or that this update has created or overwritten."""
         self._read_addresses: set[int] = set()
-        self._hook_name = ""
+        self._hook_name, self._has_unseeded_draw = "", False
 
     def call_hook(self, hook: Callable[..., Any], *arguments: object) -> Any:
         self._hook_name = getattr(hook, "__qualname__", type(hook).__name__)
         counters, self._saved_write_count = _read_counters(hook), 0
+        self._has_unseeded_draw = False
+        previous = self._describe_assignments() if self._generators.has_previous_draws else None
         with self:
             result = hook(*arguments)
+        if self._has_unseeded_draw and (
+            self._saved_write_count or self._describe_assignments() != previous
+        ):
+            raise create_unsaved_change_error(
+                f"step hook {self._hook_name} writes the state and draws from a torch.Generator "
+                "that it has not seeded in this update, so a heal or a resume would draw other "
+                "numbers; omit generator=, since each update seeds the default one"
+            )
         for name, count in _read_counters(hook).items() if self._saved_write_count else ():
             if counters.get(name) == count - 1:
                 raise ConfigurationError(
@@ -91,12 +139,15 @@ class _AccessTracker(TorchDispatchMode):  # type: ignore[no-untyped-call]
                 f"step hook {self._hook_name} updates a {tensor.dtype} tensor of shape "
                 f"{list(tensor.shape)} that is in no state_dict() of the Replica, so {_ADVICE}"
             )
+        draws = [(v, v.get_state()) for v in (*args, *kwargs.values()) if isinstance(v, Generator)]
         result = func(*args, **kwargs)
+        for draw in draws:
+            self._has_unseeded_draw |= self._generators.record_draw(*draw, self._saved.values())
         if func is ops.aten.lift_fresh.default:  # torch.tensor() passes its new tensor to this.
             inputs.clear()
         created = list_storages(result).keys() - inputs
         self._read_addresses -= created
-        self._saved_write_count += len(self._saved_addresses.intersection(written))
+        self._saved_write_count += len(self._saved.keys() & written.keys())
         self._defined_addresses.update(created, written)
         return result
 
@@ -115,6 +166,7 @@ def _describe_value(value: object, saved_ids: set[int], depth: int = 3) -> objec
 class UnsavedStateGuard:
     def __init__(self, model: nn.Module, optimizer: Optimizer) -> None:
         self._model, self._optimizer = model, optimizer
+        self._generators = _GeneratorTracker()
 
     def _list_saved_tensors(self) -> list[Any]:
         buffers = [
@@ -128,6 +180,17 @@ class UnsavedStateGuard:
         )
         values = [*self._model.parameters(), *buffers, *optimizer_values]
         return [value for value in values if isinstance(value, Tensor)]
+
+    def _list_saved_storages(self) -> dict[int, Tensor]:
+        gradients = [parameter.grad for parameter in self._model.parameters()]
+        return list_storages([self._list_saved_tensors(), gradients])
+
+    def _describe_assignments(self) -> object:
+        """Describe what a hook can change without a write: storages, gradients and options."""
+        values = tree_leaves(self._optimizer.param_groups)
+        numbers = [repr(value) for value in values if isinstance(value, int | float)]
+        has_gradients = [parameter.grad is not None for parameter in self._model.parameters()]
+        return set(self._list_saved_storages()), has_gradients, numbers
 
     def _describe_attributes(self, includes_model: bool) -> dict[str, object]:
         optimizer = self._optimizer
@@ -165,8 +228,9 @@ class UnsavedStateGuard:
             return
         expected = self._describe_attributes(includes_model=bool(hooks))
         if hooks:
-            gradients = [parameter.grad for parameter in self._model.parameters()]
-            tracker = _AccessTracker(set(list_storages([self._list_saved_tensors(), gradients])))
+            self._generators.begin_update()
+            saved = self._list_saved_storages()
+            tracker = _AccessTracker(saved, self._generators, self._describe_assignments)
             for registry, key, hook in hooks:
                 registry[key] = partial(tracker.call_hook, hook)
         try:

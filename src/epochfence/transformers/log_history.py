@@ -2,6 +2,7 @@
 
 import json
 import time
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -35,6 +36,7 @@ class LogHistory:
         lineage = sorted((step_index, job_id) for job_id, step_index in first_steps.items())
         # Where no term is known, the entries of the latest process win.
         for path in sorted(self._directory.iterdir(), key=lambda p: p.name.rpartition("-")[2]):
+            counts = Counter[tuple[Any, ...]]()  # A step may have several entries with equal keys.
             for line in path.read_bytes().splitlines():
                 try:
                     job_id, entry, *rest = json.loads(line)
@@ -46,6 +48,8 @@ class LogHistory:
                 owners = [owner for step_index, owner in lineage if step_index <= entry["step"]]
                 if entry["step"] < end_step and owners[-1:] == [job_id]:
                     # The entry of a repeated epilogue has no grad_norm.
-                    key = entry["step"], "loss" not in entry, *sorted(entry.keys() - {"grad_norm"})
+                    kind = entry["step"], *sorted(entry.keys() - {"grad_norm"})
+                    counts[kind] += 1
+                    key = *kind, counts[kind]
                     entries[key] = entries.get(key, {}) | entry
-        return [entries[key] for key in sorted(entries)]
+        return sorted(entries.values(), key=lambda entry: entry["step"])

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import transformers
+from torch.utils.data import DataLoader
 from transformers.trainer_callback import ExportableState, TrainerControl
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, has_length
 
@@ -49,6 +50,8 @@ _ALTERNATIVES = {
 class Trainer(_BaseTrainer):  # type: ignore[misc]
     """Takes the arguments of `transformers.Trainer`. `epochfence` has keywords for the Replica."""
 
+    _is_dry_run = _omits_logs = False
+
     def __init__(
         self, *arguments: Any, epochfence: Mapping[str, Any] | None = None, **keywords: Any
     ) -> None:
@@ -82,8 +85,24 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
             raise ConfigurationError(
                 "a job has one call of train(); run each trial or stage as a job of its own"
             )
+        if self.accelerator.split_batches and self._options.world_size > 1:
+            raise ConfigurationError(
+                "split_batches=True is not supported, since each group loads whole batches; omit "
+                "it, and set per_device_train_batch_size to the batch size of one group"
+            )
         self._resumed_checkpoint = resume_from_checkpoint
-        return super().train(**keywords)
+        handler = self.callback_handler
+        handler.on_epoch_begin = self._begin_first_epoch
+        try:
+            return super().train(**keywords)
+        finally:
+            handler.__dict__.pop("on_epoch_begin", None)
+
+    def _begin_first_epoch(self, *arguments: Any, **keywords: Any) -> Any:
+        """The base class calls this hook before the Replica exists."""
+        del self.callback_handler.on_epoch_begin
+        self._previous_buffers = {buffer: buffer.detach() for buffer in self.model.buffers()}
+        return self.callback_handler.on_epoch_begin(*arguments, **keywords)
 
     def _run_epoch(
         self,
@@ -104,15 +123,22 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         self._initial_progress = self._get_progress()
         self._initial_entries = list(self.state.log_history)
         self._started_epoch = 0
+        self._initial_optimizer = self.optimizer
+        self._micro_batch_count = args.gradient_accumulation_steps
         loop = self._loop = FrameworkLoop(
             self._options,
             model,
             [self.optimizer.optimizer],
             {},
+            self._override_counters,
             scheduler=self.lr_scheduler,
             seed=args.seed if args.data_seed is None else args.data_seed,
         )
+        loop.replica._state.buffers.record_assignments(self._previous_buffers)
+        self._previous_buffers.clear()
         source = getattr(train_dataloader, "base_dataloader", train_dataloader)
+        if not isinstance(source, DataLoader):  # Its items are whole batches.
+            source = DataLoader(source, batch_size=None)
         loop.join_job(source, args.gradient_accumulation_steps, self.state.max_steps)
         try:
             if self._resumed_checkpoint:
@@ -167,14 +193,33 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         for callback, attributes in zip(callbacks, progress["callbacks"], strict=True):
             for name, value in attributes.items():
                 setattr(callback, name, value)
-        self.state.global_step = loop.completed_index
-        self.state.epoch = loop.completed_index / self._epoch_step_count
+        self._set_counters(loop.completed_index)
+
+    def _set_counters(self, step_index: int) -> None:
+        self.state.global_step, self.state.epoch = step_index, step_index / self._epoch_step_count
+
+    @contextmanager
+    def _override_counters(self, step_index: int) -> Iterator[None]:
+        previous = self.state.global_step, self.state.epoch
+        self._set_counters(step_index)
+        try:
+            yield
+        finally:
+            self.state.global_step, self.state.epoch = previous
 
     def _call_callbacks(self, event: str) -> None:
         method = getattr(self.callback_handler, event)
         self.control: TrainerControl = method(self.args, self.state, self.control)
         if self._loop and self._loop.is_undone:
             self._loop.wait_until_saved()
+
+    def _repeat_callbacks(self, loop: FrameworkLoop, event: str, step_index: int) -> None:
+        """Repeat the call that followed step `step_index`, without logs, writes or changes."""
+        self._load_progress(loop)
+        self._set_counters(step_index)
+        with self._replace_attribute("_is_dry_run", True), loop.undo_changes():
+            self._call_callbacks(event)
+        self.control.should_training_stop = self.control.should_epoch_stop = False
 
     def _run_steps(self, loop: FrameworkLoop, model: Any) -> None:
         """Continue from the job's step, until its end or the next discontinuity."""
@@ -189,15 +234,17 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
             self.state.log_history = self._initial_entries + entries
         epoch = max(0, loop.completed_index - 1) // self._epoch_step_count
         if not loop.is_warmup and epoch != self._started_epoch:
-            self._load_progress(loop)
             self._started_epoch = epoch
-            with loop.undo_changes():  # The saved step has this call's changes already.
-                self._call_callbacks("on_epoch_begin")
+            self._repeat_callbacks(loop, "on_epoch_begin", epoch * self._epoch_step_count)
             loop.begin_epoch(epoch)
+        if loop.has_epilogue:
+            self._repeat_callbacks(loop, "on_step_begin", loop.completed_index - 1)
+            loop.expose_zero_gradients()
+        has_computed = False
         while True:
             self._load_progress(loop)
             if loop.has_epilogue:
-                self._run_epilogue(loop, model)
+                self._run_epilogue(loop, model, has_gradients=has_computed)
             elif self.args.eval_on_start and not (loop.is_warmup or loop.is_repeated):
                 ignored_keys = self._report_keywords["ignore_keys_for_eval"]
                 self._evaluate(None, ignored_keys, skip_scheduler=True)
@@ -205,6 +252,18 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
                 loop.stop_job()
                 return
             self._compute_step(loop, model)
+            has_computed = True
+
+    def _check_fixed_settings(self) -> None:
+        if self.optimizer is not self._initial_optimizer:
+            change = "replacing the optimizer"
+        elif self.args.gradient_accumulation_steps != self._micro_batch_count:
+            change = f"changing gradient_accumulation_steps from {self._micro_batch_count}"
+        else:
+            return
+        raise ConfigurationError(
+            f"{change} in training is not supported; run each stage as a job of its own"
+        )
 
     def _compute_step(self, loop: FrameworkLoop, model: Any) -> None:
         args, state = self.args, self.state
@@ -216,6 +275,8 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
             self._started_epoch = epoch
             call_callbacks("on_epoch_begin")
             loop.begin_epoch(epoch)
+        self._check_fixed_settings()
+        loop.check_loader_settings()
         batches, item_count = self.get_batch_samples(
             iter(loop.load_batches()), args.gradient_accumulation_steps, args.device
         )
@@ -238,6 +299,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         if args.max_grad_norm and args.max_grad_norm > 0:
             loop.clip_mean_gradient(args.max_grad_norm)
         call_callbacks("on_pre_optimizer_step")
+        self._check_fixed_settings()
         if self.control.should_training_stop:
             loop.replica.request_stop()
         counts = {"tokens": state.num_input_tokens_seen - token_count, "flos": operation_count}
@@ -247,14 +309,19 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         loop.values.update(progress=self._get_progress(), rate=self._get_learning_rate())
         loop.submit_step({"loss": loss}, weight, **counts)
 
-    def _run_epilogue(self, loop: FrameworkLoop, model: Any) -> None:
+    def _run_epilogue(self, loop: FrameworkLoop, model: Any, *, has_gradients: bool) -> None:
         state, loss = self.state, loop.replica.metrics["loss"]
         if self.args.logging_nan_inf_filter and not math.isfinite(loss):
             loss = self._tr_loss.item() / (state.global_step - self._globalstep_last_logged)
         self._tr_loss += loss
         state.num_input_tokens_seen += round(loop.compute_sum("tokens"))
         state.total_flos += round(loop.compute_sum("flos"))
-        self._call_callbacks("on_optimizer_step")
+        with (
+            nullcontext() if has_gradients else self._replace_attribute("_omits_logs", True),
+            self._override_counters(loop.completed_index - 1),
+        ):
+            self._call_callbacks("on_optimizer_step")
+        loop.clear_exposed_gradients()
         self._call_callbacks("on_step_end")
         self._report_step(loop, model)
         if self.control.should_epoch_stop:
@@ -271,10 +338,12 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         control = self.control
         if not (control.should_log or control.should_evaluate or control.should_save):
             return
+        should_log = control.should_log  # A `log` call of another thread clears it.
         loop.wait_until_saved()
         with loop.extend_deadline():
             if control.should_evaluate or control.should_save:
                 self._checkpoints.adopt_best(loop.create_writer(), loop.completed_index - 1)
+            control.should_log |= should_log
             self._maybe_log_save_evaluate(
                 self._tr_loss,
                 loop.gradient_norm,
@@ -302,7 +371,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
     def _use_saved_model(self) -> Iterator[None]:
         with (
             self._loop.use_saved_model() if self._loop else nullcontext(True) as is_saved,
-            nullcontext() if is_saved else self._limit_callbacks([]),
+            nullcontext() if is_saved and not self._is_dry_run else self._limit_callbacks([]),
         ):
             yield
 
@@ -315,8 +384,14 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
             return super().predict(*arguments, **keywords)
 
     def log(self, logs: dict[str, float], start_time: float | None = None) -> None:
+        if self._is_dry_run or self._omits_logs:
+            return
         loop = self._loop
+        if loop and loop.step and loop.is_loop_thread and not loop.is_updating:
+            loop.confirm_step()
         if loop and loop.step and (loop.is_repeated or loop.is_warmup or loop.is_undone):
+            if not loop.is_loop_thread:  # `_limit_callbacks` is not thread-safe.
+                return
             # Loggers have a repeated entry, but its effect on a callback's saved state was undone.
             with self._limit_callbacks(self._list_stateful_callbacks()):
                 super().log(logs, start_time)
@@ -335,6 +410,10 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
             yield
         finally:
             delattr(self, name)
+
+    def _write_output(self, write: Callable[[OutputWriter], object]) -> None:
+        if not self._is_dry_run:
+            write_output(self._options, self._loop, write)
 
     def _save_checkpoint(self, model: Any, trial: Any) -> None:
         state, directory = self.state, Path(self.args.output_dir)
@@ -358,7 +437,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
             checkpoints.adopt_best(writer, writer.step_index)
             checkpoints.rotate_checkpoints(writer, keeps_newest=True)
 
-        write_output(self._options, self._loop, write_and_rotate)
+        self._write_output(write_and_rotate)
 
     @property
     def _checkpoints(self) -> CheckpointDirectory:
@@ -369,7 +448,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
             super().save_model(output_dir, _internal_call)
             return
         directory, save = Path(output_dir or self.args.output_dir), super().save_model
-        write_output(self._options, self._loop, lambda w: w.write_files(directory, "model", save))
+        self._write_output(lambda w: w.write_files(directory, "model", save))
 
     def _lock_output(self) -> Any:
         return lock_path(Path(self.args.output_dir, "output"))
@@ -426,4 +505,4 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
 
     def save_state(self) -> None:
         path, save = Path(self.args.output_dir, STATE_FILE_NAME), self.state.save_to_json
-        write_output(self._options, self._loop, lambda writer: writer.write_path(path, save))
+        self._write_output(lambda writer: writer.write_path(path, save))

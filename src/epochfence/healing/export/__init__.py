@@ -498,30 +498,39 @@ def export_from_disks(
     allow_older: bool = False,
     is_weights_only: bool = False,
 ) -> ExportInfo:
-    """Export the step at which a cold start from `directories` would resume.
+    """Export the newest saved step in `directories`. An interrupted rollback may still abandon it.
 
     If that step has no checkpoint, `apply_update` replays the log. With `allow_older`, the last
-    checkpoint is exported when the step cannot be rebuilt.
+    complete checkpoint is exported when the step cannot be rebuilt.
     """
     output = Path(output)
     _check_output(output)
     with ExitStack() as stack:
         job = open_stopped_job([Path(directory) for directory in directories], stack)
-        head, has_log = job.value.snapshot, job.checkpoint.step < job.value.step
-        options: list[tuple[Snapshot, ApplyUpdate | None]] = [(head, None)]
-        options += [(head, apply_update)] if has_log and apply_update else []
-        options += [(job.checkpoint, None)] if has_log and allow_older else []
-        for snapshot, replay in options:
+        head, older = job.value.snapshot, job.list_older_checkpoints()
+        options: list[tuple[StoppedJob, Snapshot, ApplyUpdate | None]] = [(job, head, None)]
+        if apply_update:
+            options += [(job.select_checkpoint(base), head, apply_update) for base in older]
+        if allow_older:
+            options += [(job, checkpoint, None) for checkpoint in older]
+            options += [
+                (job.select_restore_point(point), point.commit.checkpoint, None)
+                for point in job.restore_points
+                if point.commit.checkpoint not in older
+            ]
+        for source, snapshot, replay in options:
             try:
                 return _write_from_disks(
-                    job, snapshot, output, replay, is_weights_only=is_weights_only
+                    source, snapshot, output, replay, is_weights_only=is_weights_only
                 )
             except MissingDataError as error:
                 reason = str(error)
-    if has_log and len(options) == 1:
+    if older and len(options) == 1:
+        is_committed = job.last_commit is not None and job.last_commit.value == job.value
+        subject = "saved step" if is_committed else "step that may have been saved"
         raise ConfigurationError(
-            f"the last saved step is {head.step}, but the last checkpoint is of step "
-            f"{job.checkpoint.step}; pass the job's apply_update (--apply-update) to replay the "
+            f"the last {subject} is {head.step}, but the last checkpoint is of step "
+            f"{older[0].step}; pass the job's apply_update (--apply-update) to replay the "
             "later steps, accept that checkpoint (--allow-older), or resume the job and export "
             "while it runs"
         )

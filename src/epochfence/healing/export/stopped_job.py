@@ -4,7 +4,7 @@ import logging
 import re
 from collections.abc import Iterable
 from contextlib import ExitStack, closing
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from epochfence.errors import ConfigurationError, StorageError
@@ -12,9 +12,11 @@ from epochfence.healing.export.file import ExportInfo
 from epochfence.protocol.adoption import find_adopted_step, refute_claims
 from epochfence.protocol.records import (
     NO_STEP,
+    CommitRecord,
     EpochRecord,
     HardState,
     ProgressRecord,
+    RestorePoint,
     Schedule,
     ScheduleRevision,
     Snapshot,
@@ -22,6 +24,7 @@ from epochfence.protocol.records import (
     find_newest_revision,
 )
 from epochfence.protocol.schedule import (
+    create_fork_schedule,
     find_checkpoint_position,
     list_quarantined_batches,
 )
@@ -39,6 +42,23 @@ class StoppedJob:
     checkpoint: Snapshot
     stores: dict[int, list[DiskStore]]
     """By rank."""
+    last_commit: CommitRecord | None = None
+    """If its step is below that of `value`, the latter is only known to be acknowledged."""
+    restore_points: tuple[RestorePoint, ...] = ()
+    """The retained checkpoints below `value`, newest first."""
+
+    def list_older_checkpoints(self) -> list[Snapshot]:
+        """Return the recorded checkpoints below `value`, newest first."""
+        commit = self.last_commit
+        snapshots = [commit.value.snapshot] if commit and commit.has_head_checkpoint else []
+        return [each for each in (*snapshots, self.checkpoint) if each.step < self.value.step]
+
+    def select_checkpoint(self, checkpoint: Snapshot) -> "StoppedJob":
+        return replace(self, checkpoint=checkpoint)
+
+    def select_restore_point(self, point: RestorePoint) -> "StoppedJob":
+        """Return the job with the batch position that a rollback to `point` would have."""
+        return replace(self, schedule=create_fork_schedule(point.schedule, self.schedule, ()))
 
     def create_export_info(self, snapshot: Snapshot) -> ExportInfo:
         position = find_checkpoint_position(self.schedule, snapshot.step)
@@ -77,8 +97,8 @@ def _find_head(
     epoch: EpochRecord,
     revision: ScheduleRevision | None,
     memories: list[tuple[int, int, ProgressRecord]],
-) -> tuple[StepValue, Snapshot] | None:
-    """Return the step and the checkpoint from which a cold start would resume.
+) -> tuple[StepValue, CommitRecord | None] | None:
+    """Return the step from which a cold start would resume, and the last commit.
 
     `memories` holds each group's id, the first epoch on its disk, and its progress.
     """
@@ -86,7 +106,11 @@ def _find_head(
     commits = [commit for commit in commits if commit.epoch >= epoch.job.fork_epoch]
     commits += [epoch.base_commit] if epoch.base_commit else []
     commits += [revision.base_commit] if revision else []
-    commit = max(commits, key=lambda c: (c.value.step, c.checkpoint.step), default=None)
+    commit = max(
+        commits,
+        key=lambda c: (c.value.step, c.checkpoint.step, c.has_head_checkpoint),
+        default=None,
+    )
     # A group records a commit with its next acknowledgement, so the last step may lack one.
     saved_step = commit.value.step if commit else NO_STEP
     adopted = find_adopted_step(epoch, saved_step, [memory for *_, memory in memories], revision)
@@ -95,8 +119,22 @@ def _find_head(
             adopted, group, first_epoch, memory.acknowledgement, None, may_be_old=True
         )
     if adopted is not None and adopted.claims:
-        return adopted.value, commit.checkpoint if commit else adopted.value.snapshot
-    return (commit.value, commit.checkpoint) if commit else None
+        return adopted.value, commit
+    return (commit.value, commit) if commit else None
+
+
+def _list_restore_points(
+    epoch: EpochRecord, memberships: Iterable[HardState], head_step: int
+) -> tuple[RestorePoint, ...]:
+    """Return the points below `head_step` in the history of `epoch`, newest first."""
+    points = list(epoch.restore_points)
+    for membership in memberships:
+        known, record = membership.epoch, membership.restore_points
+        has_same_id = known is not None and known.job.full_id == epoch.job.full_id
+        if has_same_id and record.history_key == epoch.job.history_key:
+            points += record.points
+    by_step = {point.step: point for point in points if point.step < head_step}
+    return tuple(by_step[step] for step in sorted(by_step, reverse=True))
 
 
 def _check_absent_groups(
@@ -182,4 +220,8 @@ def open_stopped_job(directories: list[Path], stack: ExitStack) -> StoppedJob:
     }
     for record in (epoch, *resizes.values()):
         _check_absent_groups(record, memberships, errors)
-    return StoppedJob(epoch, (revision or epoch).schedule, *head, stores)
+    value, commit = head
+    checkpoint = commit.checkpoint if commit else value.snapshot
+    points = _list_restore_points(epoch, memberships.values(), value.step)
+    schedule = (revision or epoch).schedule
+    return StoppedJob(epoch, schedule, value, checkpoint, stores, commit, points)

@@ -64,6 +64,7 @@ class Departure:
         self.leaving_since = math.inf
         self.drain_connections: list[int] = []
         """The operators that wait for the release."""
+        self._has_repeated_command = False
         self.is_forced = False
         """The requested drain may take the job below its minimum."""
 
@@ -91,9 +92,19 @@ class Departure:
 
     def request_drain(self, connection: int | None = None, *, is_forced: bool = True) -> None:
         self.is_forced = is_forced or (self.is_drain and self.is_forced)
+        self._has_repeated_command = self.is_command_repeated
         self.handle_event(DepartureEvent.DRAIN_REQUEST)
         if connection is not None:
             self.drain_connections.append(connection)
+
+    def repeat_command(self, *, is_forced: bool) -> None:
+        """Continue a drain whose command an earlier term or session has received."""
+        self.request_drain(is_forced=is_forced)
+        self._has_repeated_command = True
+
+    @property
+    def is_command_repeated(self) -> bool:
+        return self.is_drain and self._has_repeated_command
 
     def take_drain_connections(self) -> list[int]:
         connections, self.drain_connections = self.drain_connections, []

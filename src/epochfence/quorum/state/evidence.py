@@ -39,7 +39,7 @@ class RecoveryEvidence:
         self.interner = ValueInterner()
         self.epochs: dict[tuple[int, Term, int], EpochRecord] = {}
         """One copy of each record in the reports, since each is as large as the job."""
-        self.late_reports: list[Report] = []
+        self.late_reports: list[tuple[int, Report]] = []
         """Reports that ended a term, or that preceded an old disk's. They add no proof."""
         self.ended_transfer_ids: set[str] = set()
         """Transfers of earlier terms whose end is in this log."""
@@ -54,8 +54,8 @@ class RecoveryEvidence:
         self.late_reports = previous.late_reports
         self.ended_transfer_ids |= previous.ended_transfer_ids
 
-    def add_late_report(self, report: Report) -> None:
-        self.late_reports.append(report)
+    def add_late_report(self, group: int, report: Report) -> None:
+        self.late_reports.append((group, report))
 
     def record_transfer_end(self, transfer_id: str) -> None:
         self.ended_transfer_ids.add(transfer_id)

@@ -12,6 +12,8 @@ REPLAY_INTERVAL_COUNT = 16
 """More than the updates that a learner fetches at once, which may all arrive together."""
 MISSING_REPORT_SECONDS = 5.0
 """A new transfer needs some time to find that the same data is still missing."""
+RECONNECT_SECONDS = 6.0
+"""A leader that hears nothing from the service reconnects and reports well within this time."""
 
 
 class HealState:
@@ -19,7 +21,8 @@ class HealState:
         self.snapshot: Snapshot | None = None
         self.transfer: TransferRecord | None = None
         self.failed_snapshot: Snapshot | None = None
-        self.directory_version = 0
+        self.directory_version = self.min_final_step = 0
+        """Those of the last announcement."""
         self.announced_at = self.retry_at = self.reserve_at = -math.inf
         self.progressed_at = 0.0
         self.progress_marker: tuple[int, ...] = ()
@@ -34,10 +37,13 @@ class HealState:
         self._smallest_lag = math.inf
         self.is_throttling = False
         """Its lag did not fall while it replayed, so the job is slowed until it has caught up."""
-        self.unthrottled_step_seconds = 0.0
-        """The job's step time until the first throttling, whose holds lengthen it."""
-        self._has_throttled = False
         self._lag_sample: tuple[float, int] | None = None
+        self.report_count = 0
+        """Of this incarnation's last reports, each within RECONNECT_SECONDS of the previous one."""
+        self._reported_at = -math.inf
+        self.idle_since: float | None = None
+        """Since when an unfinished copy, or a replay with missing data, has received nothing."""
+        self._progress_counters: tuple[int, ...] = ()
         self._is_from_log = False
         self._missing, self._missing_until = "", -math.inf
         self._missing_marker: tuple[int, ...] = ()
@@ -47,7 +53,9 @@ class HealState:
         self.open_transfer(transfer, now)
         self._is_from_log = True
 
-    def record_report(self) -> None:
+    def record_report(self, now: float) -> None:
+        self.report_count = 1 + self.report_count * (now - self._reported_at < RECONNECT_SECONDS)
+        self._reported_at = now
         if self._is_from_log:
             self.snapshot = self.transfer.snapshot if self.transfer else None
             self._is_from_log = False
@@ -61,7 +69,8 @@ class HealState:
     def open_transfer(self, transfer: TransferRecord, now: float) -> None:
         self.transfer, self.snapshot, self.progressed_at = transfer, transfer.snapshot, now
 
-    def record_announcement(self, directory_version: int, now: float) -> None:
+    def record_announcement(self, directory_version: int, min_final_step: int, now: float) -> None:
+        self.min_final_step = min_final_step
         self.directory_version, self.announced_at = directory_version, now
 
     def take_transfer(self) -> TransferRecord | None:
@@ -88,6 +97,12 @@ class HealState:
             self._missing_marker = marker
         elif progress.total_bytes and marker > self._missing_marker:
             self._missing = ""
+        byte_counts = (progress.verified_bytes, progress.received_bytes, progress.update_bytes)
+        counters = (progress.step, *byte_counts)
+        if counters != self._progress_counters or is_at_head:
+            self._progress_counters, self.idle_since = counters, None
+        elif self.idle_since is None and (progress.missing or not is_copied):
+            self.idle_since = now
 
     def get_longest_replay_interval(self) -> float:
         return max((seconds for seconds, _ in self._replay_intervals), default=0.0)
@@ -103,11 +118,6 @@ class HealState:
     def record_lag(self, lag_steps: int, now: float) -> None:
         if not 0 <= lag_steps - self._smallest_lag <= STEADY_LAG_STEPS:
             self._smallest_lag, self.steady_since = lag_steps, now
-
-    def record_step_time(self, seconds: float) -> None:
-        self._has_throttled |= self.is_throttling
-        if not self._has_throttled:
-            self.unthrottled_step_seconds = seconds
 
     def sample_lag(self, lag_steps: int, now: float) -> None:
         sampled_at, sampled_lag = self._lag_sample = self._lag_sample or (now, lag_steps)

@@ -30,6 +30,8 @@ class PendingRollback(NamedTuple):
     parent_commit: CommitRecord
     parent_step: int
     skipped_batches: tuple[int, int]
+    parent_id_offset: int
+    """That of the job id in the operator's command, by which a repeated command is recognized."""
 
 
 class JobHistory:
@@ -71,12 +73,16 @@ class JobHistory:
     def logged_commit(self) -> CommitRecord | None:
         return self.rollback.parent_commit if self.rollback else self.commit
 
-    def begin_rollback(self, point: RestorePoint, skipped_batches: tuple[int, int]) -> None:
+    def begin_rollback(
+        self, point: RestorePoint, skipped_batches: tuple[int, int], parent_id_offset: int
+    ) -> None:
         assert self.commit is not None and self.epoch is not None
         parent_step = (self.adopted or self.commit).value.step
         parent = (self.revision or self.epoch).schedule
         schedule = create_fork_schedule(point.schedule, parent, (skipped_batches,))
-        self.rollback = PendingRollback(schedule, self.commit, parent_step, skipped_batches)
+        self.rollback = PendingRollback(
+            schedule, self.commit, parent_step, skipped_batches, parent_id_offset
+        )
         self.commit, self.adopted = point.commit, None
 
     def get_step_seconds(self) -> float | None:

@@ -96,7 +96,7 @@ class JobState:
         self.groups += map(Group, range(len(self.groups), group_count))
 
     def adopt_size(self, job: JobRecord) -> None:
-        self.options = self.options.inherit_values(job)
+        self.options = self.options.inherit_values(job, len(self.restore_points.points))
         contributors = self.options.contributors
         # A given run id is newer than the record: the next run of a job has another one.
         recorded_run_id = job.run_id if "run_id" in self.options.inherited_settings else ""

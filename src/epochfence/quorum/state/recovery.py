@@ -96,7 +96,7 @@ class Recovery:
         previous = self.reports.get(group, inherited)
         is_older = _get_history_position(report) < _get_history_position(previous)
         if is_older and report.job_id == previous.job_id and not self.is_complete:
-            self.evidence.add_late_report(previous)  # The group has returned with an old disk.
+            self.evidence.add_late_report(group, previous)  # It has returned with an old disk.
         self.reports[group] = report
         self.evidence.add_report(group)
 

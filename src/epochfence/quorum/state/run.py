@@ -41,6 +41,8 @@ class RunEnd:
         self.closed_step = NO_STEP
         """The highest final step of the run's closed Replicas, even if their closes end nothing."""
         self.admits_later_runs = False
+        self.groups_with_other_update: set[int] = set()
+        """Those whose last position has `has_other_update`, even if they have exited since."""
 
     @property
     def has_ended(self) -> bool:
@@ -82,6 +84,12 @@ class RunEnd:
     def record_closed_step(self, step: int) -> None:
         self.closed_step = max(self.closed_step, step)
 
+    def record_update_kind(self, group_id: int, *, is_other: bool) -> None:
+        if is_other:
+            self.groups_with_other_update.add(group_id)
+        else:
+            self.groups_with_other_update.discard(group_id)
+
     def set_later_run_admission(self, is_admitted: bool) -> None:
         self.admits_later_runs = is_admitted
 
@@ -94,9 +102,11 @@ class GroupRun:
         """None until its first report is evaluated."""
         self.known_stop: Stop | None = None
         """What the leader knows. None until the current session's report is evaluated."""
-        self.has_requested_stop = self.has_requested_drain = False
+        self.has_requested_stop = self.has_requested_drain = self.is_drained_by_signal = False
         self.has_closed = False
         """Its program has closed the Replica, and so takes no further part in the run."""
+        self.has_completed_stage = False
+        """Its close may be that of the current stage, whose end must not reach its next Replica."""
         self.has_reached_end = False
         """Its run has ended, and so has its iteration."""
         self.is_launcher_stopping = self.is_drain_confirmed = False
@@ -109,7 +119,9 @@ class GroupRun:
     @property
     def is_self_drained(self) -> bool:
         """Such a program may have left its loop by `break`, and work for any time."""
-        return self.has_requested_drain and not self.is_drain_confirmed
+        return self.has_requested_drain and not (
+            self.is_drain_confirmed or self.is_drained_by_signal
+        )
 
     def record_report(self) -> None:
         self.known_stop, self.has_reached_end = None, False
@@ -134,11 +146,15 @@ class GroupRun:
     def record_stop_request(self) -> None:
         self.has_requested_stop = True
 
-    def record_drain_request(self) -> None:
+    def record_drain_request(self, *, is_from_signal: bool) -> None:
         self.has_requested_drain = True
+        self.is_drained_by_signal |= is_from_signal
 
     def record_close(self) -> None:
         self.has_closed = True
+
+    def record_stage_completion(self) -> None:
+        self.has_completed_stage = True
 
     def record_end(self) -> None:
         self.has_reached_end = True
@@ -148,3 +164,5 @@ class GroupRun:
 
     def record_drain_command(self, *, is_from_launcher: bool) -> None:
         self.is_launcher_stopping = is_from_launcher
+        if is_from_launcher and self.is_drained_by_signal:  # A scheduler has signalled both.
+            self.is_drain_confirmed = False

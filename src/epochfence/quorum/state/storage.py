@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from epochfence.protocol.records import NO_STEP, Snapshot
 from epochfence.protocol.service_messages import ClaimExports, Retain, SnapshotGrant
+from epochfence.quorum.state.operation import EXPORT_SILENCE_SECONDS
 
 TRUNCATION_COMMIT_COUNT = 2
 """The first commit names a checkpoint, and the second shows that all members have synced that."""
@@ -162,9 +163,11 @@ class Readers:
         """The first grant to each export connection."""
         self.scheduled_leases: dict[int, int] = {}
         """The step interval of each export connection that waits for a multiple of it."""
+        self._heard_at: dict[int, float] = {}
+        """By connection in `leases`, the time of its first grant or its last heartbeat."""
         self.expected_groups: dict[int, int] = {}
         """The `expected_groups` of all launchers' ProgramReports."""
-        self.directory_version = 0
+        self.directory_version = self._leased_version = 0
         self._export_group, self._export_expires_at = 0, -math.inf
         self._transfer_count = 0
 
@@ -190,12 +193,33 @@ class Readers:
     def grant_lease(self, connection: int, grant: SnapshotGrant) -> None:
         self.leases[connection] = grant
 
+    def record_liveness(self, connection: int, now: float) -> None:
+        if connection in self.leases:
+            self._heard_at[connection] = now
+
+    def subtract_pause(self, seconds: float) -> None:
+        for connection in self._heard_at:
+            self._heard_at[connection] += seconds
+
+    def list_responsive_leases(self, now: float) -> list[SnapshotGrant | None]:
+        return [
+            lease
+            for connection, lease in self.leases.items()
+            if now - self._heard_at.get(connection, now) <= EXPORT_SILENCE_SECONDS
+        ]
+
     def end_lease(self, connection: int) -> None:
+        self._heard_at.pop(connection, None)
         self.leases.pop(connection, None)
         self.scheduled_leases.pop(connection, None)
 
     def record_new_source(self) -> None:
         self.directory_version += 1
+
+    def take_source_change(self) -> bool:
+        """Return whether a group has reported since the last call."""
+        previous, self._leased_version = self._leased_version, self.directory_version
+        return previous != self.directory_version
 
     def allocate_transfer_number(self) -> int:
         self._transfer_count += 1

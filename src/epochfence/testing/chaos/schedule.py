@@ -38,6 +38,8 @@ class FaultThread(threading.Thread):
         self._permanent: list[Injection] = []
         self.nodes: list[Node] = []
         """The targets of the latest injection."""
+        self.learner_groups: list[int] = []
+        """The groups of the process that last reached `copy_fraction`."""
         self.is_finished = False
 
     def run(self) -> None:
@@ -102,7 +104,11 @@ class FaultThread(threading.Thread):
         """Yield the targets, while the member that has reached the phase or fraction waits."""
         fault, members = self._fault, self._testbed.get_all_members()
         if fault.waits_for_copy:
-            with self._stop_at_breakpoint(fault_id, fault.copy_fraction or 0.0, members) as hit:
+            fraction = fault.copy_fraction or 0.0
+            observed = self._get_previous_learner_nodes(fraction) or members
+            with self._stop_at_breakpoint(fault_id, fraction, observed) as hit:
+                hit_nodes = [node for node in observed if node.name == hit.node]
+                self.learner_groups = self._testbed.find_groups(hit_nodes)
                 yield self._select_targets(hit)
         elif fault.phase:
             nodes = self._select_targets(None)
@@ -111,6 +117,20 @@ class FaultThread(threading.Thread):
                 yield nodes
         else:
             yield self._select_targets(None)
+
+    def _get_previous_learner_nodes(self, fraction: float) -> list[Node]:
+        """Return the previous fault's learner if `fraction` is a later point of the same copy.
+
+        A group that the previous fault has restarted could otherwise reach `fraction` first.
+        """
+        fault = self._fault
+        is_delayed = fault.at_step or fault.at_seconds or fault.delay or fault.jitter
+        if not self._earlier or fault.after != "injection" or is_delayed or fault.repeat > 1:
+            return []
+        previous = self._earlier[-1]
+        if previous._fault.is_permanent or fraction <= (previous._fault.copy_fraction or 0.0):
+            return []
+        return self._testbed.get_nodes(previous.learner_groups)
 
     # Targets.
 
@@ -132,7 +152,7 @@ class FaultThread(threading.Thread):
             return list(schema.list_groups(fault.target))
         joiners, sources = [], []
         if hit and hit.source_host:
-            joiners = testbed.find_groups([n for n in testbed.cluster.nodes if n.name == hit.node])
+            joiners = self.learner_groups
             sources = testbed.find_groups([testbed.find_node(Address(hit.source_host, 0))])
         if fault.target in ("joiner", "source"):
             return joiners if fault.target == "joiner" else sources

@@ -2,7 +2,7 @@
 
 import hashlib
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from epochfence.protocol.records import (
     STRIPE_COPY_COUNT,
@@ -69,11 +69,11 @@ class Disk:
     steps: dict[str, tuple[int, bool]] = field(default_factory=dict)
     """The step of each object, and whether it is a checkpoint."""
     is_full: bool = False
+    is_copy: bool = False
+    """Its files were copied since its last acknowledgement, which a leader detects."""
 
     def copy_disk(self) -> "Disk":
-        return Disk(
-            self.job_id, self.membership, self.progress, dict(self.chunks), dict(self.steps)
-        )
+        return replace(self, chunks=dict(self.chunks), steps=dict(self.steps), is_full=False)
 
     def write_stripe(self, checksum: str, step: int, is_checkpoint: bool, stripe: Stripe) -> None:
         self.chunks[checksum] = self.chunks.get(checksum, 0) | _STRIPE_MASKS[stripe]

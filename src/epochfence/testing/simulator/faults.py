@@ -69,6 +69,8 @@ class FaultInjector:
             # A fork needs several of these in a row, so half of these seeds have few other faults.
             other_count = self._random.choice((self._random.randint(0, 2), len(faults)))
             self._faults[other_count:] = [self._move_groups, self._interrupt_takeover]
+        if job.has_file_copies:
+            self._faults.append(self._copy_intact_disks)
         self._weights = [self._random.random() for _ in self._faults]
         self._mean_gap_seconds = self._random.choice((0.1, 0.2, 0.6, 0.6, 1.5, 1.5))
         # Half of the seeds begin their faults before step 0 can be saved.
@@ -355,6 +357,14 @@ class FaultInjector:
             self._old_disks[group] = [disk.copy_disk() for disk in disks]
         repeat = self._bind_while_active(self._back_up_disks)
         self._world.schedule_action(self._random.uniform(0.0, 10.0), repeat)
+
+    def _copy_intact_disks(self) -> None:
+        """One group, or all, continue on file-level copies of their current disks."""
+        groups = range(len(self._job.members))
+        for group in groups if self._random.random() < 0.3 else [self._random.choice(groups)]:
+            self._kill_members(self._get_group(group), is_silent=True)
+            disk = self._job.disks[group][0] = self._job.disks[group][0].copy_disk()
+            disk.is_copy = disk != Disk()
 
     def _lose_group_disks(self) -> None:
         group = self._random.randrange(len(self._job.members))

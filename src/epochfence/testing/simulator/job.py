@@ -15,6 +15,8 @@ from epochfence.testing.simulator.service import ServiceProcess, get_service_add
 from epochfence.testing.simulator.world import World
 
 ENDLESS_STEP = 1 << 30
+FIRST_FILE_COPY_SEED = 10**10
+"""Lower seeds copy disks at the block level, which no leader detects."""
 
 
 class Job:
@@ -58,6 +60,7 @@ class Job:
         self.has_launchers = world.seed % 13 < 6
         """A launcher outlives each leader that crashes, and verifies its disk."""
         self.has_exclusive_service = world.seed % 13 < 3 and len(self.services) == 1
+        self.has_file_copies = world.seed >= FIRST_FILE_COPY_SEED
         self.restored_groups: set[int] = set()
         """Those whose leader's disk was replaced with an old one since they were in an epoch."""
         self.emptied_groups: set[int] = set()
@@ -134,6 +137,7 @@ class Job:
         self.invariants.disk_losses.record_loss(group, rank)
         self.disks[group][rank] = old_disk.copy_disk()
         if rank == 0:
+            self.disks[group][0].is_copy = self.has_file_copies and old_disk != Disk()
             is_old = old_disk.membership.has_participated
             (self.restored_groups if is_old else self.emptied_groups).add(group)
 

@@ -32,6 +32,7 @@ class LeaderShell:
             member.address,
             has_current_disk=self.has_synced_admission,
             has_exclusive_service=self._job.has_exclusive_service,
+            has_copied_disk=member.disk.is_copy,
         )
         disk = member.disk
         self.machine = GroupMachine(identity, disk.membership, disk.progress, self._world.now)
@@ -157,6 +158,8 @@ class LeaderShell:
                 self._job.restored_groups.discard(self._member.group)
             self._member.disk.membership = memory
         else:
+            if memory.acknowledgement not in (None, self._member.disk.progress.acknowledgement):
+                self._member.disk.is_copy = False
             self._member.disk.progress = memory
         self.machine.handle_persisted(error, self._world.now)
         self._execute_effects()

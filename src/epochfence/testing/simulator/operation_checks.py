@@ -78,6 +78,8 @@ def _execute_command(job: Job, groups: list[int], command: Resize | RollBackJob)
         job.operations.start_group(group)
 
     def is_answered() -> bool:
+        # A service that a fault has started may take over, and a command tries every address.
+        client.service_index = job.services.index(job.get_active_service())
         if isinstance(command, Resize):
             # A group that connects before the command arrives is released again.
             for group in sorted(job.operations.released_groups.intersection(groups)):

@@ -23,12 +23,12 @@ class OperationClient(Process):
         self, job: "Job", command: Resize | RollBackJob, service_index: int | None
     ) -> None:
         super().__init__(job.world, "operator", "operation")
-        self._job, self._service_index, self.command = job, service_index, command
+        self._job, self.service_index, self.command = job, service_index, command
         self.result: CommandResult | None = None
         self._send_command()
 
     def _send_command(self) -> None:
-        services, index = self._job.services, self._service_index
+        services, index = self._job.services, self.service_index
         service = self.world.random.choice(services) if index is None else services[index]
         if service is None or (endpoints := connect_processes(self, service)) is None:
             self._schedule_retry()

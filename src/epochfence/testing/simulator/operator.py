@@ -111,13 +111,24 @@ class Operator(Process):
                 refusal = replace(refusal, is_retryable=term != epoch.term and not has_advanced)
             self._job.invariants.check_refusal(f"group {group}", refusal)
 
+    def _is_start_recorded(self, epoch: EpochRecord) -> bool:
+        """Return whether the disk of a running service or group shows that `epoch` started."""
+        job = self._job
+        logs = (job.service_disks[job.services.index(service)] for service in job.iter_services())
+        known = [job.disks[member.group][0].membership.epoch for member in job.iter_members()]
+        known += (record for log in logs for record in log if isinstance(record, EpochRecord))
+        return any(record and record.order == epoch.order for record in known)
+
     def _has_intact_disk(self, group: int, record: EpochRecord) -> bool:
         """Return whether an epoch has admitted the disk, and no fault has replaced it since."""
         job, membership = self._job, self._job.disks[group][0].membership
         is_emptied = group in job.emptied_groups and not membership.has_participated
         if is_emptied or group in job.restored_groups:
             return False
-        if (epoch := job.invariants.last_epoch) and group in epoch.groups:
+        epoch = job.invariants.last_epoch
+        # In an earlier epoch, a disk that only a later proposal names is still an empty one.
+        is_known = epoch and (record.order >= epoch.order or self._is_start_recorded(epoch))
+        if epoch and is_known and group in epoch.groups:
             # Only a resize waits for the syncs of its new members. An empty disk learns
             # `membership.epoch` from any later proposal, so that field shows no admission.
             is_resize = epoch.number == epoch.job.resize_epoch
@@ -136,7 +147,16 @@ class Operator(Process):
         intact = {group for group in running if self._has_intact_disk(group, record)}
         restored = running & job.restored_groups
         old = {g for g in restored if job.disks[g][0].membership.has_participated_in(record.job, g)}
-        may_have_old_disk = not (old or running == groups or all(map(job.has_current_disk, intact)))
+        copies = {g for g in running if job.disks[g][0].is_copy and not job.has_current_disk(g)}
+        copies &= intact | old
+        if copies and groups not in (intact, copies):
+            # Only one of them is half a vote.
+            counted = min(copies.intersection(record.groups) or copies)
+            intact, old = intact - copies, old - copies | {counted}
+        restarted = {group for group in intact if not job.has_current_disk(group)}
+        # The proof distrusts one restarted member, even beside an old disk outside the epoch.
+        distrusts_member = old.isdisjoint(record.groups) and not restarted.isdisjoint(record.groups)
+        may_have_old_disk = running != groups and (distrusts_member if old else bool(restarted))
         is_started = job.invariants.epochs.get(record.number) == record
         has_member = len(intact.intersection(record.groups)) > may_have_old_disk
         if has_member and record.number == record.job.resize_epoch and not is_started:
@@ -178,17 +198,30 @@ class Operator(Process):
             return False
         # Only one disk, which may be old, shows that this step is unsaved.
         running = {member.group for member in self._job.iter_members()}
+        disks = self._job.disks
+        has_missing_chunk = any(
+            reduce(or_, (disks[g][rank].chunks.get(checksum, 0) for g in running), 0) != ALL_CHUNKS
+            for rank, checksum in enumerate(adopted.value.checksums)
+        )
+        for claim in adopted.claims:
+            # A copy refutes no claim while one of its disks is absent or empty.
+            order = (claim.epoch, adopted.value.step, claim.attempt)
+            leader_disks = [disks[group][0] for group in running.intersection(claim.groups)]
+            records = (disk.progress.acknowledgement for disk in leader_disks if disk.is_copy)
+            has_refuting_copy = any(r is None or r.order < order for r in records)
+            has_all_disks = all(
+                group in running and 0 < disks[group][0].membership.first_epoch <= claim.epoch
+                for group in claim.groups
+            )
+            if has_missing_chunk and has_refuting_copy and not has_all_disks:
+                return True
         if epoch and adopted.value.step == 0 and set(epoch.groups) - running:
             # No epoch starts without step 0, so no record names the refuting group.
-            members, disks = running.intersection(epoch.groups), self._job.disks
+            members = running.intersection(epoch.groups)
             lacking = [group for group in members if not disks[group][0].progress.acknowledgement]
             refuting = [group for group in lacking if disks[group][0].membership.has_participated]
+            refuting = [group for group in refuting if not disks[group][0].is_copy]
             may_be_old = len(refuting) <= 1 and not any(map(self._job.has_current_disk, refuting))
-            has_missing_chunk = any(
-                reduce(or_, (disks[g][rank].chunks.get(checksum, 0) for g in running), 0)
-                != ALL_CHUNKS
-                for rank, checksum in enumerate(adopted.value.checksums)
-            )
             if has_missing_chunk and may_be_old and 0 < len(lacking) < STRIPE_COPY_COUNT:
                 return True
         return any(c.refuting_group is not None and set(c.groups) - running for c in adopted.claims)

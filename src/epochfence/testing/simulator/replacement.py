@@ -1,5 +1,6 @@
-"""A safety check of replaced machines that return. It starts from a healthy job, and ends it."""
+"""Safety checks of replaced and restored machines. Each starts from a healthy job, and ends it."""
 
+from epochfence.quorum.recovery import COLD_START_SECONDS
 from epochfence.testing.simulator.data_model import Disk
 from epochfence.testing.simulator.invariants import require
 from epochfence.testing.simulator.job import Job
@@ -59,3 +60,45 @@ def check_replacement(job: Job) -> None:
     job.operator.restart_processes(groups)
     job.world.run_until(job.world.now + OBSERVATION_SECONDS)
     require(job.invariants.last_epoch == epoch, "P1", f"the replaced groups {replaced} continue")
+
+
+def _power_off_job(job: Job, groups: list[int]) -> None:
+    for service in job.iter_services():
+        service.kill(is_silent=True)
+    for group in groups:
+        job.power_off_group(group)
+
+
+def check_file_restore(job: Job) -> None:
+    """Copies of all disks resume the job. Old copies beside an absent or empty disk do not."""
+    random, size = job.world.random, job.size
+    groups = list(range(size.group_count))
+    _save_steps(job, groups)
+    job.world.log_event("COPY ALL DISKS", groups)
+    _power_off_job(job, groups)
+    for group in groups:
+        job.disks[group][0].is_copy = True
+    forced_count = job.operator.forced_recovery_count
+    _save_steps(job, groups, len(job.invariants.epochs) + 1)
+    require(job.operator.forced_recovery_count == forced_count, "P5", "a copied job needs a force")
+
+    backups = {group: [disk.copy_disk() for disk in job.disks[group]] for group in groups}
+    old_log = random.choice(([], job.service_disks[0][:]))
+    holders = sorted(random.sample(groups, random.randint(size.min_replicas, size.group_count)))
+    for member in [member for member in job.iter_members() if member.group not in holders]:
+        member.kill()
+    _save_steps(job, holders)
+
+    _power_off_job(job, groups)
+    job.service_disks[0][:] = old_log
+    lost_group, is_absent = random.choice(holders), random.random() < 0.5
+    job.world.log_event("RESTORE", (holders, lost_group, "absent" if is_absent else "empty"))
+    for group in holders:
+        for rank, disk in enumerate(backups[group]):
+            job.replace_disk(group, rank, Disk() if group == lost_group else disk)
+    if size.group_count == 1:
+        return  # An empty disk is a new job.
+    epoch = job.invariants.last_epoch
+    job.operator.restart_processes([g for g in groups if g != lost_group or not is_absent])
+    job.world.run_until(job.world.now + COLD_START_SECONDS + OBSERVATION_SECONDS)
+    require(job.invariants.last_epoch == epoch, "P1", f"the restored groups {holders} continue")

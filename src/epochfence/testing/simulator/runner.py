@@ -12,7 +12,7 @@ from epochfence.testing.simulator import operation_checks
 from epochfence.testing.simulator.faults import FaultInjector
 from epochfence.testing.simulator.invariants import InvariantError, require
 from epochfence.testing.simulator.job import ENDLESS_STEP, Job
-from epochfence.testing.simulator.replacement import check_replacement
+from epochfence.testing.simulator.replacement import check_file_restore, check_replacement
 from epochfence.testing.simulator.supervision import (
     CONVERGENCE_SECONDS,
     PROGRESS_SECONDS,
@@ -28,6 +28,7 @@ from epochfence.testing.simulator.world import World
 DESTRUCTION_PROBABILITY = 0.25
 BAD_BATCH_PROBABILITY = 0.3
 REPLACEMENT_PROBABILITY = 0.4
+RESTORE_PROBABILITY = 0.7
 
 
 @dataclass(frozen=True)
@@ -138,7 +139,8 @@ def _check_drain(job: Job, groups: list[int]) -> None:
 
     def is_drained() -> bool:
         has_exited = all(member and member.has_exited_cleanly for member in job.members[drained])
-        return has_exited and any(result.is_successful for result in results)
+        is_answer_lost = job.get_active_service() is not service
+        return has_exited and (is_answer_lost or any(result.is_successful for result in results))
 
     def is_connected() -> bool:
         """A service that a fault has restarted may just have taken over."""
@@ -146,7 +148,7 @@ def _check_drain(job: Job, groups: list[int]) -> None:
         return state is not None and state.get_responsive_ids().issuperset(groups)
 
     supervise_until(job, groups, is_connected, PROGRESS_SECONDS, "session of every group")
-    services = list(job.iter_services())
+    service, services = job.get_active_service(), list(job.iter_services())
     aborted_count = count_aborted_attempts(services)
     results.clear()
     job.operator.drain_group(drained, force=False)
@@ -203,7 +205,9 @@ def check_liveness(job: Job, groups: list[int], injector: FaultInjector | None =
     elif len(groups) > job.size.min_replicas:
         _check_drain(job, groups)
     may_replace = injector and not (job.has_standbys or job.has_exclusive_service)
-    if may_replace and job.world.random.random() < REPLACEMENT_PROBABILITY:
+    if may_replace and job.has_file_copies and job.world.random.random() < RESTORE_PROBABILITY:
+        check_file_restore(job)
+    elif may_replace and job.world.random.random() < REPLACEMENT_PROBABILITY:
         check_replacement(job)
 
 

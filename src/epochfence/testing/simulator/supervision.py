@@ -13,6 +13,7 @@ CONVERGENCE_SECONDS = 700.0
 STABLE_STEP_COUNT = 8
 SUPERVISION_SECONDS = 0.25
 DIAGNOSIS_SECONDS = 15.0
+MAX_REPEATED_FORCE_COUNT = 8
 
 
 class UnrecoverableJobError(Exception):
@@ -24,8 +25,12 @@ def supervise_until(
 ) -> None:
     world = job.world
     deadline, diagnosis_at = world.now + timeout, world.now + DIAGNOSIS_SECONDS
+    first_forced_count = job.operator.forced_recovery_count
     while not is_done():
-        if world.now > deadline:
+        # A required force comes up to DIAGNOSIS_SECONDS after its stall, which is no job's delay.
+        forced_count = job.operator.forced_recovery_count - first_forced_count
+        repeated_count = min(max(0, forced_count - 1), MAX_REPEATED_FORCE_COUNT)
+        if world.now > deadline + repeated_count * DIAGNOSIS_SECONDS:
             if recoverability.is_unrecoverable(job):
                 raise UnrecoverableJobError
             reasons = [service.machine.get_status().stall_reason for service in job.iter_services()]

@@ -1,0 +1,23 @@
+# A Lightning callback kept abandoned counts after a rollback
+
+**Found by.** The model tester `adapter-programs`.
+
+**Symptom.** Counters that begin as `{}` ended with 78 batches instead of 60.
+
+**Cause.** An empty state was neither saved nor loaded. A `load_state_dict` that updates a dict also keeps the keys of later steps.
+
+**Fix.** After a rollback, a callback whose state was empty at the start and at the rollback's step gets `load_state_dict({})`. If that raises, it is ignored.
+
+**Still open.** A `load_state_dict` that updates keeps later keys. No empty state is loaded after another fault, or into a callback whose first state was not empty.
+
+**Failed attempts.** Both reset a callback's attributes to their initial values, and broke programs that had worked.
+
+1. All attributes were replaced by copies. The model tester `hook-check` found that a callback's `param_groups` no longer changed the learning rate.
+2. Only those were reset whose initial value changes `state_dict()`. The model tester `callback-check` found the same symptom in a plain resume with `ckpt_path`,
+   if the state reads a clock or `param_groups`, and a list that a rollback disconnected from the program.
+
+**Test.** `test_rollback_drops_the_later_keys_of_a_callback`, with expected failures for an updating load. For the failed attempts,
+`test_rollback_keeps_the_containers_that_a_callback_shares` and `test_resume_with_ckpt_path_keeps_the_containers_that_a_callback_shares`.
+
+**Cost of the empty state.** The model tester `late-fix-check` showed that `self.best = state.get("best")` then gives `None`, so the next
+comparison raises and the group is restarted with a new callback. That is kept, since the alternative is the score of an abandoned step.

@@ -1,0 +1,65 @@
+"""A process whose loop ends during a heal."""
+
+import os
+import signal
+
+from jobs.known_issues import check_promise, parametrize_trigger
+from launcher.test_consecutive_runs import remove_flag
+from launcher.test_job_end import get_saved_step
+from launcher.test_run_end import ENDLESS, create_command, wait_for_events
+
+from epochfence.protocol.records import parse_addresses
+from epochfence.transport.client import fetch_status
+
+
+@parametrize_trigger("is_killed", False, True, "a rank that closes without rank 0 leaves no run")
+def test_next_stage_starts_soon_after_rank_0_has_crashed_after_its_loop(workspace, is_killed):
+    for flag in ("hold-step-5-0", "hold-step-5-1"):
+        workspace.set_flag(flag)
+    options = ("--groups=2", "--group-size=2", "--data-dir=data", "--restart-scope=rank")
+    launcher = workspace.start_command("run", *options, *create_command([5], [10]))
+    wait_for_events(workspace, "loop_ended", 4)
+    pid = workspace.wait_for_event("started", group=1, rank=0).pid
+    os.kill(pid, signal.SIGSTOP)  # Otherwise group 0 may be released before the kill.
+    remove_flag(workspace, "hold-step-5-0")
+    launcher.wait_for_matches("the job stops at saved step 5")
+    os.kill(pid, signal.SIGKILL if is_killed else signal.SIGCONT)
+    remove_flag(workspace, "hold-step-5-1")
+    # A close logs its wait after 30 s.
+    matches = launcher.wait_for_matches("run 1 starts|closing the Replica waits")
+    check_promise(matches[0] == "run 1 starts")
+
+
+@parametrize_trigger("is_stopped", False, True, "a stopped stage looks like a stopped program")
+def test_crash_after_a_stopped_replica_is_restarted_for_the_next(workspace, is_stopped):
+    workspace.set_flag("hold-open-20-0")
+    if is_stopped:
+        workspace.set_flag("stop-0")
+    launcher = workspace.start_command("run", *create_command([10], [20]))
+    pid = workspace.wait_for_event("closed").pid
+    if is_stopped:
+        remove_flag(workspace, "stop-0")
+    os.kill(pid, signal.SIGKILL)
+    remove_flag(workspace, "hold-open-20-0")
+    exit_code = launcher.wait_for_exit()
+    check_promise(exit_code != 8, launcher.stderr)
+    assert exit_code == 0 and get_saved_step(workspace) == 20
+
+
+def test_loop_that_ends_during_a_heal_has_the_job_id_of_its_step(workspace):
+    _, quorum = workspace.start_service(3)
+    workspace.set_flag("hold-gradient-9-2")
+    options = (f"--quorum={quorum}", "--data-dir=data", "--standbys=0", "--silence-timeout=300")
+    command = create_command([10, *ENDLESS])
+    for group in range(3):
+        workspace.start_command("run", *options, f"--group={group}", *command)
+    pid = workspace.wait_for_event("computing", group=2, index=9).pid
+    os.kill(pid, signal.SIGSTOP)
+    remove_flag(workspace, "hold-gradient-9-2")
+    workspace.wait_for_event("saved", index=12)
+    workspace.run_command("rollback", f"--quorum={quorum}", "--to-step=0", "--yes")
+    wait_for_events(workspace, "saved", 2, group=0, index=12)
+    job_id = fetch_status(parse_addresses(quorum)).job_id
+    os.kill(pid, signal.SIGCONT)
+    event = workspace.wait_for_event("loop_ended", group=2, final_step=10)
+    assert (event.pid, event.job_id) == (pid, job_id)

@@ -1,0 +1,121 @@
+"""A rank of every group is killed while it writes the run's last checkpoint."""
+
+import os
+import signal
+import sys
+
+import pytest
+from jobs.known_issues import check_promise, mark_known_issue
+
+from epochfence.healing.export.file import read_export
+
+SCRIPT = """
+import os, signal, sys
+import numpy as np
+from epochfence import Replica
+from epochfence.storage import DiskStore
+
+rank, restart_count = os.environ["EPOCHFENCE_RANK"], os.environ["EPOCHFENCE_RESTART_COUNT"]
+is_failing, write_file = (rank, restart_count) == ("1", "0"), DiskStore._write_checkpoint_file
+
+def write_file_or_crash(store, pin, step, *arguments):
+    if step > 0 and is_failing and "kill-in-checkpoint" in sys.argv:
+        os.kill(os.getpid(), signal.SIGKILL)
+    write_file(store, pin, step, *arguments)
+
+def apply_update(state, gradients, step_index):
+    state["weights"] += gradients["weights"]
+
+DiskStore._write_checkpoint_file = write_file_or_crash
+with Replica({"weights": np.zeros(4)}, apply_update) as replica:
+    for step in replica.iter_steps(1000 if "stop" in sys.argv else 5):
+        if "stop" in sys.argv and step.index == 3:
+            replica.request_stop()
+        replica.submit_gradients({"weights": np.ones(4)})
+if is_failing:
+    os.kill(os.getpid(), signal.SIGKILL)
+"""
+EARLY_END_SCRIPT = """
+import os, signal, sys
+import numpy as np
+from epochfence import Replica
+from epochfence.storage import DiskStore
+
+is_first_start = os.environ["EPOCHFENCE_RESTART_COUNT"] == "0"
+with Replica({"weights": np.zeros(4)}, lambda *_: None) as replica:
+    for final_step in (5, 10):
+        for step in replica.iter_steps(final_step):
+            if is_first_start and step.index == 5 and "stop-in-last-step" in sys.argv:
+                replica.request_stop()
+            replica.submit_gradients({"weights": np.ones(4)})
+        print("loop ended at", final_step, file=sys.stderr, flush=True)
+        if is_first_start:
+            if "kill-in-checkpoint" in sys.argv:
+                DiskStore._write_checkpoint_file = lambda *_: os.kill(os.getpid(), signal.SIGKILL)
+            if "stop" in sys.argv:
+                replica.request_stop()
+            if "wait-before-close" in sys.argv:
+                print("waiting in process", os.getpid(), file=sys.stderr, flush=True)
+                signal.pause()
+            break
+if is_first_start:
+    os.kill(os.getpid(), signal.SIGKILL)
+"""
+# The launcher sees the failure of rank 1 only after rank 0 has exited with 0.
+WRAPPER = """
+"$@" && exec touch succeeded-$EPOCHFENCE_GROUP
+for _ in $(seq 300); do [ -e succeeded-$EPOCHFENCE_GROUP ] || sleep 0.1; done
+sleep 0.5
+kill -9 $$
+"""
+
+
+def start_job(workspace, options, *script_arguments):
+    options = (*options, "--group-size=2", "--data-dir=data", "--export-dir=exports")
+    program = ("sh", "-c", WRAPPER, "sh", sys.executable, "-c", SCRIPT, *script_arguments)
+    return workspace.start_command("run", *options, "--export-every=1000", "--", *program)
+
+
+@mark_known_issue("the launcher restarts no group with a rank that has succeeded")
+@pytest.mark.parametrize("group_count", [1, 3])
+def test_groups_with_a_successful_rank_restart_for_the_last_checkpoint(workspace, group_count):
+    launcher = start_job(workspace, [f"--groups={group_count}"], "kill-in-checkpoint")
+    check_promise(launcher.wait_for_exit() == 0)
+    output = workspace.directory / "exports/final-step-5"
+    assert [read_export(output, rank)[0]["weights"][0] for rank in range(2)] == [5, 5]
+
+
+def test_group_with_a_successful_rank_is_not_restarted_after_the_last_checkpoint(workspace):
+    launcher = start_job(workspace, ["--groups=1"])
+    assert launcher.wait_for_exit() == 8
+    assert launcher.stderr.count("started rank 0") == 1
+    assert (workspace.directory / "exports/final-step-5").exists()
+
+
+@mark_known_issue("the launcher restarts neither a stopped program nor a rank that has succeeded")
+@pytest.mark.parametrize(("scope", "run_end"), [("group", "stop"), ("rank", "final-step")])
+def test_final_export_follows_a_kill_after_a_stop_or_in_the_rank_scope(workspace, scope, run_end):
+    options = ["--groups=1", f"--restart-scope={scope}"]
+    launcher = start_job(workspace, options, "kill-in-checkpoint", run_end)
+    launcher.wait_for_exit()
+    assert "the job finished at saved step" in launcher.stderr
+    check_promise(list(workspace.directory.glob("exports/final-step-*")))
+
+
+@pytest.mark.parametrize("run_end", ["stop", "break"])
+@pytest.mark.parametrize("fault", ["kill-after-close", "kill-in-checkpoint"])
+def test_failure_after_an_early_end_trains_no_further(workspace, run_end, fault):
+    program = (sys.executable, "-c", EARLY_END_SCRIPT, run_end, fault)
+    launcher = workspace.start_command("run", "--groups=1", "--data-dir=data", "--", *program)
+    assert launcher.wait_for_exit() == 8
+    assert launcher.wait_for_matches(r"the job stops at saved step (\d+)") == ["5"]
+
+
+@pytest.mark.parametrize("run_end", ["stop", "stop-in-last-step"])
+def test_kill_between_a_stop_and_the_close_trains_no_further(workspace, run_end):
+    program = (sys.executable, "-c", EARLY_END_SCRIPT, run_end, "wait-before-close")
+    launcher = workspace.start_command("run", "--groups=1", "--data-dir=data", "--", *program)
+    launcher.wait_for_matches("stopping the job")
+    os.kill(int(launcher.wait_for_matches(r"waiting in process (\d+)\n")[0]), signal.SIGKILL)
+    assert launcher.wait_for_exit() == 8
+    assert launcher.wait_for_matches(r"loop ended at (\d+)") == ["5"]

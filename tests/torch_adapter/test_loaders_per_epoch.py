@@ -1,0 +1,164 @@
+"""Loops that call `iter_batches` once per epoch."""
+
+import multiprocessing
+
+import pytest
+import torch
+from jobs.known_issues import check_promise, parametrize_trigger
+from torch.utils.data import DataLoader, IterableDataset, WeightedRandomSampler
+from torch_adapter.test_replica import cluster as cluster
+from torch_adapter.test_stream_verification import create_replica
+
+from epochfence import ConfigurationError
+
+pytestmark = pytest.mark.usefixtures("cluster")
+
+
+def train_epoch(replica, loader, final_step):
+    samples = []
+    for _, batch in replica.iter_batches(loader, final_step):
+        samples += batch.tolist()
+        replica.submit_gradients()
+    return sorted(samples)
+
+
+@pytest.mark.parametrize("length", [2, 8])
+def test_dataset_with_a_new_length_needs_a_new_loader(length):
+    dataset = list(range(4))
+    with create_replica() as replica:
+        loader = replica.create_loader(dataset, 2)
+        train_epoch(replica, loader, 4)
+        dataset[:] = range(length)
+        with pytest.raises(ConfigurationError, match=rf"len\(dataset\) is {length}, but was 4"):
+            train_epoch(replica, loader, 5)
+        assert train_epoch(replica, replica.create_loader(dataset, 2), 4 + length // 2) == dataset
+
+
+@parametrize_trigger("first_batch_index", 10, 0, "all loaders use the job's batch indexes")
+def test_one_epoch_on_a_second_dataset_has_each_sample(first_batch_index):
+    with create_replica() as replica:
+        train_epoch(replica, replica.create_loader(range(20), 2), 10)
+        loader = replica.create_loader(range(40), 2, first_batch_index=first_batch_index)
+        samples = train_epoch(replica, loader, 30)
+    check_promise(samples == list(range(40)), samples)
+
+
+class ListStream(IterableDataset):
+    items = range(100)
+
+    def __iter__(self):
+        return iter(self.items)
+
+
+@parametrize_trigger("worker_count", 1, 0, "the iteration of the earlier loop continues")
+def test_next_loop_reads_the_items_that_were_assigned_to_a_stream(worker_count):
+    stream = ListStream()
+    with create_replica() as replica:
+        loader = replica.create_loader(stream, num_workers=worker_count)
+        train_epoch(replica, loader, 2)
+        stream.items = range(100, 200)
+        samples = train_epoch(replica, loader, 4)
+    check_promise(samples == [102, 103], samples)
+
+
+@pytest.mark.parametrize(
+    "options", [{}, {"num_workers": 1}, {"num_workers": 1, "persistent_workers": True}]
+)
+def test_each_epoch_draws_with_the_current_weights(options):
+    sampler = WeightedRandomSampler(torch.eye(3)[0], 3)
+    with create_replica() as replica:
+        loader = replica.create_loader(range(3), 2, sampler=sampler, **options)
+        for epoch in range(3):
+            sampler.weights = torch.eye(3)[epoch]
+            assert train_epoch(replica, loader, 2 * (epoch + 1)) == [epoch] * 4
+
+
+def test_sampler_without_workers_may_grow_between_two_passes():
+    indexes, final_step = [0, 1], 0
+    with create_replica() as replica:
+        loader = replica.create_loader(range(9), sampler=indexes)
+        for length in (2, 5, 5, 3):
+            indexes[:] = range(final_step % 3, final_step % 3 + length)
+            final_step += length
+            assert train_epoch(replica, loader, final_step) == indexes
+
+
+def test_dataset_of_a_sampler_may_grow():
+    dataset = [0]
+    with create_replica() as replica:
+        loader = replica.create_loader(dataset, sampler=range(2))
+        assert train_epoch(replica, loader, 1) == [0]
+        dataset.append(1)
+        assert train_epoch(replica, loader, 2) == [1]
+
+
+def test_workers_of_earlier_epochs_stop():
+    other_children = set(multiprocessing.active_children())
+    data_loader = DataLoader(range(2), num_workers=2)
+    with create_replica() as replica:
+        for final_step in (2, 4, 6):
+            assert train_epoch(replica, data_loader, final_step) == [0, 1]
+            assert len(set(multiprocessing.active_children()) - other_children) <= 2
+    assert set(multiprocessing.active_children()) <= other_children
+
+
+def test_set_epoch_keeps_persistent_workers():
+    class EpochSampler(list):
+        def set_epoch(self, epoch):
+            self.epoch = epoch
+
+    dataset, sampler = [0], EpochSampler([0])
+    with create_replica() as replica:
+        options = {"sampler": sampler, "num_workers": 1, "persistent_workers": True}
+        loader = replica.create_loader(dataset, **options)
+        for epoch in range(3):
+            sampler.set_epoch(epoch)
+            dataset[0] = epoch
+            assert train_epoch(replica, loader, epoch + 1) == [0]
+
+
+def test_resume_accepts_a_file_that_the_program_rewrites_for_each_epoch(tmp_path):
+    class FileStream(IterableDataset):
+        def __iter__(self):
+            return iter(path.read_bytes())
+
+    def train_epochs(epoch_count):
+        path.write_bytes(bytes([0, 0]))
+        with create_replica() as replica:
+            loader = replica.create_loader(FileStream())
+            for epoch in range(epoch_count):
+                path.write_bytes(bytes([epoch, epoch]))
+                samples = train_epoch(replica, loader, 2 * (epoch + 1))
+        return samples
+
+    path = tmp_path / "stream"
+    assert (train_epochs(2), train_epochs(3)) == ([1, 1], [2, 2])
+
+
+@parametrize_trigger("changed_index", 0, 17, "only the first 16 items are compared")
+def test_persistent_workers_get_a_changed_sampler(changed_index):
+    indexes = [0] * 18
+    with create_replica() as replica:
+        options = {"sampler": indexes, "num_workers": 1, "persistent_workers": True}
+        loader = replica.create_loader(range(2), 18, **options)
+        train_epoch(replica, loader, 1)
+        indexes[changed_index] = 1
+        check_promise(1 in train_epoch(replica, loader, 2))
+
+
+def test_persistent_workers_leave_the_programs_epoch_and_generator():
+    class EpochSampler(list):
+        generator = torch.Generator()
+
+        def set_epoch(self, epoch):
+            self.current_epoch = epoch
+
+    sampler, draws = EpochSampler([0]), set()
+    with create_replica() as replica:
+        loader = replica.create_loader([0], sampler=sampler, num_workers=1, persistent_workers=True)
+        for epoch in range(3):
+            sampler.set_epoch(epoch)
+            train_epoch(replica, loader, epoch + 1)
+            assert sampler.current_epoch == epoch
+            draws.add(torch.rand((), generator=sampler.generator).item())
+    assert len(draws) == 3
