@@ -1,4 +1,4 @@
-"""The README's known issues of the integrations."""
+"""The known issues of the integrations."""
 
 import atexit
 import os

@@ -1,4 +1,4 @@
-"""Expected failures for the README's known issues. A failed setup still fails such a test."""
+"""Expected failures for docs/known-issues.md. A failed setup still fails such a test."""
 
 import pytest
 

@@ -28,8 +28,8 @@ from epochfence.system.directories import create_directory, sync_directory
 from epochfence.system.directory_lock import DirectoryLock, DirectoryLockedError
 
 logger = logging.getLogger(__name__)
-FORMAT_VERSION = 7
-"""Every version has an odd number of set bits (1, 2, 4, 7), so a flipped bit yields no version."""
+FORMAT_VERSION = 8
+"""Every version has an odd number of set bits (1, 2, 4, 7, 8), so a flipped bit yields no version."""
 LOG_FILE_NAME = "quorum.sqlite3"
 ORIGIN_FILE_NAME = "origin"
 """An empty file that is never written. No copy of it has its inode's change time."""

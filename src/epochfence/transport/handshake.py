@@ -42,7 +42,7 @@ if TYPE_CHECKING:
     """For sending and for receiving."""
 
 MAGIC = b"EPOCHFNC"
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSION = 6
 HANDSHAKE_TIMEOUT_SECONDS = 5.0
 PREAMBLE = struct.Struct("<8sH")
 CHALLENGE = struct.Struct("<8sH16s")
