@@ -29,7 +29,7 @@ from epochfence.system.directory_lock import DirectoryLock, DirectoryLockedError
 
 logger = logging.getLogger(__name__)
 FORMAT_VERSION = 8
-"""Every version has an odd number of set bits (1, 2, 4, 7, 8), so a flipped bit yields no version."""
+"""Each version (1, 2, 4, 7, 8) has an odd number of set bits, so a flipped bit yields none."""
 LOG_FILE_NAME = "quorum.sqlite3"
 ORIGIN_FILE_NAME = "origin"
 """An empty file that is never written. No copy of it has its inode's change time."""
