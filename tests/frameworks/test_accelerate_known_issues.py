@@ -1,0 +1,119 @@
+"""The known issues of the Accelerate integration."""
+
+import atexit
+import os
+import sys
+from contextlib import suppress
+from pathlib import Path
+from sys import exit as exit_process
+
+import pytest
+from frameworks.script_job import ScriptJob
+from frameworks.test_accelerate_scripts import SavedValues, Training
+
+from epochfence.frameworks.options import JobOptions
+
+
+def track_best(script, max_steps):
+    training, best = Training(script), SavedValues(error=100)
+    training.accelerator.register_for_checkpointing(best)
+    for _ in training.iter_epochs(3, max_steps=max_steps):
+        training.run_epoch()
+        best.error = min(best.error, abs(training.weight - 17))
+    return best.error
+
+
+@pytest.mark.xfail(strict=True, reason="no update records what follows a run's last step")
+def test_registered_object_keeps_its_change_after_the_last_step(tmp_path):
+    job = ScriptJob(tmp_path, track_best)
+    assert job.run_groups(max_steps=17) == job.run_groups(max_steps=30)
+
+
+def count_steps(script):
+    training, calls = Training(script), []
+    for _ in training.iter_epochs(1):
+        training.run_epoch(run_after_step=calls.append)
+    return len(calls)
+
+
+@pytest.mark.xfail(strict=True, reason="a script's variables are not saved")
+def test_unregistered_counter_survives_a_kill(tmp_path):
+    assert ScriptJob(tmp_path, count_steps).run_groups(kill_steps=(4,)) == [10]
+
+
+def write_on_main_process(script):
+    training = Training(script)
+    for _ in training.iter_epochs(1):
+        training.run_epoch()
+    if training.accelerator.is_main_process:
+        if script.group == 0:
+            os._exit(0)  # Like a lost machine, the process is not restarted.
+        Path("report").touch()
+
+
+@pytest.mark.xfail(strict=True, reason="no other group runs the main process's code")
+def test_output_of_the_main_process_survives_its_loss(tmp_path):
+    ScriptJob(tmp_path, write_on_main_process, 2).run_groups()
+    assert (tmp_path / "report").exists()
+
+
+def exit_in_loop(script, statement):
+    training = Training(script)
+    with suppress(SystemExit):
+        for _ in training.iter_epochs(2):
+            training.run_epoch()
+            training.accelerator.wait_for_everyone()
+            if statement == "break":
+                break
+            if statement == "raise":
+                raise SystemExit(0)
+            if statement == "alias":
+                exit_process(0)
+            sys.exit(0 if statement == "exit" else 1)
+    atexit._run_exitfuncs()
+
+
+def count_ended_runs(script):
+    return JobOptions({}).run_number
+
+
+UNKNOWN_EXIT_CODE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="neither a generator nor atexit sees the exit code"
+)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    ["break", "exit", "alias", "failure", pytest.param("raise", marks=UNKNOWN_EXIT_CODE)],
+)
+def test_exit_with_code_zero_ends_the_run(tmp_path, statement):
+    ScriptJob(tmp_path, exit_in_loop).run_groups(statement=statement)
+    assert ScriptJob(tmp_path, count_ended_runs).run_groups() == [int(statement != "failure")]
+
+
+def count_applied_steps(script, aborted_step):
+    """The first attempt of `aborted_step` is aborted."""
+
+    def corrupt_gradient(gradient):
+        return gradient * (factors.pop() if factors and training.weight == aborted_step - 1 else 1)
+
+    def count_step(_):
+        counts[-1] += training.accelerator.sync_gradients
+
+    training, factors, counts = Training(script), [float("nan")], []
+    training.model.weight.register_hook(corrupt_gradient)
+    for _ in training.iter_epochs(2):
+        counts.append(0)
+        training.run_epoch(run_after_step=count_step)
+    return counts
+
+
+NO_EPILOGUE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="step 0 has no epilogue to repeat"
+)
+
+
+@pytest.mark.parametrize("aborted_step", [11, pytest.param(1, marks=NO_EPILOGUE)])
+def test_each_epoch_has_an_applied_step(tmp_path, aborted_step):
+    (counts,) = ScriptJob(tmp_path, count_applied_steps).run_groups(aborted_step=aborted_step)
+    assert 0 not in counts
