@@ -150,7 +150,7 @@ def test_record_of_version_1_protects_its_file(tmp_path):
 
 @pytest.mark.parametrize(
     ("module", "name"),
-    [(output, "stage_write"), (staging, "move_entries"), (staging, "sync_parents")],
+    [(output, "stage_write"), (staging, "switch_files"), (staging, "sync_parents")],
 )
 def test_writer_that_pauses_before_its_rename_replaces_no_later_step(
     tmp_path, monkeypatch, module, name

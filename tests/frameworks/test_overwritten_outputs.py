@@ -12,7 +12,6 @@ from frameworks.script_job import ScriptJob, wait_for_file
 from frameworks.test_accelerate_scripts import Training
 from frameworks.test_lightning_scripts import Module, describe_checkpoints, fit_module
 from frameworks.test_trainer_scripts import Model, create_trainer
-from jobs.known_issues import check_promise, mark_known_issue
 from lightning.pytorch.callbacks import ModelCheckpoint
 from safetensors.torch import load_file
 
@@ -72,7 +71,8 @@ def save_in_callback(script, max_steps, save_step):
     trainer = create_trainer(script, Model(), load_best_model_at_end=False, max_steps=max_steps)
     trainer.add_callback(SaveCallback)
     trainer.train()
-    return load_file("output/best/model.safetensors")["weight"].item()
+    path = Path("output/best/model.safetensors")
+    return load_file(path)["weight"].item() if path.exists() else None
 
 
 @pytest.mark.parametrize("save_step", [2, 5])
@@ -84,13 +84,14 @@ def test_restored_backup_restores_the_directory_of_a_callback(tmp_path, save_ste
     assert load_file(replaced)["weight"].item() == 7
 
 
-@mark_known_issue("no copy of the backup's version exists")
 def test_restored_backup_leaves_no_abandoned_weights_without_a_retained_copy(tmp_path):
     first = {"max_steps": 3, "save_step": 2}
     job = restore_backup(tmp_path, save_in_callback, first, {"max_steps": 8, "save_step": 7})
     (retained,) = (job.directory / "output" / "best").rglob("*.retained")
     shutil.rmtree(retained)  # As when it expires.
-    check_promise((weights := job.run_groups(max_steps=6, save_step=2)) != [7], weights)
+    assert job.run_groups(max_steps=6, save_step=2) == [None]
+    (replaced,) = tmp_path.rglob("*.replaced/model.safetensors")
+    assert load_file(replaced)["weight"].item() == 7
 
 
 def list_logged_steps(script, **overrides):

@@ -21,6 +21,7 @@ from torch.optim import Optimizer
 from torch.utils.data import DataLoader
 
 from epochfence.errors import ConfigurationError, ProgramRefusedError, create_unsaved_change_error
+from epochfence.frameworks.abandoned_outputs import withdraw_abandoned_outputs
 from epochfence.frameworks.gradient_guard import ClippingGuard, GradientGuard
 from epochfence.frameworks.options import WORLD_SIZE_INPUT, JobOptions
 from epochfence.frameworks.output import OutputWriter
@@ -437,8 +438,10 @@ class FrameworkLoop:
             self._restored_history = history
             writer = self._create_unconfirmed_writer()
             with self.extend_deadline():
-                for directory in self._directories.list_directories():
+                for directory in (directories := self._directories.list_directories()):
                     writer.restore_paths(directory)
+                for directory in directories:
+                    withdraw_abandoned_outputs(writer, directory)
 
     def wait_until_saved(self) -> None:
         """Call before any effect that an abort cannot undo. Raises StepUndoneError."""

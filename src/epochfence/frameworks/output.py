@@ -17,6 +17,7 @@ from typing import Any
 from uuid import uuid4
 
 from epochfence.errors import ConfigurationError
+from epochfence.frameworks.atomic_switch import delete_unused_views, prepare_switch, switch_files
 from epochfence.frameworks.output_directories import is_job_training
 from epochfence.frameworks.records import NO_JOB_ID, WriteRecord, load_record, store_record
 from epochfence.frameworks.staging import (
@@ -30,8 +31,8 @@ from epochfence.frameworks.work_directory import (
     create_temporary_directory,
     get_work_path,
     link_replaced_files,
+    list_files,
     lock_path,
-    move_entries,
 )
 from epochfence.storage.files import sync_directory
 
@@ -129,6 +130,21 @@ class OutputWriter:
         clock_lag = max(0.0, time.time() - clock_path.stat().st_mtime)  # That of a file server.
         return record_path.stat().st_mtime + clock_lag < self.join_time
 
+    def is_undone(self, path: Path, record: WriteRecord) -> bool:
+        """Return whether `record` is a write of a step that this job is known to have abandoned."""
+        if record.is_removed or record.step_index <= 0:
+            return False
+        if record.lineage_id != self.position.lineage_id:
+            return False
+        if record.is_newer_than(self.position):
+            return bool(self.terms) and self._is_abandoned(path, record)
+        if record.job_id in (self.job_id, *self.first_steps):
+            return not self.is_in_history(record)
+        # `first_steps` omits a parent that saved no step of this history, and those before 0.5.0.
+        first_steps = self.first_steps.values()
+        is_covered = any(step_index < record.step_index for step_index in first_steps)
+        return is_covered and record.step_index not in first_steps
+
     def is_superseded(self, path: Path) -> bool:
         if (record := read_record(path)) is None:
             return False
@@ -206,11 +222,24 @@ class OutputWriter:
                 self.add_directory(parent, self.position.lineage_id)
                 (files := temporary / "files").mkdir()
                 write(str(files))
+                if not prepare_switch(temporary, parent, path.parent):
+                    self._check_sequential_move(path, record, files)
                 self._retain_replaced_files(path, parent, files)
                 stage_write(temporary, parent, path, replace(self.position, details=details or {}))
             self._publish_writes(path)
         if record and record.step_index >= 0:
             self._delete_expired_outputs(parent)
+
+    def _check_sequential_move(self, path: Path, record: WriteRecord | None, files: Path) -> None:
+        """Refuse to replace the files of another step one by one, since a crash would mix both."""
+        if record and record.step_index == self.step_index and self.is_in_history(record):
+            return
+        if any((path.parent / name).exists() for name in list_files(files)):
+            raise ConfigurationError(
+                f"cannot replace several files in {path if path.is_dir() else path.parent} at "
+                "once, since its file system has no symbolic links; save into a new directory, "
+                "such as one with the step in its name"
+            )
 
     def _check_owner(self, path: Path, record: WriteRecord) -> None:
         is_taken = self.is_foreign(record) and self.job_id != NO_JOB_ID and not record.is_removed
@@ -332,6 +361,9 @@ class OutputWriter:
                 record.step_index,
                 backup,
             )
-        move_entries(files, path.parent)
+        parent = output.directory.parents[1]
+        prepare_switch(output.directory, parent, path.parent)
+        switch_files(output.directory, path.parent)
         _write_record(path, output.written)
         shutil.rmtree(output.directory)
+        delete_unused_views(parent)

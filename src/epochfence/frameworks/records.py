@@ -7,13 +7,23 @@ from pathlib import Path
 from typing import Any
 from uuid import uuid4
 
+import xxhash
+
 from epochfence.protocol.records import get_lineage_id
 from epochfence.storage.files import sync_data, sync_directory
 
-RECORD_VERSION = 3
-"""Version 1 is the text `JOB STEP GROUP`, and version 2 has no `terms`."""
+RECORD_VERSION = 4
+"""Version 1 is the text `JOB STEP GROUP`. Version 2 has no `terms`, and version 3 no `files`."""
 NO_JOB_ID = "none"
 """Of a write that precedes the creation of its job."""
+
+
+def compute_file_digest(path: Path) -> str:
+    digest = xxhash.xxh3_64()
+    with path.open("rb") as file:
+        while block := file.read(1 << 20):
+            digest.update(block)
+    return digest.hexdigest()
 
 
 def find_term(terms: Mapping[str, int], step_index: int) -> str | None:
@@ -35,6 +45,8 @@ class WriteRecord:
     terms: Mapping[str, int] = field(default_factory=dict)
     """The first step of each recent term of the service. A restored backup keeps the job's id, but
     continues in a term that the abandoned history does not have."""
+    files: Mapping[str, str] | None = field(default=None, compare=False)
+    """The digest of each written file, by its path relative to the output's parent directory."""
 
     @property
     def lineage_id(self) -> str:

@@ -9,15 +9,21 @@ import os
 import shutil
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from uuid import uuid4
 
-from epochfence.frameworks.records import WriteRecord, load_record, store_record
+from epochfence.frameworks.atomic_switch import delete_unused_views, switch_files
+from epochfence.frameworks.records import (
+    WriteRecord,
+    compute_file_digest,
+    load_record,
+    store_record,
+)
 from epochfence.frameworks.work_directory import (
     WORK_DIRECTORY_NAME,
     get_work_path,
-    move_entries,
+    list_files,
     sync_parents,
     sync_tree,
 )
@@ -42,7 +48,9 @@ def commit_directory(temporary: Path, parent: Path, suffix: str) -> None:
 def stage_write(temporary: Path, parent: Path, path: Path, record: WriteRecord) -> None:
     """`temporary / "files"` has new entries of `path.parent`. `parent` is that or `path`."""
     (temporary / "name").write_bytes(os.fsencode(path.relative_to(parent)))
-    store_record(temporary / "record", record)
+    files = {str(name): temporary / "files" / name for name in list_files(temporary / "files")}
+    digests = {name: compute_file_digest(file) for name, file in files.items() if file.is_file()}
+    store_record(temporary / "record", replace(record, files=digests))
     commit_directory(temporary, parent, "staged")
 
 
@@ -81,7 +89,7 @@ def publish_writes(path: Path, is_outdated: Callable[[WriteRecord], bool]) -> No
     for write in writes:
         try:
             if write is writes[-1] and not is_outdated(write.record):
-                move_entries(write.directory / "files", path.parent)
+                switch_files(write.directory, path.parent)
                 sync_parents(path.parent)
                 _publish_record(write)
         except OSError:
@@ -90,3 +98,4 @@ def publish_writes(path: Path, is_outdated: Callable[[WriteRecord], bool]) -> No
                 _revoke_write(write)  # Each later start would fail in the same way.
                 raise
         _revoke_write(write)
+        delete_unused_views(write.directory.parents[1])

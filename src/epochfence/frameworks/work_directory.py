@@ -105,6 +105,24 @@ def sync_parents(directory: Path) -> None:
             sync_directory(directory)
 
 
+def list_files(directory: Path) -> list[Path]:
+    """Return the relative paths of the files below `directory`, except in work directories."""
+    names = []
+    for parent, subdirectories, file_names in os.walk(directory):
+        if WORK_DIRECTORY_NAME in subdirectories:
+            subdirectories.remove(WORK_DIRECTORY_NAME)
+        names += [Path(parent, name).relative_to(directory) for name in file_names]
+    return sorted(names)
+
+
+def link_file(source: Path, target: Path) -> None:
+    target.parent.mkdir(parents=True, exist_ok=True)
+    try:
+        os.link(source, target)
+    except OSError:  # The file system has no hard links.
+        shutil.copyfile(source, target)
+
+
 def link_replaced_files(source: Path, destination: Path, backup: Path) -> None:
     """Add to `backup` the files that `move_entries(source, destination)` would replace."""
     backup.mkdir()
@@ -113,11 +131,9 @@ def link_replaced_files(source: Path, destination: Path, backup: Path) -> None:
         if entry.is_dir():
             link_replaced_files(entry, target, backup / entry.name)
         elif target.is_file():
-            try:
-                os.link(target, backup / entry.name)
-            except OSError:  # The file system has no hard links.
-                with suppress(FileNotFoundError):
-                    shutil.copyfile(target, backup / entry.name)
+            with suppress(FileNotFoundError):
+                # After an interrupted `switch_files`, `target` is a relative symbolic link.
+                link_file(target.resolve(), backup / entry.name)
 
 
 def move_entries(source: Path, destination: Path) -> None:
@@ -127,10 +143,10 @@ def move_entries(source: Path, destination: Path) -> None:
         try:
             entry.replace(target)
         except FileNotFoundError:
-            if entry.exists():  # Otherwise, another process has moved it.
+            if os.path.lexists(entry):  # Otherwise, another process has moved it.
                 raise
         except OSError:
-            if entry.is_file() or not target.is_dir():
+            if entry.is_symlink() or entry.is_file() or not target.is_dir():
                 raise
             move_entries(entry, target)
     sync_directory(destination)
