@@ -25,7 +25,10 @@ new names. Entries were compared by keys that a repeated epilogue lacks. `eval_o
 
 **Test.** `test_logger_gets_no_value_of_a_dry_run`, `test_loss_tensor_of_a_dry_run_gets_the_saved_value`.
 
-**Open.** Lightning's epoch totals of that hook, and other values that Accelerate logs after `mean_loss` or an evaluation.
+**Lightning's epoch totals.** The original call's value is lost with its process, and omitting the repeated call's would make even the mean of `batch_index` wrong.
+So `on_epoch` is refused in that hook unless `batch_independent_metrics` has the name (`tests/frameworks/test_lightning_batch_end.py`).
+
+**Open.** Other values that Accelerate logs after `mean_loss` or an evaluation.
 
 **Failed attempt.** Accelerate logged only the values that equal `mean_loss`. That dropped correct learning rates, and failed `test_faults.py`.
 A dry run on the saved step's own batch corrected a value that depends only on the batch, in a job of one group. Both Accelerate cases still failed, since

@@ -60,7 +60,16 @@ The Trainer now records that call's assignments (`test_resume_does_not_write_int
 
 **Cause.** The repeated hook has the counters of its original call, but those weights exist no more. Only the framework's writers are skipped.
 
-**Open.** With the saved step's counters, a value that the hook derives from them trains the rest of the epoch wrongly, which is worse. Without the call,
-the module lacks what it assigns. A script's own write passes through no call of the integration.
+**Rejected.** With the saved step's counters, a value that the hook derives from them trains the rest of the epoch wrongly, which is worse. Without the call,
+the module lacks what it assigns. Refusing `state_dict()` would break a copy into a teacher, and refusing each write would break a progress file.
+Skipping each write breaks the rename that follows it. None of these was run.
 
-**Test.** `test_file_of_an_epoch_start_survives_a_kill`, whose trigger is an expected failure.
+**Fix.** A `TorchFunctionMode` records whether a program's start hook reads a parameter. A repeated call that has done so skips `torch.save` to a path.
+Its other writes (a truncating `open`, a rename, safetensors) are refused in the original call already, unless `idempotent_start_hooks` is set.
+
+**Cost.** Only programs with their own start hooks pay: 9 µs per call, and a permanent audit hook, with which a `deepcopy` of 400 objects took 281 µs instead of 138.
+torch's private `_open_zipfile_writer` is wrapped.
+
+**Limit.** Appends, and the writes of another thread, a subprocess or other native code, are not seen. Only a refusal of every start hook would cover them all.
+
+**Test.** `tests/frameworks/test_hook_writes.py`.

@@ -6,9 +6,9 @@
 
 **Cause.** An empty state was neither saved nor loaded. A `load_state_dict` that updates a dict also keeps the keys of later steps.
 
-**Fix.** After a rollback, a callback whose state was empty at the start and at the rollback's step gets `load_state_dict({})`. If that raises, it is ignored.
-
-**Still open.** A `load_state_dict` that updates keeps later keys. No empty state is loaded after another fault, or into a callback whose first state was not empty.
+**Fix.** Empty states are saved, and loaded after each discontinuity. The entries of `state_dict()` are then compared with the saved ones. If later ones remain,
+the process exits, and its restart has a new callback. If a restart would have them too, the program is refused. Probing `load_state_dict` before any fault was rejected:
+it would refuse programs to which the restart gives the right result.
 
 **Failed attempts.** Both reset a callback's attributes to their initial values, and broke programs that had worked.
 

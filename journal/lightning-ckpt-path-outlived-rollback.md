@@ -6,9 +6,8 @@
 
 **Cause.** Step 0 uses the states that callbacks have when the group joins, and Lightning had loaded the checkpoint by then.
 
-**Fix.** The initial states of `EarlyStopping` and `ModelCheckpoint` are recorded before Lightning loads the checkpoint.
-
-**Still open.** Other callbacks, subclasses included, get the checkpoint's state at step 0.
+**Fix.** Step 1 saves the initial states of all callbacks, and later steps keep them, so a process learns them when it joins. One that has `ckpt_path` and
+reaches step 0 without them is refused.
 
 **Failed attempt.** `fit()` loaded only `Timer`'s state. The model tester `hook-check` found that `on_train_start` then applied a callback's initial state to the module,
 so a resumed job trained differently.
@@ -17,4 +16,4 @@ so a resumed job trained differently.
 loaded and saved `None` for a value that this hook assigns, and every restart crashed.
 
 **Test.** `test_rollback_to_step_zero_drops_the_callback_states_of_ckpt_path`, `test_on_train_start_sees_the_callback_state_of_ckpt_path`,
-`test_rollback_to_step_zero_loads_a_callback_state_after_on_fit_start`, whose trigger is an expected failure.
+`test_rollback_to_step_zero_loads_a_callback_state_after_on_fit_start`.

@@ -37,7 +37,10 @@ records seemed to be of a running group. Log lines had only the job's id.
 
 **Cost.** One copy of each restored output, until it is deleted by hand.
 
-**Open.** Once the retained copy has expired, the backup's version exists nowhere. The abandoned files cannot be moved away either: a record does not list
-the files of a `save_model`, whose directory may have others. Nor can the copy be kept for backups, of which the job knows nothing.
+**Without a retained copy.** The backup's version then exists nowhere, so the abandoned files are only moved away. Records of version 4 list the files with
+digests, so a file that the user has restored stays. Modification times were rejected, since `cp -r` changes them. The digest of 128 MiB took 25 to 28 ms
+in three runs, beside 108 to 121 ms for its write and sync. An older record of a `save_model` names no file, so the job refuses to continue beside it.
 
-**Test.** `test_restored_backup_restores_the_directory_of_a_callback`, and an expected failure beside it.
+**Limit.** A directory that only the abandoned run has used is named nowhere in the backup, so the restored job can neither find it nor refuse.
+
+**Test.** `test_restored_backup_restores_the_directory_of_a_callback`, and the test after it.

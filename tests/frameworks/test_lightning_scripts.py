@@ -10,7 +10,6 @@ import pytest
 import torch
 import torchmetrics
 from frameworks.script_job import ScriptJob, roll_back_during_update, wait_for_file
-from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
 from lightning.pytorch.callbacks import (
     EarlyStopping,
     LambdaCallback,
@@ -44,9 +43,10 @@ class Module(lightning.LightningModule):
         return torch.optim.SGD(self.parameters(), lr=1.0)
 
 
-def fit_module(script, module, sample_count=10, ckpt_path=None, **arguments):
+def fit_module(script, module, sample_count=10, ckpt_path=None, options=None, **arguments):
+    options = script.options | (options or {})
     trainer = lightning.Trainer(
-        strategy="auto" if script.group is None else EpochfenceStrategy(**script.options),
+        strategy="auto" if script.group is None else EpochfenceStrategy(**options),
         enable_progress_bar=False,
         enable_model_summary=False,
         num_sanity_val_steps=0,
@@ -228,7 +228,8 @@ def log_epoch_means(script):
         def on_train_epoch_end(self):
             self.log("constant", 1.0)
 
-    trainer = fit_module(script, LoggingModule(lambda _: 0), 20, max_epochs=1)
+    options = {"batch_independent_metrics": ["index"]}
+    trainer = fit_module(script, LoggingModule(lambda _: 0), 20, options=options, max_epochs=1)
     return {name: value.item() for name, value in trainer.logged_metrics.items()}
 
 
@@ -416,7 +417,8 @@ def report_undone_step(script):
     module, open_hooks, factors = ReportingModule(), [], [torch.nan]
     module.weight.register_hook(corrupt_gradient)
     roll_back_during_update(module.weight, 3)
-    fit_module(script, module, max_steps=5, logger=CSVLogger("logs"))
+    options = {"batch_independent_metrics": ["constant"]}
+    fit_module(script, module, options=options, max_steps=5, logger=CSVLogger("logs"))
     return module.training, open_hooks, torch.load("last.ckpt")["state_dict"]["weight"].item()
 
 
@@ -534,23 +536,15 @@ def count_in_callback(script, first_step, loads_by_update):
     return callback.counts
 
 
-KEEPS_LATER_KEYS = mark_known_issue("a load_state_dict that updates a dict keeps its later keys")
-
-
-@pytest.mark.parametrize(
-    ("first_step", "loads_by_update"),
-    [
-        (10, False),
-        (1, False),
-        pytest.param(10, True, marks=KEEPS_LATER_KEYS),
-        pytest.param(1, True, marks=KEEPS_LATER_KEYS),
-    ],
-)
+@pytest.mark.parametrize("loads_by_update", [False, True])
+@pytest.mark.parametrize("first_step", [1, 10])
 def test_rollback_drops_the_later_keys_of_a_callback(tmp_path, first_step, loads_by_update):
     job = ScriptJob(tmp_path, count_in_callback)
     keywords = {"first_step": first_step, "loads_by_update": loads_by_update}
-    results = job.run_groups(rollback=(13, range(2, 10)), **keywords)
-    check_promise(results == [job.run_plain(**keywords)], results)
+    results = job.run_groups(
+        rollback=(13, range(2, 10)), restart_limit=int(loads_by_update), **keywords
+    )
+    assert results == [job.run_plain(**keywords)]
 
 
 def resume_from_last(script):
@@ -587,7 +581,7 @@ def test_dry_run_does_not_change_callback_metrics(tmp_path):
     assert job.run_groups() == expected
 
 
-def share_containers_with_callback(script):
+def share_containers_with_callback(script, loads_by_update):
     class RateCallback(lightning.Callback):
         def __init__(self):
             self.rates, self.results = rates, results
@@ -604,6 +598,8 @@ def share_containers_with_callback(script):
             return dict(self.rates)
 
         def load_state_dict(self, state):
+            if not loads_by_update:
+                self.rates.clear()
             self.rates.update(state)
 
     rates, results = {}, {}
@@ -611,9 +607,14 @@ def share_containers_with_callback(script):
     return module.weight.item(), rates, results
 
 
-def test_rollback_keeps_the_containers_that_a_callback_shares(tmp_path):
+@pytest.mark.parametrize("loads_by_update", [False, True])
+def test_rollback_keeps_the_containers_that_a_callback_shares(tmp_path, loads_by_update):
     job = ScriptJob(tmp_path, share_containers_with_callback)
-    assert job.run_groups(rollback=(13, range(2, 10))) == [job.run_plain()]
+    keywords = {"loads_by_update": loads_by_update}
+    results = job.run_groups(
+        rollback=(13, range(2, 10)), restart_limit=int(loads_by_update), **keywords
+    )
+    assert results == [job.run_plain(**keywords)]
 
 
 def apply_state_on_train_start(script):
@@ -702,10 +703,10 @@ def initialize_callback_on_fit_start(script, ckpt_path):
     return callback.state_dict() | {"is_rolled_back": script.is_rolled_back}
 
 
-@parametrize_trigger("ckpt_path", None, "last", "step 0 has a custom callback's state of ckpt_path")
+@pytest.mark.parametrize("ckpt_path", [None, "last"])
 def test_rollback_to_step_zero_loads_a_callback_state_after_on_fit_start(tmp_path, ckpt_path):
     job = ScriptJob(tmp_path, initialize_callback_on_fit_start)
     [result] = job.run_groups(kill_steps=(15,), ckpt_path=ckpt_path)
     assert result["is_rolled_back"]
     assert result["base_rate"] == 1.0
-    check_promise(result["epoch_count"] == 2, result)
+    assert result["epoch_count"] == 2

@@ -228,7 +228,7 @@ def test_restored_values_need_no_batch_size():
     trainer = lightning.Trainer(logger=False)
     results = trainer.fit_loop.epoch_loop._results
     results.log("on_train_start", "count", torch.tensor(3.0))
-    logged = LoggedValues(None, LoggedNames(), trainer, 1)
+    logged = LoggedValues(None, LoggedNames(), trainer, 1, ())
     results.batch = object()
     results.reset()
     logged.restore_train_start()

@@ -5,40 +5,36 @@ A Strategy has no hook that sets the loop's counters, so this module alone uses 
 
 import copy
 import math
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager, suppress
+from collections.abc import Callable, Collection, Iterator, Mapping
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
 from typing import Any
 
 from lightning.pytorch.callbacks import ModelCheckpoint, Timer
 from torch.utils.data import DataLoader
 
+from epochfence.frameworks.hook_writes import StartHookGuard
 from epochfence.frameworks.loop import FrameworkLoop, StepUndoneError
 from epochfence.frameworks.options import JobOptions
 from epochfence.lightning import checkpoints
+from epochfence.lightning.callback_states import CallbackStates
 from epochfence.lightning.logged_values import LoggedNames, LoggedValues, select_callback_metrics
 from epochfence.lightning.metric_objects import MetricObjects
 from epochfence.lightning.refusals import refuse_feature
 from epochfence.member.replica import MAX_STEP
 
 
-def copy_callback_states(callbacks: Iterable[Any]) -> dict[str, Any]:
-    """Return the nonempty states by state key."""
-    states = {
-        c.state_key: checkpoints.get_state(c) if isinstance(c, ModelCheckpoint) else c.state_dict()
-        for c in callbacks
-        if not isinstance(c, Timer)
-    }
-    return copy.deepcopy({key: state for key, state in states.items() if state})
-
-
 class FitDriver:
     """Also serves as the epoch loop's data fetcher."""
 
     def __init__(
-        self, trainer: Any, options: JobOptions, seed: int, unloaded: dict[str, Any]
+        self,
+        trainer: Any,
+        options: JobOptions,
+        seed: int,
+        hook_guard: StartHookGuard,
+        batch_independent_metrics: Collection[str],
     ) -> None:
-        """`unloaded` has callback states from before `ckpt_path` was loaded, by state key."""
         self._trainer, self._fit_loop = trainer, trainer.fit_loop
         self._epoch_loop = trainer.fit_loop.epoch_loop
         configs = enumerate(trainer.lr_scheduler_configs)
@@ -48,12 +44,16 @@ class FitDriver:
         self.loop = FrameworkLoop(
             options, module, trainer.optimizers, objects, self._override_counters, seed=seed
         )
-        self._logged = LoggedValues(self.loop, names, trainer, options.world_size)
+        self._logged = LoggedValues(
+            self.loop, names, trainer, options.world_size, batch_independent_metrics
+        )
         self._metric_objects = MetricObjects(module)
         self._micro_batch_count: int = trainer.accumulate_grad_batches
         self._optimizers = list(trainer.optimizers)
-        self._initial_states = copy_callback_states(trainer.callbacks) | unloaded
-        self._job_id: str | None = None
+        self._callback_states = CallbackStates(trainer, self.loop)
+        self._hook_guard = hook_guard
+        self.batch_start_guard = ExitStack()
+        """It is open from the fetch of a batch until its `on_train_batch_start` hooks have run."""
         self._batches: list[Any] = []
         self._dry_run: ExitStack | None = None
         self.done = self._is_position_new = False
@@ -72,6 +72,11 @@ class FitDriver:
         return self._dry_run is not None
 
     @property
+    def is_batch_discarded(self) -> bool:
+        """Whether the hooks of this batch see other weights than their counters imply."""
+        return self.is_dry_run or self.loop.is_warmup
+
+    @property
     def is_last_micro_batch(self) -> bool:
         return not self._epoch_loop._should_accumulate()
 
@@ -79,7 +84,7 @@ class FitDriver:
     def is_reporting(self) -> bool:
         """False while loggers would get a step for the second time, or one that is discarded."""
         is_repeated = self.loop.is_repeated and not self._batches
-        return not (self.is_dry_run or self.loop.is_warmup or is_repeated)
+        return not (self.is_batch_discarded or is_repeated)
 
     def omit_dry_run_values(self, metrics: Mapping[str, Any]) -> Mapping[str, Any]:
         """The hooks of a repeated epilogue get the batch and the outputs of its dry run."""
@@ -89,26 +94,11 @@ class FitDriver:
             return {}
         return {k: v for k, v in metrics.items() if k not in self._logged.epilogue_names}
 
-    def _load_empty_states(self) -> None:
-        """After a rollback, load `{}` into each callback whose state was empty until that step."""
-        previous_id, self._job_id = self._job_id, self.loop.replica.job_id
-        if previous_id in (None, self._job_id):
-            return
-        nonempty_keys = {*self._initial_states, *self.loop.values.get("callbacks", ())}
-        for callback in self._trainer.callbacks:
-            if callback.state_key not in nonempty_keys and copy_callback_states([callback]):
-                with suppress(Exception):  # Lightning passes no empty state, so it may be refused.
-                    callback.load_state_dict({})
-
-    def _load_callback_states(self) -> None:
-        states = copy.deepcopy(self.loop.values.get("callbacks", self._initial_states))
-        for callback in self._trainer.callbacks:
-            if not states.get(callback.state_key):
-                continue
-            if isinstance(callback, ModelCheckpoint):
-                checkpoints.load_state(callback, states[callback.state_key])
-            else:
-                callback.load_state_dict(states[callback.state_key])
+    def _guard_hooks(self, hook_name: str) -> AbstractContextManager[None]:
+        owners = [*self._trainer.callbacks, self._trainer.lightning_module]
+        return self._hook_guard.guard_hooks(
+            hook_name, owners, self._optimizers, is_repeated=self.is_batch_discarded
+        )
 
     def _load_callback_metrics(self) -> None:
         saved_metrics = copy.deepcopy(self.loop.values.get("callback_metrics", {}))
@@ -194,8 +184,7 @@ class FitDriver:
             results.reset()
         for callback in checkpoints.list_callbacks(self._trainer):
             callback._last_global_step_saved, callback.best_k_models = step_count, {}
-        self._load_empty_states()
-        self._load_callback_states()
+        self._callback_states.restore_states()
         self._adopt_checkpoints(loop.completed_index - 1)
         self._is_position_new = True
         self._logged.discard_step()
@@ -225,6 +214,7 @@ class FitDriver:
             self._override_counters(self._trainer.current_epoch * self._epoch_step_count),
             self.loop.extend_deadline(),
             self._logged.track_epoch_start(self.is_dry_run),
+            self._guard_hooks("on_train_epoch_start"),
         ):
             self._fit_loop.on_advance_start()
         self.loop.begin_epoch()
@@ -250,7 +240,7 @@ class FitDriver:
     def _run_batch(self) -> None:
         loop, epoch_loop = self.loop, self._epoch_loop
         try:
-            with self._metric_objects.track_updates():
+            with self._metric_objects.track_updates(), self.batch_start_guard:
                 epoch_loop.advance(self)
         except StopIteration:
             refuse_feature(True, "ending an epoch early", "set limit_train_batches")
@@ -280,6 +270,7 @@ class FitDriver:
             self._batches = self.loop.load_batches()
         self._logged.is_recording = True
         self.done = batch_index + 1 == self._trainer.num_training_batches
+        self.batch_start_guard.enter_context(self._guard_hooks("on_train_batch_start"))
         return self._batches[offset], batch_index, 0
 
     def _check_accumulation(self) -> None:
@@ -301,7 +292,7 @@ class FitDriver:
         if self._is_position_new:  # An earlier run may have ended with a checkpoint of this step.
             self._is_position_new = False
             self._adopt_checkpoints(self.loop.completed_index)
-        values["callbacks"] = copy_callback_states(trainer.callbacks)
+        self._callback_states.store_states()
         values["callback_metrics"] = select_callback_metrics(trainer)
         if not trainer.should_stop:
             values.pop("deferred_stop", None)
@@ -354,6 +345,6 @@ class FitDriver:
                 self._dry_run.enter_context(self.loop.undo_changes())
                 self._logged.is_recording = True  # `_enter_position` discards the records.
                 return
-        self._load_callback_states()
+        self._callback_states.load_states()
         self._trainer.should_stop |= self._has_deferred_stop(is_repeated=dry_run is not None)
         self._logged.publish_step()

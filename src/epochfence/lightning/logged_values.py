@@ -2,13 +2,14 @@
 
 import re
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
 import torch
 from lightning.pytorch.utilities.data import extract_batch_size
 
+from epochfence.errors import create_unsaved_change_error
 from epochfence.frameworks.loop import FrameworkLoop
 from epochfence.lightning.refusals import refuse_feature
 
@@ -53,8 +54,14 @@ class LoggedValues:
     """Takes the calls of `results.log` from the start of a step to its optimizer step."""
 
     def __init__(
-        self, loop: FrameworkLoop, names: LoggedNames, trainer: Any, world_size: int
+        self,
+        loop: FrameworkLoop,
+        names: LoggedNames,
+        trainer: Any,
+        world_size: int,
+        batch_independent_metrics: Collection[str],
     ) -> None:
+        self._batch_independent_metrics = batch_independent_metrics
         results, self._connector = trainer.fit_loop.epoch_loop._results, trainer._logger_connector
         self._local_metrics: dict[str, torch.Tensor] = {}
         """This group's values in `callback_metrics`, for names that have no mean yet."""
@@ -175,6 +182,13 @@ class LoggedValues:
                 if options["on_epoch"]:
                     self._expose_local_metric(f"{name}_step", value)
             return
+        if name not in self._batch_independent_metrics:
+            raise create_unsaved_change_error(
+                f"{hook} logs {name!r} with on_epoch=True after the optimizer's step, but it sees "
+                "only one group's batch, and another batch when a fault repeats it; log it in "
+                "training_step, or if it depends on no batch, output or gradient, pass "
+                f"batch_independent_metrics=[{name!r}] to EpochfenceStrategy"
+            )
         if options["on_step"]:
             self._log_value(name, float(value.item()), is_step=True)
         self._add_to_epoch(name, value.item() * size, size)

@@ -1,7 +1,8 @@
 """A Lightning Strategy in which each process is one replica group."""
 
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
+from contextlib import nullcontext
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -9,7 +10,6 @@ from typing import Any
 
 import torch
 from lightning.fabric.utilities.data import sized_len
-from lightning.pytorch.callbacks import EarlyStopping, ModelCheckpoint
 from lightning.pytorch.loggers import CSVLogger, TensorBoardLogger
 from lightning.pytorch.strategies import SingleDeviceStrategy
 from lightning.pytorch.utilities.model_helpers import is_overridden
@@ -17,11 +17,13 @@ from torch import Tensor
 from torch.utils._pytree import tree_unflatten
 from torch.utils.data import DataLoader
 
+from epochfence.errors import ConfigurationError
+from epochfence.frameworks.hook_writes import StartHookGuard, skip_torch_saves, suspend_hook_guard
 from epochfence.frameworks.loop import write_output
 from epochfence.frameworks.options import JobOptions
 from epochfence.frameworks.output import OutputWriter
 from epochfence.lightning import checkpoints
-from epochfence.lightning.fit_loop import FitDriver, copy_callback_states
+from epochfence.lightning.fit_loop import FitDriver
 from epochfence.lightning.refusals import refuse_feature, validate_trainer
 
 
@@ -67,12 +69,29 @@ class EpochfenceStrategy(SingleDeviceStrategy):
 
     strategy_name = "epochfence"
 
-    def __init__(self, **options: Any) -> None:
+    def __init__(
+        self,
+        *,
+        batch_independent_metrics: Collection[str] = (),
+        idempotent_start_hooks: bool = False,
+        **options: Any,
+    ) -> None:
+        """Both named keywords declare that a hook gives the same result when a fault repeats it.
+
+        `batch_independent_metrics` are names that a hook logs with `on_epoch` after the optimizer's
+        step, and whose values depend on no batch, output or gradient. `idempotent_start_hooks` lets
+        the hooks at the start of an epoch or a batch both read the weights and write files.
+        """
         super().__init__("cpu")
+        names = batch_independent_metrics
+        is_collection = isinstance(names, Collection) and not isinstance(names, str)
+        if not (is_collection and all(isinstance(name, str) for name in names)):
+            raise ConfigurationError(f"{batch_independent_metrics=} is not a list of names")
+        self._batch_independent_metrics = frozenset(names)
+        self._hook_guard = StartHookGuard(idempotent_start_hooks)
         self._options = JobOptions(options)
         self._sources: list[DataLoader[Any]] = []
         self._driver: FitDriver | None = None
-        self._unloaded_states: dict[str, Any] = {}
         self._is_configured = False
 
     @property
@@ -90,24 +109,10 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         with self._options.lock_preparation():
             type(connector).prepare_data(connector)
 
-    def _restore_callbacks(self) -> None:
-        """Record the states of step 0 before `ckpt_path` replaces them.
-
-        Other callback classes may complete theirs in `on_fit_start` or `on_train_start`.
-        """
-        trainer = self._trainer
-        connector = trainer._checkpoint_connector
-        if trainer.state.fn == "fit" and connector._loaded_checkpoint:
-            self._unloaded_states = copy_callback_states(
-                each for each in trainer.callbacks if type(each) in (EarlyStopping, ModelCheckpoint)
-            )
-        type(connector).restore_callbacks(connector)
-
     def setup_environment(self) -> None:
         super().setup_environment()
         trainer = self._trainer
         trainer._data_connector.prepare_data = self._prepare_data
-        trainer._checkpoint_connector.restore_callbacks = self._restore_callbacks
         if trainer.state.fn == "fit":
             refuse_feature(self._driver, "a second fit()", "run each stage as a job of its own")
             validate_trainer(trainer)
@@ -134,6 +139,7 @@ class EpochfenceStrategy(SingleDeviceStrategy):
                 logger._name = os.path.join(logger.name, f"group_{self._options.settings.group}")
             vars(logger)["log_metrics"] = partial(self._log_metrics, logger.log_metrics)
 
+    @suspend_hook_guard()
     def _log_metrics(
         self, log: Callable[..., None], metrics: Any, *arguments: Any, **keywords: Any
     ) -> None:
@@ -181,14 +187,26 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         fit_loop.reset()
         fit_loop.on_run_start()
         seed = int(os.environ.get("PL_GLOBAL_SEED", 0))
-        driver = FitDriver(self._trainer, self._options, seed, self._unloaded_states)
-        self._driver = driver
+        driver = self._driver = FitDriver(
+            self._trainer, self._options, seed, self._hook_guard, self._batch_independent_metrics
+        )
         vars(self.precision_plugin).update(
             clip_grad_by_norm=lambda _, max_norm: driver.loop.clip_mean_gradient(max_norm, ()),
             clip_grad_by_value=lambda *_: refuse_feature(True, "clipping by value", "clip by norm"),
         )
         driver.run_job(self._sources[0])
         fit_loop.on_run_end()
+
+    def on_train_batch_start(self, batch: Any, batch_idx: int) -> None:
+        """Lightning calls this after the hooks of the callbacks and the module."""
+        assert self._driver is not None
+        self._driver.batch_start_guard.close()
+
+    def training_step(self, *arguments: Any, **keywords: Any) -> Any:
+        assert self._driver is not None
+        is_discarded = self._driver.is_batch_discarded
+        with skip_torch_saves("training_step") if is_discarded else nullcontext():
+            return super().training_step(*arguments, **keywords)
 
     def backward(self, closure_loss: Tensor, optimizer: Any, *args: Any, **kwargs: Any) -> Tensor:
         driver, module, precision = self._driver, self.lightning_module, self.precision_plugin
@@ -230,9 +248,10 @@ class EpochfenceStrategy(SingleDeviceStrategy):
             state.update(self._driver.loop.copy_saved_buffers())
         return state
 
+    @suspend_hook_guard()
     def _write_output(self, write: Callable[[OutputWriter], object]) -> None:
         driver = self._driver
-        if not (driver and (driver.is_dry_run or driver.loop.is_warmup)):
+        if not (driver and driver.is_batch_discarded):
             write_output(self._options, driver.loop if driver else None, write)
 
     def _is_name_taken(self, filepath: str, trainer: object) -> bool:

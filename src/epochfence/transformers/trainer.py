@@ -5,7 +5,7 @@ import logging
 import math
 import os
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -16,9 +16,11 @@ from transformers.trainer_callback import ExportableState, TrainerControl
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, has_length
 
 from epochfence.errors import ConfigurationError, MemberReleased
+from epochfence.frameworks.hook_writes import StartHookGuard, suspend_hook_guard
 from epochfence.frameworks.loop import FrameworkLoop, StepUndoneError, write_output
 from epochfence.frameworks.options import JobOptions
 from epochfence.frameworks.output import OutputWriter, read_record
+from epochfence.frameworks.records import NO_JOB_ID
 from epochfence.frameworks.work_directory import WORK_DIRECTORY_NAME, lock_path
 from epochfence.member.replica import MAX_STEP
 from epochfence.transformers.checkpoints import CheckpointDirectory
@@ -55,7 +57,9 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
     def __init__(
         self, *arguments: Any, epochfence: Mapping[str, Any] | None = None, **keywords: Any
     ) -> None:
-        self._options = JobOptions(epochfence or {})
+        options = dict(epochfence or {})
+        self._hook_guard = StartHookGuard(options.pop("idempotent_start_hooks", False))
+        self._options = JobOptions(options)
         self._loop: FrameworkLoop | None = None
         self._had_best_checkpoint = False
         super().__init__(*arguments, **keywords)
@@ -102,7 +106,16 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         """The base class calls this hook before the Replica exists."""
         del self.callback_handler.on_epoch_begin
         self._previous_buffers = {buffer: buffer.detach() for buffer in self.model.buffers()}
-        return self.callback_handler.on_epoch_begin(*arguments, **keywords)
+        # The processes that created the job have made the original call.
+        with self._guard_hooks("on_epoch_begin", self._options.lineage_id != NO_JOB_ID):
+            return self.callback_handler.on_epoch_begin(*arguments, **keywords)
+
+    def _guard_hooks(self, event: str, is_repeated: bool) -> AbstractContextManager[None]:
+        if event not in ("on_epoch_begin", "on_step_begin"):
+            return nullcontext()
+        callbacks = self.callback_handler.callbacks
+        optimizers: list[Any] = [getattr(self.optimizer, "optimizer", self.optimizer)]
+        return self._hook_guard.guard_hooks(event, callbacks, optimizers, is_repeated=is_repeated)
 
     def _run_epoch(
         self,
@@ -209,7 +222,8 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
 
     def _call_callbacks(self, event: str) -> None:
         method = getattr(self.callback_handler, event)
-        self.control: TrainerControl = method(self.args, self.state, self.control)
+        with self._guard_hooks(event, self._is_dry_run):
+            self.control: TrainerControl = method(self.args, self.state, self.control)
         if self._loop and self._loop.is_undone:
             self._loop.wait_until_saved()
 
@@ -370,6 +384,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
     @contextmanager
     def _use_saved_model(self) -> Iterator[None]:
         with (
+            suspend_hook_guard(),
             self._loop.use_saved_model() if self._loop else nullcontext(True) as is_saved,
             nullcontext() if is_saved and not self._is_dry_run else self._limit_callbacks([]),
         ):
@@ -383,6 +398,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         with self._use_saved_model():
             return super().predict(*arguments, **keywords)
 
+    @suspend_hook_guard()
     def log(self, logs: dict[str, float], start_time: float | None = None) -> None:
         if self._is_dry_run or self._omits_logs:
             return
@@ -411,6 +427,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         finally:
             delattr(self, name)
 
+    @suspend_hook_guard()
     def _write_output(self, write: Callable[[OutputWriter], object]) -> None:
         if not self._is_dry_run:
             write_output(self._options, self._loop, write)

@@ -1,0 +1,130 @@
+"""Saves each callback's `state_dict()` with a step, and returns the callbacks to a saved step."""
+
+import copy
+from collections.abc import Mapping, Set
+from contextlib import suppress
+from typing import Any
+
+from lightning.pytorch.callbacks import ModelCheckpoint, Timer
+from lightning.pytorch.utilities.model_helpers import is_overridden
+
+from epochfence.errors import EpochfenceError, create_unsaved_change_error
+from epochfence.frameworks.loop import FrameworkLoop
+from epochfence.lightning import checkpoints
+
+_STATES_KEY = "callbacks"
+_INITIAL_STATES_KEY = "initial_callbacks"
+"""Step 0 has no callback states, so later steps carry them. A job begun before 0.6.0 lacks them."""
+
+
+class StaleCallbackError(EpochfenceError):
+    """A callback keeps entries of undone steps. A restarted process has a new callback."""
+
+
+def _get_state(callback: Any) -> dict[str, Any]:
+    is_checkpoint = isinstance(callback, ModelCheckpoint)
+    return (checkpoints.get_state(callback) if is_checkpoint else callback.state_dict()) or {}
+
+
+def _list_entries(value: object, prefix: str = "") -> set[str]:
+    """Return the subscripts of the entries of nested containers, such as `['losses'][3]`."""
+    if isinstance(value, Mapping):
+        children = list(value.items())
+    elif isinstance(value, list | tuple | Set):
+        children = list(enumerate(value))
+    else:
+        return set()
+    subscripts = {f"{prefix}[{key!r}]": child for key, child in children}
+    return set(subscripts).union(*(_list_entries(c, name) for name, c in subscripts.items()))
+
+
+class CallbackStates:
+    def __init__(self, trainer: Any, loop: FrameworkLoop) -> None:
+        self._trainer, self._loop = trainer, loop
+        self._startup_states = self._copy_states()
+        """The states after `on_train_start`, which a restart of this process would have again."""
+        self._initial_states = None if trainer.ckpt_path else self._startup_states
+        """The states of step 0, or None while `ckpt_path` has replaced the only known ones."""
+        self._has_run_hooks = False
+        """Whether a batch has followed `on_train_start`. Until then, a restart changes nothing."""
+
+    def _list_callbacks(self) -> list[Any]:
+        return [each for each in self._trainer.callbacks if not isinstance(each, Timer)]
+
+    def _copy_states(self) -> dict[str, Any]:
+        """An empty state is included, so that it differs from that of a newly added callback."""
+        return {
+            callback.state_key: copy.deepcopy(state)
+            for callback in self._list_callbacks()
+            if (state := _get_state(callback)) or is_overridden("state_dict", callback)
+        }
+
+    def _get_saved_states(self) -> dict[str, Any]:
+        initial = self._startup_states | (self._initial_states or {})
+        states: dict[str, Any] = self._loop.values.get(_STATES_KEY, initial)
+        return states
+
+    def store_states(self) -> None:
+        values = self._loop.values
+        if self._loop.completed_index == 0 and self._initial_states is not None:
+            values[_INITIAL_STATES_KEY] = copy.deepcopy(self._initial_states)
+        values[_STATES_KEY] = self._copy_states()
+
+    def load_states(self) -> None:
+        states = copy.deepcopy(self._get_saved_states())
+        for callback in self._list_callbacks():
+            if not states.get(callback.state_key):
+                continue
+            if isinstance(callback, ModelCheckpoint):
+                checkpoints.load_state(callback, states[callback.state_key])
+            else:
+                callback.load_state_dict(states[callback.state_key])
+
+    def restore_states(self) -> None:
+        """Load the saved states after a discontinuity, and verify that no later entry remains."""
+        loop = self._loop
+        if self._initial_states is None:
+            self._initial_states = copy.deepcopy(loop.values.get(_INITIAL_STATES_KEY))
+        self.load_states()
+        if not loop.is_warmup:
+            self._verify_states()
+        self._has_run_hooks = True
+
+    def _verify_states(self) -> None:
+        loop = self._loop
+        if loop.completed_index == 0 and self._initial_states is None and self._startup_states:
+            raise create_unsaved_change_error(
+                f"the job is at step 0, but ckpt_path={self._trainer.ckpt_path!r} has replaced the "
+                "initial states of the callbacks; omit ckpt_path, since the job resumes by itself"
+            )
+        states = self._get_saved_states()
+        for callback in self._list_callbacks():
+            if is_overridden("load_state_dict", callback):
+                self._verify_state(callback, states.get(callback.state_key))
+
+    def _verify_state(self, callback: Any, saved_state: dict[str, Any] | None) -> None:
+        """`saved_state` is None for a new callback, and for an empty state before 0.6.0."""
+        key, ckpt_path = callback.state_key, self._trainer.ckpt_path
+        startup_entries = _list_entries(self._startup_states.get(key))
+        is_empty = saved_state == {} or (saved_state is None and not startup_entries)
+        if is_empty and _get_state(callback):
+            with suppress(Exception):  # Lightning passes no empty state, so it may be refused.
+                callback.load_state_dict({})
+        state = _get_state(callback)
+        if isinstance(callback, ModelCheckpoint):
+            state.pop("best_k_models", None)  # The records of its files complete this entry.
+        if not (surplus := _list_entries(state) - _list_entries(saved_state)):
+            return
+        later_entries = surplus - startup_entries
+        message = (
+            f"load_state_dict of the callback {key} keeps state_dict()"
+            f"{min(later_entries or surplus)}, which step {self._loop.completed_index} does not "
+            "have; make it replace the whole state, also with an empty one"
+        )
+        if later_entries and self._has_run_hooks:
+            raise StaleCallbackError(f"{message}, or restart this process for a new callback")
+        # A changed program may begin with entries that the job's state lacks.
+        initial_state = (self._initial_states or {}).get(key, self._startup_states.get(key))
+        if is_empty or (surplus & startup_entries) - _list_entries(initial_state):
+            alternative = f", or omit ckpt_path={ckpt_path!r}" if ckpt_path else ""
+            raise create_unsaved_change_error(message + alternative)
