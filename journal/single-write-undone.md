@@ -4,15 +4,27 @@ The model tester `known` overwrote a tensor once in a job of one group, which fi
 failed verification was always taken for a flipped bit.
 
 A comparison with the saved copy cannot measure the change, since that copy is made while the loop runs and
-may include the write. So after an update with one contributor, a rank adds up the state's words in 509
-columns. If a failed verification finds more than four changed sums, or a change that is no power of two and
-so no flipped bit, it raises an `unsaved change` error. That
-costs one pass over the state in such steps, and a burst of memory errors ends such a job.
+may include the write. So after each update, and on admission, a rank XORs its state into 509 words of 64 bits. If a failed
+verification finds one to four changed bits, at least 128 bits apart, it repairs them. Anything else raises an `unsaved change` error,
+and so does a burst of memory errors.
 
-Other writes are still undone. One that equals a few flipped bits, or a write in only some of several
-contributors, leaves the same bytes as the corruption that a job must survive. Read-only NumPy arrays would
+The first version used sums, and only with one contributor. It missed a write in some of several groups, and an increment with a carry.
+
+| Pass over 1 GiB, 8 threads, 11 alternating runs on a shared machine | Median (range) in ms |
+|---|---|
+| Hash alone | 20.4 (19.4 to 22.7) |
+| Hash, then sums in a second pass | 47.6 (44.7 to 52.2) |
+| Hash and sums per chunk | 44.5 (42.8 to 48.0) |
+| Hash and NumPy XOR per chunk, with 1,024 columns | 41.3 (37.6 to 43.5) |
+| Hash and XOR in C per chunk | 40.1 (38.8 to 43.8) |
+
+Fusing gained little, probably since a chunk of 8 MiB exceeds the cache, so the XOR is a second pass in NumPy. Not built: a native hash
+that computes the parity in its own loop. A sample of the state would miss a write of one row.
+
+A write that changes only such isolated bits, in only some groups or in a job of one group, is still undone. It
+leaves the same bytes as the corruption that a job must survive. Read-only NumPy arrays would
 tell the two apart, but Cython, ctypes and DLPack refuse them in correct programs, and PyTorch ignores the flag.
 `mprotect` works on whole pages, which a small tensor shares with unrelated heap objects, and the state is the program's own memory.
 Repeating the step does not repeat a write that depends on the process or follows `submit_gradients`.
 
-Test: `tests/member/test_single_group.py`.
+Tests: `tests/member/test_single_group.py` and `tests/member/test_state_writes.py`.

@@ -58,6 +58,10 @@ class FaultyTrainer(Trainer):
                 self.state["total"] += 100
             if self.consume_fault("small_write", step.index):
                 self.state["total"][0] = 100
+            if self.consume_fault("negation", step.index):
+                self.state["total"][:2] *= -1
+            if self.consume_fault("two_flips", step.index):
+                self.state["total"][[0, 40]] *= -1
             if self.consume_fault("state", step.index):
                 self.state["total"][0] *= -1
             if self.consume_fault("saved_copy", step.index):
@@ -71,7 +75,7 @@ def start_faulty_job(create_job, fault):
     return job
 
 
-@pytest.mark.parametrize("fault", ["update", "state", "saved_copy"])
+@pytest.mark.parametrize("fault", ["update", "state", "two_flips", "saved_copy"])
 def test_flipped_bit_is_not_saved_and_ends_no_process(create_job, fault):
     assert start_faulty_job(create_job, fault).wait_for_event("finished").total == 5
 
@@ -91,7 +95,7 @@ def test_stuck_bit_is_not_saved(create_job):
     assert start_faulty_job(create_job, "stuck_bit").wait_for_event("finished").total == 5
 
 
-@pytest.mark.parametrize("fault", ["write", "small_write"])
+@pytest.mark.parametrize("fault", ["write", "small_write", "negation"])
 def test_single_write_of_the_loop_is_refused(create_job, fault):
     job = start_faulty_job(create_job, fault)
     assert "state tensor 'total' was modified" in job.run_until_error(*job.get_members(0))

@@ -33,7 +33,7 @@ class PipelineTrainer(Trainer):
         with self.replica.use_saved_state():  # The last step's checksum has been compared.
             Shard.find_suspect_tensors = block_checksum
             if self.has_flag("corrupt"):
-                self.state["weights"] += 1000
+                self.state["weights"][0] *= -1
                 worker._complete, self.is_corrupt = drop_verification, True
         self.record_event("injected", index=step.index)
 

@@ -153,8 +153,7 @@ class StateWorker:
             return
         # Hashed later, they could include a write of the loop that no replay repeats.
         exposed_digests = self._applied_digests = self._shard.hash_exposed_chunks(reproduced)
-        # With several contributors, the service identifies a write by its equal digests.
-        column_sums = self._shard.sum_exposed_columns() if link.contributor_count == 1 else None
+        parity = self._shard.compute_exposed_parity()
 
         def seal_and_store() -> None:
             if held.seal_update(link):
@@ -165,7 +164,7 @@ class StateWorker:
 
         def hash_state() -> None:
             manifest = reproduced or self._shard.compute_manifest(exposed_digests)
-            self.guard.record_column_sums(manifest.checksum, column_sums)
+            self.guard.record_parity(manifest.checksum, parity)
             if isinstance(result, ChangedRows):
                 changes = RowChanges(link.base_checksum, manifest.checksum, result.rows)
                 self._shard.record_row_changes(changes)
@@ -206,3 +205,4 @@ class StateWorker:
         # Admission compares checksums, and an initial state may equal a later step's.
         self._shard.position = (step, checksum)
         self._shard.ensure_saved()
+        self.guard.ensure_parity()

@@ -4,6 +4,8 @@ import logging
 from collections.abc import Collection, Iterator, MutableMapping, Sequence
 from contextlib import contextmanager
 
+import numpy as np
+
 from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.protocol.service_messages import StateModified
 from epochfence.state.bindings import Bindings
@@ -13,8 +15,10 @@ from epochfence.state.shard import Shard
 
 logger = logging.getLogger(__name__)
 MAX_LISTED_TENSORS = 8
-MAX_FLIPPED_WORD_COUNT = 4
-"""A change of more 32-bit words in one step, or of several bits in one, is the program's write."""
+MAX_FLIPPED_BIT_COUNT = 4
+"""A change of more bits in one step is the program's write."""
+MIN_FLIP_DISTANCE_BITS = 128
+"""Closer bits belong to one element or to adjacent ones, which independent faults rarely hit."""
 
 
 def _format_names(names: Sequence[str]) -> str:
@@ -61,7 +65,8 @@ class StateGuard:
         self.has_last_verification_failed = False
         self._tensor_digests: dict[str, str] | None = None
         """Of the state before the current computation, if the last one changed it."""
-        self._column_sums: dict[str, Array] = {}
+        self._parities: dict[str, Array] = {}
+        """The parities of the saved step and of the applied one, by checksum."""
         self.set_write_access(False)
         self._bindings = Bindings(state)
 
@@ -93,18 +98,28 @@ class StateGuard:
         if self.has_last_verification_failed:
             self._tensor_digests = self._shard.compute_tensor_digests()
 
-    def record_column_sums(self, checksum: str, sums: Array | None) -> None:
-        """Let a failed verification of state `checksum` count the changed words."""
-        self._column_sums = {} if sums is None else {checksum: sums}
+    def record_parity(self, checksum: str, parity: Array) -> None:
+        """Let a failed verification of state `checksum` count the changed bits."""
+        saved_checksum = self._shard.position[1]  # An abort returns to it.
+        retained = {key: value for key, value in self._parities.items() if key == saved_checksum}
+        self._parities = {checksum: parity, **retained}
+
+    def ensure_parity(self) -> None:
+        """Record the parity of an initial or healed state, unless that has already changed."""
+        if (checksum := self._shard.position[1]) not in self._parities:
+            parity = self._shard.compute_exposed_parity()
+            if not self._shard.find_suspect_tensors():
+                self.record_parity(checksum, parity)
 
     def _is_written(self) -> bool:
-        sums = self._column_sums.get(self._shard.position[1])
-        if sums is None:
+        parity = self._parities.get(self._shard.position[1])
+        if parity is None:
             return False
-        changes = list(filter(None, (self._shard.sum_exposed_columns() - sums).tolist()))
-        # A flipped bit adds or subtracts a power of two.
-        return len(changes) > MAX_FLIPPED_WORD_COUNT or any(
-            min(change, (1 << 32) - change).bit_count() > 1 for change in changes
+        difference = (self._shard.compute_exposed_parity() ^ parity).view(np.uint8)
+        bit_indexes = np.flatnonzero(np.unpackbits(difference, bitorder="little"))
+        # The state has changed, so an equal parity means that several changes cancel each other.
+        return not 0 < len(bit_indexes) <= MAX_FLIPPED_BIT_COUNT or bool(
+            (np.diff(bit_indexes) < MIN_FLIP_DISTANCE_BITS).any()
         )
 
     def verify_state(self) -> tuple[bool, StateModified | None]:

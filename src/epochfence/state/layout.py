@@ -29,7 +29,7 @@ MIN_BLOCK_BYTES = 4 << 20
 """Copied and then hashed from the cache. Smaller blocks lose more to GIL handovers."""
 MAX_SMALL_TENSOR_BYTES = 4 << 10
 """Up to this size, an additional copy is cheaper than a Python call."""
-SUM_COLUMN_COUNT = 509
+PARITY_WORD_COUNT = 509
 """A prime, so that a strided write spreads over the columns."""
 _X87_MANTISSA_BITS = 63
 
@@ -191,15 +191,15 @@ def _hash_runs(runs: list[_Run]) -> bytes:
     return compute_digest(map(_Run.read_bytes, runs))
 
 
-def _sum_run_columns(runs: list[_Run]) -> Array:
-    sums = np.zeros(SUM_COLUMN_COUNT, np.uint32)
+def _compute_run_parity(runs: list[_Run]) -> Array:
+    parity = np.zeros(PARITY_WORD_COUNT, np.uint64)
     for run in runs:
         data = np.frombuffer(run.read_bytes(), np.uint8)
-        split_index = len(data) - len(data) % sums.nbytes
-        rows = data[:split_index].view(np.uint32).reshape(-1, SUM_COLUMN_COUNT)
-        sums += rows.sum(0, np.uint32)
-        sums += np.frombuffer(data[split_index:].tobytes().ljust(sums.nbytes, b"\0"), np.uint32)
-    return sums
+        if split_index := len(data) - len(data) % parity.nbytes:
+            rows = data[:split_index].view(np.uint64).reshape(-1, PARITY_WORD_COUNT)
+            parity ^= np.bitwise_xor.reduce(rows)
+        parity.view(np.uint8)[: len(data) - split_index] ^= data[split_index:]
+    return parity
 
 
 def _copy_runs(runs: list[_Run], flat: memoryview, *, to_flat: bool) -> None:
@@ -302,11 +302,14 @@ class Layout:
         byte_count = min(self._parallel_bytes, len(chunks) * self.chunk_bytes)
         return dict(zip(indexes, map_parallel(_hash_runs, chunks, byte_count), strict=True))
 
-    def sum_columns(self, indexes: Sequence[int]) -> Array:
-        """Add up the 32-bit words of chunks `indexes`. A changed word changes one of the sums."""
+    def compute_parity(self, indexes: Sequence[int]) -> Array:
+        """XOR the rows of chunks `indexes`. A flipped bit flips exactly one bit of the result."""
         chunks = [self._chunks[index] for index in indexes]
         byte_count = min(self._parallel_bytes, len(chunks) * self.chunk_bytes)
-        return sum(map_parallel(_sum_run_columns, chunks, byte_count), _sum_run_columns([]))
+        parity = _compute_run_parity([])
+        for chunk_parity in map_parallel(_compute_run_parity, chunks, byte_count):
+            parity ^= chunk_parity
+        return parity
 
     def compute_manifest(self, known_digests: Mapping[int, bytes] | None = None) -> Manifest:
         """Hash the chunks that `known_digests` lacks."""

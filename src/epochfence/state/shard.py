@@ -52,8 +52,8 @@ class Shard:
             return {index: manifest.get_digest(index) for index in self._exposed_chunks}
         return self._layout.hash_chunks(self._exposed_chunks)
 
-    def sum_exposed_columns(self) -> Array:
-        return self._layout.sum_columns(self._exposed_chunks)
+    def compute_exposed_parity(self) -> Array:
+        return self._layout.compute_parity(self._exposed_chunks)
 
     def find_suspect_tensors(self) -> list[str]:
         """Return the tensors in the exposed chunks that differ from the position."""
