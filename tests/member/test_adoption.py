@@ -85,7 +85,7 @@ class CorruptTrainer(Trainer):
     def compute_gradients(self, step):
         if self.consume_flag("corrupt"):
             with self.replica.use_saved_state():  # The last step's checksum has been compared.
-                self.state["weights"] += 1000
+                self.state["weights"][0] *= -1
             self.record_event("corrupt", index=step.index)
         return super().compute_gradients(step)
 

@@ -34,6 +34,11 @@ def _create_error(names: Sequence[str], change: str) -> ConfigurationError:
     )
 
 
+def _describe_modification(suspects: Sequence[str]) -> str:
+    change = "was modified" if len(suspects) == 1 else "(or one of them) was modified"
+    return str(_create_error(suspects, change))
+
+
 def _can_restore_write_access(array: Array) -> bool:
     """numpy refuses that for memory whose owner, such as a torch tensor, exports no buffer."""
     if array.base is not None and not isinstance(array.base, type(array)):
@@ -111,16 +116,18 @@ class StateGuard:
             if not self._shard.find_suspect_tensors():
                 self.record_parity(checksum, parity)
 
-    def _is_written(self) -> bool:
+    def _refuse_write(self, suspects: Sequence[str]) -> None:
+        """Raise unless the change of `suspects` consists of a few isolated bits."""
         parity = self._parities.get(self._shard.position[1])
         if parity is None:
-            return False
+            return
         difference = (self._shard.compute_exposed_parity() ^ parity).view(np.uint8)
         bit_indexes = np.flatnonzero(np.unpackbits(difference, bitorder="little"))
+        has_adjacent_bits = (np.diff(bit_indexes) < MIN_FLIP_DISTANCE_BITS).any()
         # The state has changed, so an equal parity means that several changes cancel each other.
-        return not 0 < len(bit_indexes) <= MAX_FLIPPED_BIT_COUNT or bool(
-            (np.diff(bit_indexes) < MIN_FLIP_DISTANCE_BITS).any()
-        )
+        if has_adjacent_bits or not 0 < len(bit_indexes) <= MAX_FLIPPED_BIT_COUNT:
+            names = sorted(self._shard.find_parity_tensors(difference).intersection(suspects))
+            raise create_unsaved_change_error(_describe_modification(names or suspects))
 
     def verify_state(self) -> tuple[bool, StateModified | None]:
         """Return whether the state that the computation read equals the shard's position.
@@ -138,10 +145,7 @@ class StateGuard:
             if names := [name for name in suspects if digests[name] != expected[name]]:
                 raise _create_error(names, "was modified")
         if suspects:
-            change = "was modified" if len(suspects) == 1 else "(or one of them) was modified"
-            message = str(_create_error(suspects, change))
-            if self._is_written():
-                raise create_unsaved_change_error(message)
+            self._refuse_write(suspects)
             logger.warning(
                 "the state of step %d changed outside the update, in %s%s; the change and the "
                 "gradient are discarded",
@@ -150,5 +154,5 @@ class StateGuard:
                 _format_names(suspects),
             )
             digest = compute_digest(self._shard.hash_exposed_chunks().values()).hex()
-            return False, StateModified(digest, message)
+            return False, StateModified(digest, _describe_modification(suspects))
         return True, None

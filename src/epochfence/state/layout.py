@@ -311,6 +311,16 @@ class Layout:
             parity ^= chunk_parity
         return parity
 
+    def find_parity_tensors(self, difference: Array) -> set[str]:
+        """Return the tensors that contribute to a nonzero byte of a parity's `difference`."""
+        columns, names = np.flatnonzero(difference), set()
+        for run in (run for chunk in self._chunks for run in chunk):
+            for piece in run.pieces:
+                offset = piece.flat_range.start - run.pieces[0].flat_range.start
+                if ((columns - offset) % len(difference) < piece.stop - piece.start).any():
+                    names.add(piece.tensor.spec.name)
+        return names
+
     def compute_manifest(self, known_digests: Mapping[int, bytes] | None = None) -> Manifest:
         """Hash the chunks that `known_digests` lacks."""
         digests, indexes = dict(known_digests or {}), range(self.chunk_count)

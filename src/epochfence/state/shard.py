@@ -55,6 +55,9 @@ class Shard:
     def compute_exposed_parity(self) -> Array:
         return self._layout.compute_parity(self._exposed_chunks)
 
+    def find_parity_tensors(self, difference: Array) -> set[str]:
+        return self._layout.find_parity_tensors(difference)
+
     def find_suspect_tensors(self) -> list[str]:
         """Return the tensors in the exposed chunks that differ from the position."""
         manifest = self._manifest
