@@ -50,9 +50,10 @@ def test_single_write_of_every_loop_is_an_error(workspace):
     assert "'counter'" in run.stderr and "was modified outside the update" in run.stderr
 
 
-@mark_known_issue("the write leaves the same bytes as memory corruption")
 @pytest.mark.parametrize(
-    ("group_count", "value"), [(3, 100), (1, 2)], ids=["one group of three", "one changed bit"]
+    ("group_count", "value"),
+    [(3, 100), pytest.param(1, 2, marks=mark_known_issue("the write equals a flipped bit"))],
+    ids=["one group of three", "one changed bit"],
 )
 def test_single_write_of_one_loop_is_saved_or_refused(workspace, group_count, value):
     run = start_run(

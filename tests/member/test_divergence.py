@@ -134,7 +134,7 @@ class MixedPrecisionTrainer(Trainer):
     def compute_gradients(self, step):
         if self.consume_flag("corrupt_copy_once"):
             with self.replica.use_saved_state():  # The last step's checksum has been compared.
-                self.state["working_copy"] += 1000
+                self.state["working_copy"][0] *= -1
         super().compute_gradients(step)
         return {"gradient": compute_gradient(self.state["working_copy"], step.batch_index)}
 
