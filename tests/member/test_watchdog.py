@@ -4,6 +4,7 @@ import ctypes
 import os
 
 import pytest
+from jobs.job import PYTHON_PATH
 from jobs.trainer import Trainer
 
 from epochfence.rank.watchdog import Watchdog
@@ -41,3 +42,20 @@ def test_watchdog_starts_without_os_memfd_create(monkeypatch):
     with watchdog.exit_lock.hold_mutex():
         watchdog.close()  # As after an interrupt; unmapping the held mutex would crash.
     assert watchdog._process.returncode is not None
+
+
+class EarlyGilHoldingTrainer(Trainer):
+    def compute_gradients(self, step):
+        if (self.group, step.index) == (0, 1):
+            ctypes.PyDLL(None).sleep(5)
+        return super().compute_gradients(step)
+
+
+def test_first_step_is_covered_by_a_watchdog_that_starts_slowly(create_job, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(
+        "import sys, time\nif 'epochfence.rank.watchdog' in sys.orig_argv: time.sleep(8)\n"
+    )
+    job = create_job(EarlyGilHoldingTrainer, service_options={"heartbeat_timeout": 3})
+    job.get_members(0)[0].environment["PYTHONPATH"] = f"{tmp_path}:{PYTHON_PATH}"
+    job.start_all()
+    assert job.wait_for_step(3).counters["removals"] == 0

@@ -69,6 +69,7 @@ class MemberRuntime:
                 resources.callback(self.client.history.close)
             self._watchdog = Watchdog(settings.token)
             resources.callback(self._watchdog.close)
+            self._watchdog.wait_until_ready()
             self._loop.set_exception_handler(self._handle_loop_error)
             self._task = self._loop.create_task(self.client.run())
             thread = threading.Thread(target=self._run_loop, name="epochfence-loop", daemon=True)

@@ -116,6 +116,7 @@ class MemberClient:
         self._stored_group = find_stored_sibling(settings.data_directory)
         self._is_released = False
         self._run_check_at = 0.0
+        self._reported_receiver: Address | None = None
         # Of a rank above 0.
         self._link: Connection[ranks.RankCommand] | None = None
         self._leader_link = LeaderLink()
@@ -219,6 +220,9 @@ class MemberClient:
                 self._is_released = True
             else:
                 self._refusals.record_acceptance()
+        # The command may start a computation that holds the GIL before the next heartbeat.
+        if self._get_receiver() != self._reported_receiver:
+            self._report_receiver()
         self._executor.execute_command(command)
 
     async def _probe_links(self, command: ProbeLinks) -> None:
@@ -251,17 +255,24 @@ class MemberClient:
         else:
             self._executor.accept_socket(client, channel)
 
+    def _get_receiver(self) -> Address | None:
+        if self._leader:
+            return self._leader.service_address
+        return self._redirect.leader if self._link and self._redirect else None
+
+    def _report_receiver(self) -> None:
+        self._reported_receiver = self._get_receiver()
+        self._on_heartbeat(self._reported_receiver)
+
     def _send_heartbeat(self) -> None:
         # A timer callback costs half as much as a task that sleeps.
         self._heartbeat_timer = self._loop.call_later(HEARTBEAT_SECONDS, self._send_heartbeat)
         self.send_reply(heartbeat := self._executor.create_heartbeat())
         if heartbeat.is_blocked and time.monotonic() > self._run_check_at:
             self._release_if_abandoned()
+        self._report_receiver()
         if self._leader:
-            self._on_heartbeat(self._leader.service_address)
             self._leader.advance()
-        else:
-            self._on_heartbeat(self._redirect.leader if self._link and self._redirect else None)
         if self.history and (counts := self._executor.count_stale_messages()) != self._stale_counts:
             self._stale_counts = counts
             self.history.write_event("counters", counts)

@@ -20,15 +20,15 @@ from epochfence.errors import RefusedError
 from epochfence.protocol.records import Address, Record
 from epochfence.protocol.service_messages import KeepAlive, ProcessExited
 from epochfence.rank.exit_lock import ExitLock
-from epochfence.system.memory_file import (
-    create_memory_file,
-)
+from epochfence.system.memory_file import create_memory_file
 from epochfence.transport.blocking import send_frame
 from epochfence.transport.handshake import Channel
 from epochfence.transport.sockets import connect_blocking, register_socket
 
 SILENCE_SECONDS = 0.2
 MAX_DATAGRAM_BYTES = 1 << 16
+START_TIMEOUT_SECONDS = 30.0
+READY_MESSAGE = b"ready"
 
 
 class Watch(Record, frozen=True):
@@ -57,6 +57,16 @@ class Watchdog:
                 env={**os.environ, "PYTHONPATH": os.pathsep.join(filter(None, sys.path))},
                 process_group=0,
             )
+
+    def wait_until_ready(self) -> None:
+        """Wait for the child's imports. Until they end, a GIL hold would look like silence.
+
+        A child that has died or hangs does not stop the member, whose safety does not need it.
+        """
+        self._socket.settimeout(START_TIMEOUT_SECONDS)
+        with suppress(OSError):
+            self._socket.recv(len(READY_MESSAGE))
+        self._socket.setblocking(False)
 
     def record_heartbeat(self, message: KeepAlive, receiver: Address | None) -> None:
         with suppress(OSError):
@@ -96,6 +106,7 @@ def _watch_member(pid: int, exit_lock: ExitLock) -> None:
                 send_frame(link, exited)
 
     "".encode("idna")  # Otherwise the first connection would wait for the codec's import.
+    member.send(READY_MESSAGE)
     while os.getppid() == pid:
         try:
             data = member.recv(MAX_DATAGRAM_BYTES)
