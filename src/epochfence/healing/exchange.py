@@ -20,7 +20,6 @@ from epochfence.transport.credentials import Token
 from epochfence.transport.framing import MAX_FRAME_BYTES
 from epochfence.transport.handshake import Channel
 from epochfence.transport.sockets import connect_blocking
-from epochfence.transport.stream import receive_buffers
 from epochfence.transport.tcp_progress import read_tcp_progress
 
 logger = logging.getLogger(__name__)
@@ -168,7 +167,7 @@ class Exchange:
             self.response = receive_frame(connection, Response, MAX_FRAME_BYTES)
             self.latency_seconds = time.monotonic() - send_time
             if self.response.chunks:
-                self._receive_chunks(connection, self.response.chunks)
+                self._receive_chunks(pool.window, connection, self.response.chunks)
             is_reusable = True
         finally:
             with self._connection_lock:
@@ -179,7 +178,9 @@ class Exchange:
             else:
                 pool.window.close_connection(connection)
 
-    def _receive_chunks(self, connection: socket.socket, indexes: tuple[int, ...]) -> None:
+    def _receive_chunks(
+        self, window: ReceiveWindow, connection: socket.socket, indexes: tuple[int, ...]
+    ) -> None:
         staging = self._staging
         if staging is None or list(indexes) != sorted(set(indexes) & set(self.request.chunks)):
             raise ProtocolError(f"source {self.address} sent chunks that were not requested")
@@ -189,7 +190,7 @@ class Exchange:
         trailer = bytearray(len(INTACT_TRAILER))
 
         def receive_part(part: list[memoryview]) -> int:
-            byte_count = receive_buffers(connection, part, socket.MSG_WAITALL)
+            byte_count = window.receive_buffers(connection, part)
             self.received_bytes += byte_count
             return byte_count
 

@@ -11,6 +11,7 @@ from collections import deque
 from contextlib import suppress
 
 from epochfence.transport.sockets import TCP_WINDOW_CLAMP
+from epochfence.transport.stream import receive_buffers
 from epochfence.transport.tcp_progress import read_tcp_progress
 
 QUEUE_SECONDS = 0.4
@@ -21,6 +22,8 @@ RATE_SAMPLE_COUNT = 3
 PEAK_RATE_COUNT = 80
 MIN_STREAM_SEGMENT_COUNT = 3
 MAX_STREAM_WINDOW_BYTES = 1 << 30
+READS_PER_WINDOW = 8
+MIN_READ_BYTES = 16 << 10
 
 
 class ReceiveWindow:
@@ -57,6 +60,22 @@ class ReceiveWindow:
             del self._received_bytes[connection]
         connection.close()
 
+    def receive_buffers(self, connection: socket.socket, buffers: list[memoryview]) -> int:
+        """Fill a prefix of `buffers`, and return its positive length in bytes.
+
+        The kernel's buffer autotuning overwrites the clamp during a read, so each read covers a
+        fraction of the window and then restores the clamp.
+        """
+        remaining_bytes = max(MIN_READ_BYTES, self._get_stream_bytes() // READS_PER_WINDOW)
+        prefix = []
+        for buffer in buffers:
+            prefix.append(buffer[:remaining_bytes])
+            if (remaining_bytes := remaining_bytes - len(buffer)) <= 0:
+                break
+        byte_count = receive_buffers(connection, prefix, socket.MSG_WAITALL)
+        self._clamp_window(connection)
+        return byte_count
+
     def update_window(self) -> None:
         """Measure the rate if a sample is due, and resize each connection's TCP window."""
         now = time.monotonic()
@@ -89,9 +108,12 @@ class ReceiveWindow:
                 self._min_stream_bytes, MIN_STREAM_SEGMENT_COUNT * progress.received_segment_bytes
             )
 
+    def _get_stream_bytes(self) -> int:
+        share_bytes = self._window_bytes / max(1, self._stream_count)
+        return int(min(MAX_STREAM_WINDOW_BYTES, max(self._min_stream_bytes, share_bytes)))
+
     def _clamp_window(self, connection: socket.socket) -> None:
         if self._window_bytes < math.inf:
-            share_bytes = self._window_bytes / max(1, self._stream_count)
-            byte_count = min(MAX_STREAM_WINDOW_BYTES, max(self._min_stream_bytes, int(share_bytes)))
+            byte_count = self._get_stream_bytes()
             with suppress(OSError):
                 connection.setsockopt(socket.IPPROTO_TCP, TCP_WINDOW_CLAMP, byte_count)
