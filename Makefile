@@ -4,7 +4,7 @@ BIN := $(VENV)/bin
 # The tested release. Pass TORCH=torch for the newest one.
 TORCH ?= torch==2.13.0
 # A multi-process test averages under two cores, and needs more while its processes start.
-TEST_WORKERS ?= $(shell cores=$$(env -u OMP_NUM_THREADS nproc); echo $$((cores < 6 ? 1 : cores > 36 ? 12 : cores / 3)))
+TEST_WORKERS ?= $(shell cores=$$(env -u OMP_NUM_THREADS nproc); echo $$((cores < 4 ? 1 : cores > 32 ? 16 : cores / 2)))
 
 BUILD_INPUTS := pyproject.toml setup.py $(wildcard src/epochfence/*/*.[ch])
 
@@ -14,7 +14,7 @@ demo: $(VENV)/.installed
 	$(BIN)/epochfence demo $(DEMO_ARGS)
 
 test: $(VENV)/.installed-test
-	$(BIN)/python -m pytest -n $(TEST_WORKERS) --dist worksteal $(TEST_ARGS)
+	$(BIN)/python -m pytest -n $(TEST_WORKERS) --dist worksteal --maxfail=20 $(TEST_ARGS)
 
 lint: $(VENV)/.installed-test
 	$(BIN)/ruff check .

@@ -21,6 +21,8 @@ if signal.getsignal(signal.SIGHUP) is signal.SIG_IGN:  # As under nohup. A handl
     signal.signal(signal.SIGHUP, lambda *_: None)
 pytest.register_assert_rewrite("jobs")
 
+pytest_plugins = ["jobs.resource_limits", "pytester"]
+
 from jobs.job import Job  # noqa: E402
 from jobs.trainer import Trainer  # noqa: E402
 

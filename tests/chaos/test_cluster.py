@@ -6,7 +6,9 @@ import subprocess
 import sys
 from pathlib import Path
 
-from epochfence.testing.cluster import Cluster
+import pytest
+
+from epochfence.testing.cluster import EVENT_FILE_NAME, Cluster
 
 OWNER_PROGRAM = """
 import pathlib, sys
@@ -38,3 +40,18 @@ def test_only_failures_count_as_unexpected_exits(tmp_path: Path) -> None:
         cluster.kill(killed)
         assert cluster.wait_for_exit(failing, killed) == [3, -9]
     assert cluster.unexpected_exits == [(failing, 3)]
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnhandledThreadExceptionWarning")
+@pytest.mark.parametrize("is_full_at_start", [False, True])
+def test_cluster_closes_on_a_full_disk(tmp_path, is_full_at_start):
+    with Cluster(tmp_path, group_count=1, command=["sleep", "120"]) as cluster:
+        [node] = cluster.get_members(0)
+        if not is_full_at_start:
+            cluster.start(node)
+        (event_path := cluster.history_directory / EVENT_FILE_NAME).unlink(missing_ok=True)
+        event_path.symlink_to("/dev/full")
+        if is_full_at_start:
+            with pytest.raises(OSError, match="No space left"):
+                cluster.start(node)
+    assert not node.is_running and node.exit_code == -9

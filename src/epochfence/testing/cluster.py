@@ -18,7 +18,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import closing
+from contextlib import ExitStack, closing
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal, Self
@@ -39,6 +39,7 @@ SERVICE_COMMAND = (sys.executable, "-m", "epochfence", "serve")
 EVENT_FILE_NAME = "chaos.jsonl"
 POLL_SECONDS = 0.02
 STATUS_TIMEOUT_SECONDS = 1.0
+KILL_TIMEOUT_SECONDS = 60.0
 FIRST_MEMBER_HOST = ipaddress.IPv4Address("127.1.0.1")
 
 EventKind = Literal["fault", "fault_end", "start", "exit", "healthy"]
@@ -160,10 +161,13 @@ class Cluster:
     def close(self) -> None:
         with self._lock:
             self._is_closed = True
-        self.kill(*self.nodes)
-        self._reaper.communicate()
-        for reservation in self._reservations:
-            reservation.close()
+        with ExitStack() as resources:
+            for reservation in self._reservations:
+                resources.callback(reservation.close)
+            resources.callback(self._reaper.wait, KILL_TIMEOUT_SECONDS)
+            assert self._reaper.stdin is not None
+            resources.callback(self._reaper.stdin.close)
+            self.kill(*self.nodes)
 
     # Nodes.
 
@@ -245,8 +249,13 @@ class Cluster:
                 node.is_exit_expected = node.is_paused = False
                 node.exited = threading.Event()
                 body = {"role": node.role, "group": node.group, "rank": node.rank}
-                self.record_event("start", {**body, "pid": process.pid})
-            threading.Thread(target=self._wait_for_process, args=(node, body), daemon=True).start()
+                waiter = threading.Thread(
+                    target=self._wait_for_process, args=(node, body), daemon=True
+                )
+                try:
+                    self.record_event("start", {**body, "pid": process.pid})
+                finally:  # The write fails on a full disk, and `kill` depends on the waiter.
+                    waiter.start()
 
     def _wait_for_process(self, node: Node, body: Mapping[str, object]) -> None:
         assert node.process is not None
@@ -254,8 +263,10 @@ class Cluster:
         if exit_code and not node.is_exit_expected:
             self.unexpected_exits.append((node, exit_code))
         outcome = {"exit_code": exit_code, "is_injected": node.is_exit_expected}
-        self.record_event("exit", {**body, "pid": node.process.pid, **outcome})
-        node.exited.set()
+        try:
+            self.record_event("exit", {**body, "pid": node.process.pid, **outcome})
+        finally:
+            node.exited.set()
 
     def _send_signal(self, nodes: Iterable[Node], signal_number: int) -> None:
         for node in nodes:
@@ -266,11 +277,12 @@ class Cluster:
                 node.process.send_signal(signal_number)
 
     def kill(self, *nodes: Node) -> None:
-        """Send SIGKILL, and return once the processes have ended."""
-        exits = [node.exited for node in nodes if node.is_running]
+        """Send SIGKILL, and return once the processes have ended. Raises TimeoutError."""
+        exits = [(node.name, node.exited) for node in nodes if node.is_running]
         self._send_signal(nodes, signal.SIGKILL)
-        for exited in exits:
-            exited.wait()
+        for name, exited in exits:
+            if not exited.wait(KILL_TIMEOUT_SECONDS):
+                raise TimeoutError(f"{name} outlived SIGKILL by {KILL_TIMEOUT_SECONDS:g} s")
 
     def terminate(self, *nodes: Node) -> None:
         """Send SIGTERM, which drains a member's group."""
