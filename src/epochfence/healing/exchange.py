@@ -132,6 +132,7 @@ class Exchange:
             staging.chunks.update(self.verified)
 
     def run_request(self, pool: ConnectionPool, on_done: Callable[["Exchange"], None]) -> None:
+        self._window = pool.window
         try:
             self.has_failed = True
             if (connection := pool.take_idle(self.address)) is not None:
@@ -167,7 +168,7 @@ class Exchange:
             self.response = receive_frame(connection, Response, MAX_FRAME_BYTES)
             self.latency_seconds = time.monotonic() - send_time
             if self.response.chunks:
-                self._receive_chunks(pool.window, connection, self.response.chunks)
+                self._receive_chunks(connection, self.response.chunks)
             is_reusable = True
         finally:
             with self._connection_lock:
@@ -178,9 +179,7 @@ class Exchange:
             else:
                 pool.window.close_connection(connection)
 
-    def _receive_chunks(
-        self, window: ReceiveWindow, connection: socket.socket, indexes: tuple[int, ...]
-    ) -> None:
+    def _receive_chunks(self, connection: socket.socket, indexes: tuple[int, ...]) -> None:
         staging = self._staging
         if staging is None or list(indexes) != sorted(set(indexes) & set(self.request.chunks)):
             raise ProtocolError(f"source {self.address} sent chunks that were not requested")
@@ -190,7 +189,7 @@ class Exchange:
         trailer = bytearray(len(INTACT_TRAILER))
 
         def receive_part(part: list[memoryview]) -> int:
-            byte_count = window.receive_buffers(connection, part)
+            byte_count = self._window.receive_buffers(connection, part)
             self.received_bytes += byte_count
             return byte_count
 
