@@ -83,19 +83,21 @@ def test_update_log_replays_to_the_last_saved_step(directory):
 
 
 @pytest.mark.parametrize("directory", VERSIONS[1:], indirect=True)
-def test_export_loads_with_its_batch_position(directory):
+def test_export_loads_with_its_batch_position(directory, request):
     saved = get_saved_batches(directory)
     consumed = {batch for step in range(1, EXPORTED_STEP + 1) for batch in saved[step]}
     pending = tuple(sorted(set(range(max(consumed))) - consumed))
     info = check_export(directory, "export", EXPORTED_STEP)
-    assert info.batch_position == BatchPosition(len(consumed), pending)
+    is_format_1 = request.node.callspec.params["directory"] == "0.2.0"
+    position = info.get_batch_position(allow_unverified=is_format_1)
+    assert position == BatchPosition(len(consumed), pending)
 
 
 @pytest.mark.parametrize("directory", ["0.1.0"], indirect=True)
 def test_export_loads_and_warns_of_its_unrecorded_pending_batches(directory, caplog):
     info = check_export(directory, "export", EXPORTED_STEP)
     assert (info.batch_count, info.pending_batch_indexes) == (13, None)
-    assert info.batch_position == BatchPosition(13)
+    assert info.get_batch_position(allow_unverified=True) == BatchPosition(13)
     assert "does not record its pending batches" in caplog.text
 
 

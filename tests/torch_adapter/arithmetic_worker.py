@@ -61,9 +61,14 @@ def run_tensor_parallel_cases(mesh):
         noise["replicated"] = torch.randn(4).tolist()
 
     optimizer.register_step_post_hook(draw_noise)
-    with Replica(model, optimizer) as replica:
+    is_allowed = sys.argv[2] == "allowed_shared_mask"
+    with Replica(model, optimizer, allow_shared_dropout_masks=is_allowed) as replica:
         for _ in replica.iter_steps(1):
-            outputs = nn.functional.dropout(model(torch.ones(1, 2)))
+            seed = torch.randint(1 << 31, ()).item()
+            with torch.random.fork_rng():
+                if sys.argv[2] == "tensor":
+                    torch.manual_seed(seed + dist.get_rank())
+                outputs = nn.functional.dropout(model(torch.ones(1, 2)))
             outputs.sum().backward()
             replica.submit_gradients()
     return {

@@ -10,7 +10,6 @@ from types import SimpleNamespace
 
 import pytest
 import torch
-from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
 from torch import optim
 from torch.optim import lr_scheduler as schedulers
 from torch_adapter.test_differential import Program
@@ -275,13 +274,13 @@ def test_change_of_one_value_before_and_inside_an_evaluation_is_refused():
             program.progress["step_count"] += 1
 
 
-def reset_in_evaluation(idle, pending, reset_entry):
+def reset_in_evaluation(idle, pending, reset_entry, keep_additions=True):
     program = StatefulProgram()
     program.progress["request"] = idle
     with program.create_replica() as replica:
         next(replica.iter_steps(1))
         program.progress["request"] = pending
-        with replica.use_saved_state():
+        with replica.use_saved_state(keep_additions=keep_additions):
             assert program.progress["request"] == idle
             reset_entry(program.progress)
         return program.progress["request"]
@@ -352,36 +351,28 @@ def test_evaluations_do_not_grow_a_dict_that_is_loaded_in_place():
     assert (len(sizes), counter) == (1, {"count": 3})
 
 
-@mark_known_issue("removing an absent key has no observable effect")
-def test_evaluation_removes_a_key_that_its_step_has_added():
-    check_promise(not reset_in_evaluation({}, {"new": 1}, lambda p: p["request"].pop("new", None)))
+@pytest.mark.parametrize("remove_key", [refill_request, lambda p: p["request"].pop("new", None)])
+def test_evaluation_that_hides_a_new_key_is_refused_by_default(remove_key):
+    with pytest.raises(ConfigurationError, match=r"added items to .*\['request'\]"):
+        reset_in_evaluation({}, {"new": 1}, remove_key, keep_additions=False)
 
 
-@parametrize_trigger("idle", {"done": False, "count": 0}, {}, "update() hides the released memory")
-def test_refill_of_a_cleared_dict_is_applied_or_refused(idle):
-    try:
-        result = reset_in_evaluation(dict(idle), idle | {"new": 1}, refill_request)
-    except ConfigurationError as error:
-        assert "['request'] changed in the step and then" in str(error)
-    else:
-        check_promise("new" not in result, result)
+def test_evaluation_may_hide_new_items_of_an_observable_list():
+    assert reset_in_evaluation([], [1], lambda _: None, keep_additions=False) == [1]
 
 
-@parametrize_trigger("copy_state", dict, copy.deepcopy, "a copy hides the released memory")
-def test_clear_of_an_objects_list_is_applied_or_refused(copy_state):
+@pytest.mark.parametrize("copy_state", [dict, copy.deepcopy])
+def test_clear_of_an_objects_list_is_refused(copy_state):
     values = {"losses": []}
     tracker = SimpleNamespace(state_dict=lambda: copy_state(values), load_state_dict=values.update)
-    try:
-        with StatefulProgram().create_replica(state={"tracker": tracker}) as replica:
-            next(replica.iter_steps(1))
-            values["losses"].append(1)
-            with replica.use_saved_state():
-                values["losses"].clear()
-            losses = list(values["losses"])
-    except ConfigurationError as error:
-        assert "['losses'] changed in the step and then" in str(error)
-    else:
-        check_promise(not losses, losses)
+    with (
+        pytest.raises(ConfigurationError, match=r"\['losses'\].*use_saved_state"),
+        StatefulProgram().create_replica(state={"tracker": tracker}) as replica,
+    ):
+        next(replica.iter_steps(1))
+        values["losses"].append(1)
+        with replica.use_saved_state():
+            values["losses"].clear()
 
 
 @pytest.mark.parametrize(

@@ -39,8 +39,17 @@ def test_unreduced_gradients_with_equal_norms_are_refused(results):
         assert "unsharded parameter 'ignored'" in result["unreduced_error"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ranks have one seed")
-def test_parts_of_a_split_activation_have_different_dropout_masks(results):
+def test_one_dropout_mask_for_the_parts_of_an_activation_is_refused(tmp_path):
+    with pytest.raises(RuntimeError, match="dropout drew one mask"):
+        run_group(tmp_path, "shared_mask")
+
+
+def test_option_accepts_a_shared_dropout_mask(tmp_path):
+    first, second = run_group(tmp_path, "allowed_shared_mask")
+    assert first["dropout_mask"] == second["dropout_mask"]
+
+
+def test_dropout_with_a_seed_per_rank_is_accepted(results):
     assert results[0]["dropout_mask"] != results[1]["dropout_mask"]
 
 

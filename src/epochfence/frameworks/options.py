@@ -31,7 +31,14 @@ class JobOptions:
             raise ConfigurationError(f"evaluation_timeout={timeout!r} is not a positive number")
         self.evaluation_timeout = float(timeout)
         settings = SettingKeywords.__optional_keys__
-        known = {"seed", "on_saved", "on_rollback", "environment", "override_hyperparameters"}
+        known = {
+            "seed",
+            "on_saved",
+            "on_rollback",
+            "environment",
+            "override_hyperparameters",
+            "buffer_reductions",
+        }
         if unknown := self.replica_keywords.keys() - known - settings:
             raise ConfigurationError(
                 f"unknown option {min(unknown)!r}; expected a setting, evaluation_timeout, "

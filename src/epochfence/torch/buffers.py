@@ -15,6 +15,16 @@ from torch import Tensor, nn
 from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.protocol.records import MAX_GROUP_COUNT
 from epochfence.state.memory import Array
+from epochfence.torch.buffer_reductions import (
+    BufferReductions,
+    add_differences,
+    create_divisor_probe,
+    find_divisor,
+    find_unequal_index,
+    pack_difference,
+    pack_digests,
+    resolve_reductions,
+)
 from epochfence.torch.parameters import MODEL_PREFIX, strip_wrappers
 from epochfence.torch.tensors import validate_tensor, view_as_array
 
@@ -26,6 +36,11 @@ NEGATIVE_INFINITY, POSITIVE_INFINITY = -(2.0**160), 2.0**180
 """Finite encodings. A mean with one of them exceeds MAX_FINITE_VALUE for any group count."""
 INTEGER_BUFFERS_KEY = "integer_buffers"
 """A mean of ids, indexes or bit masks has no meaning, so the update has one group's bytes."""
+INTEGER_DIGESTS_KEY = "integer_digests"
+NORM_COUNTER_NAME = "num_batches_tracked"
+"""Groups may run a batch norm unequally often. As in DDP, its counter is that of one group."""
+SUMMED_PREFIX = "summed_buffers."
+DIVISOR_KEY = "divisor_probe"
 MAX_PIECE_BYTES = 4096
 PRIORITY_BYTES = 4
 BUFFERS_KEY = "buffers"
@@ -47,6 +62,8 @@ class _Buffer:
     saved: Array
     owners: list[tuple[nn.Module, str]] = field(default_factory=list)
     """The modules and attributes, of which a tied buffer has several."""
+    is_summed: bool = False
+    """The contributors' changes of a summed buffer are added, and travel under their own key."""
     is_assigned_tensor: bool = False
     is_assigned_memory: bool = False
     """Whether the program has supplied it after the Replica's creation, and may still use it."""
@@ -109,7 +126,9 @@ class _Buffer:
 
 
 class ModelBuffers:
-    def __init__(self, model: nn.Module, group: int = 0) -> None:
+    def __init__(
+        self, model: nn.Module, group: int = 0, reductions: BufferReductions | None = None
+    ) -> None:
         self._priority = (MAX_GROUP_COUNT - group).to_bytes(PRIORITY_BYTES, "big")
         self._model = model
         self._names = self._list_names()
@@ -135,6 +154,14 @@ class ModelBuffers:
         self._integer_entries = _assign_keys(INTEGER_BUFFERS_KEY, integers)
         self._legacy_entries = _assign_keys(BUFFERS_KEY, self._buffers)
         self._sent_large_names: set[str] | None = None
+        declared = resolve_reductions(reductions or {}, {b.name: b.saved for b in by_name})
+        for buffer in by_name:
+            buffer.is_summed = declared.get(buffer.name) == "sum"
+        self._by_sum_key = {SUMMED_PREFIX + strip_wrappers(b.name): b for b in by_name}
+        self._compared = [
+            b for b in integers if b.name not in declared and b.owners[0][1] != NORM_COUNTER_NAME
+        ]
+        self._divisor_probe = create_divisor_probe(group) * FLOAT_SCALE
 
     def load_buffers(self, copies: list[tuple[_Buffer, Array]] | None = None) -> None:
         """Overwrite the model's buffers with the state, or with a result of `copy_buffers`."""
@@ -202,7 +229,7 @@ class ModelBuffers:
         return list(zip(map(replace, self._buffers), values, strict=True))
 
     def collect_changes(self) -> dict[str, Array]:
-        changed = [buffer for buffer in self._large if buffer.has_changed()]
+        changed = [b for b in self._large if not b.is_summed and b.has_changed()]
         if self._sent_large_names is None:
             self._sent_large_names = {buffer.name for buffer in changed}
         for buffer in changed:
@@ -211,7 +238,20 @@ class ModelBuffers:
                     f"buffer {buffer.name!r} has more than {MAX_SMALL_ELEMENT_COUNT} elements and "
                     "changed in this step, but not in the first one"
                 )
-        changes = {}
+        changes = {
+            key: pack_difference(buffer.get_live_array(), buffer.saved) * FLOAT_SCALE
+            for key, buffer in self._by_sum_key.items()
+            if buffer.is_summed
+        }
+        if changes:
+            changes[DIVISOR_KEY] = self._divisor_probe
+        if self._compared:
+            changes[INTEGER_DIGESTS_KEY] = pack_digests(
+                [
+                    xxhash.xxh3_64_intdigest(b.live.tobytes()) if b.has_changed() else 0
+                    for b in self._compared
+                ]
+            )
         for key, buffers in self._float_entries.items():
             if key == FLOAT_BUFFERS_KEY or buffers[0].name in self._sent_large_names:
                 changes[key] = _pack_floats(buffers)
@@ -220,8 +260,23 @@ class ModelBuffers:
                 changes[key] = _pack_integers(buffers, self._priority)
         return changes
 
+    def _check_digests(self, packed: Array) -> None:
+        if (index := find_unequal_index(packed)) is not None:
+            name = strip_wrappers(self._compared[index].name)
+            raise ConfigurationError(
+                f"integer buffer {name!r} differs between the groups after this step; pass "
+                f"buffer_reductions={{{name!r}: 'sum'}} to add their changes, or 'first' to keep "
+                "the value of the lowest group that changed it"
+            )
+
     def apply_changes(self, update: Mapping[str, Array]) -> None:
-        """Take a buffer from the contributors that changed it: their mean, or the lowest's."""
+        """Take a buffer from the contributors that changed it: their mean, sum or first value."""
+        if INTEGER_DIGESTS_KEY in update:
+            self._check_digests(update[INTEGER_DIGESTS_KEY])
+        if DIVISOR_KEY in update:
+            divisor = find_divisor(update[DIVISOR_KEY] / FLOAT_SCALE)
+            for key in self._by_sum_key.keys() & update.keys():
+                add_differences(self._by_sum_key[key].saved, update[key] / FLOAT_SCALE * divisor)
         for key, buffers in self._integer_entries.items():
             if key in update:
                 _unpack_integers(buffers, update[key])
@@ -286,7 +341,7 @@ def _pack_floats(buffers: list[_Buffer]) -> Array:
     offset = len(buffers)
     packed = np.zeros(offset + sum(buffer.value_count for buffer in buffers))
     for index, buffer in enumerate(buffers):
-        if buffer.has_changed():
+        if not buffer.is_summed and buffer.has_changed():
             packed[index] = 1
             buffer.view_values(packed, offset)[...] = buffer.live
             _encode_infinities(buffer.name, packed[offset : offset + buffer.value_count])
@@ -303,7 +358,7 @@ def _pack_integers(buffers: list[_Buffer], priority: bytes) -> Array:
     piece_bytes = min(MAX_PIECE_BYTES, sum(b.saved.nbytes for b in buffers) // len(buffers))
     pieces = []
     for buffer in buffers:
-        data = buffer.live.tobytes() if buffer.has_changed() else b""
+        data = buffer.live.tobytes() if not buffer.is_summed and buffer.has_changed() else b""
         for start in range(0, buffer.saved.nbytes, piece_bytes):
             pieces.append(data and priority + data[start : start + piece_bytes])
     return np.array(pieces, f"S{PRIORITY_BYTES + piece_bytes}")

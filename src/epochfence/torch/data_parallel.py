@@ -1,5 +1,6 @@
 """Which ranks of a group get different samples."""
 
+import re
 import sys
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
@@ -11,6 +12,10 @@ from epochfence.errors import ConfigurationError
 
 if TYPE_CHECKING:
     from torch.distributed.device_mesh import DeviceMesh
+
+_DATA_WORDS = frozenset({"dp", "ddp", "fsdp", "hsdp", "data", "batch", "replicate", "shard"})
+_CONTEXT_WORDS = frozenset({"cp", "context", "sp", "seq", "sequence", "ring", "ulysses"})
+"""The ranks of such a mesh dimension split each sequence, and so need the same samples."""
 
 
 @dataclass(frozen=True)
@@ -25,8 +30,36 @@ def _get_mesh_ranks(mesh: "DeviceMesh") -> tuple[int, ...]:
     return tuple(sorted(mesh.mesh.flatten().tolist()))
 
 
+def _has_word(dimension_name: str, words: frozenset[str]) -> bool:
+    return not words.isdisjoint(re.findall("[a-z]+", dimension_name.lower()))
+
+
+def _find_data_ranks(mesh: "DeviceMesh") -> tuple[int, ...]:
+    """Return the ranks of a fully_shard mesh that differ from this one only in data dimensions."""
+    if not (names := mesh.mesh_dim_names):
+        return _get_mesh_ranks(mesh)
+    indexes: list[int | slice] = []
+    is_ambiguous = False
+    for name, size, index in zip(names, mesh.shape, mesh.get_coordinate() or (), strict=True):
+        is_data = _has_word(name, _DATA_WORDS)
+        is_ambiguous |= size > 1 and is_data == _has_word(name, _CONTEXT_WORDS)
+        indexes.append(slice(None) if is_data else index)
+    ranks = set(mesh.mesh[tuple(indexes)].flatten().tolist())
+    # A flattened dimension may include a context dimension of the root mesh.
+    root = mesh._get_root_mesh()
+    for name in root.mesh_dim_names or ():
+        if _has_word(name, _CONTEXT_WORDS):
+            is_ambiguous |= len(ranks.intersection(_get_mesh_ranks(root[name]))) > 1
+    if is_ambiguous:
+        raise ConfigurationError(
+            f"fully_shard uses the mesh dimensions {names}, whose names do not say which ranks "
+            "need different samples; pass data_mesh=, the mesh of the ranks that split a batch"
+        )
+    return tuple(sorted(ranks))
+
+
 def _find_averaging_ranks(model: nn.Module) -> set[tuple[int, ...]]:
-    """Return each set of ranks over which fully_shard or DDP averages gradients."""
+    """Return each set of data ranks over which fully_shard or DDP averages gradients."""
     fsdp = sys.modules.get("torch.distributed.fsdp")
     rank_sets = set()
     for module in model.modules():
@@ -37,14 +70,14 @@ def _find_averaging_ranks(model: nn.Module) -> set[tuple[int, ...]]:
             # A DTensor does not tell the mesh dimensions of FSDP from the tensor-parallel ones.
             state: Any = module._get_fsdp_state()
             groups = getattr(state, "_fsdp_param_groups", None) or [state._fsdp_param_group]
-            rank_sets.update(_get_mesh_ranks(group.mesh_info.mesh) for group in groups if group)
+            rank_sets.update(_find_data_ranks(group.mesh_info.mesh) for group in groups if group)
     return rank_sets
 
 
 def find_data_partition(
     model: nn.Module, group_size: int, data_mesh: "DeviceMesh | None"
 ) -> DataPartition:
-    """Ranks that average gradients split a batch; tensor-parallel ranks and stages share a part."""
+    """Data ranks split a batch. Context- and tensor-parallel ranks and stages share a part."""
     rank_sets = _find_averaging_ranks(model) if data_mesh is None else {_get_mesh_ranks(data_mesh)}
     if group_size == 1 or not rank_sets:
         return DataPartition(0, 1)

@@ -126,6 +126,23 @@ def _merge_changes(
     return merged
 
 
+def _refuse_additions(name: str, saved: Any, step: Any, unobserved: list[str]) -> None:
+    """Raise if a block, which sees `saved`, could remove an addition of `step` without a trace."""
+    are_dicts = isinstance(saved, dict) and isinstance(step, dict)
+    if are_dicts:
+        has_additions = bool(step.keys() - saved.keys())
+    else:
+        has_additions = name in unobserved and _format_state(saved) != _format_state(step)
+    if has_additions:
+        raise ConfigurationError(
+            f"the step added items to {name}, which use_saved_state() hides, so its block could "
+            "not remove them; add them after the block, or pass keep_additions=True if the block "
+            "removes none"
+        )
+    for key in step if are_dicts else ():
+        _refuse_additions(f"{name}[{key!r}]", saved[key], step[key], unobserved)
+
+
 class _GroupOptions:
     """A parameter group's options as an object with a `state_dict`."""
 
@@ -254,7 +271,7 @@ class Hyperparameters:
         return list(map(_copy_flags, states, live_states))
 
     @contextmanager
-    def hide_changes(self, *, is_callback: bool) -> Iterator[None]:
+    def hide_changes(self, *, is_callback: bool, keep_additions: bool = False) -> Iterator[None]:
         """Undo the changes of the step in progress, and then merge them with the block's."""
         if self._are_changes_hidden:
             yield
@@ -279,6 +296,9 @@ class Hyperparameters:
         saved_texts = [_format_object(value) for _, value, _, _ in hidden]
         self._are_changes_hidden = True
         try:
+            if not (is_callback or keep_additions):
+                for (name, _, saved, changed), observer in zip(hidden, observers, strict=True):
+                    _refuse_additions(name, saved, changed, observer.list_unobserved_names())
             yield
         finally:
             self._are_changes_hidden = False

@@ -29,6 +29,13 @@ from epochfence.torch.unsaved_state import UnsavedStateGuard
 SEED_KEY = "job_seed"
 
 
+def derive_update_seed(update: Mapping[str, Any], step_index: int, optimizer_index: int) -> int:
+    seed = derive_seed("update", step_index)
+    if SEED_KEY not in update:
+        return seed
+    return derive_seed(seed, update[SEED_KEY].item().decode(), optimizer_index)
+
+
 class OptimizerStep:
     def __init__(
         self, model: nn.Module, optimizer: Optimizer, parameters: dict[str, Tensor], index: int
@@ -61,9 +68,8 @@ class OptimizerStep:
         """The keys of `update` select the arithmetic of the version that has logged it."""
         optimizer, is_current_format = self._optimizer, REQUIRES_GRAD_KEY in update
         square_roots = use_exact_square_roots(optimizer, uses_native_adam=PROPOSAL_KEY in update)
-        seed, shards = derive_seed("update", step_index), {}
+        seed, shards = derive_update_seed(update, step_index, self._index), {}
         if SEED_KEY in update:
-            seed = derive_seed(seed, update[SEED_KEY].item().decode(), self._index)
             shards = find_shard_addresses(optimizer) if self.runs_user_code() else {}
         with (
             limit_threads(is_single_threaded=self._is_single_threaded),

@@ -11,6 +11,15 @@ from epochfence.errors import ConfigurationError
 OptimizerArgument = Optimizer | Sequence[Optimizer]
 
 
+def list_contained_optimizers(optimizer: Optimizer) -> list[Optimizer]:
+    """Return the members in a container's attribute `optimizers`. Other optimizers have none."""
+    members = getattr(optimizer, "optimizers", None)
+    members = list(members.values()) if isinstance(members, Mapping) else members
+    if not (isinstance(members, list | tuple) and hasattr(optimizer, "_optimizer_step_pre_hooks")):
+        return []
+    return [member for member in members if isinstance(member, Optimizer)]
+
+
 class Optimizers:
     def __init__(self, optimizer: OptimizerArgument) -> None:
         members: list[Any] = list(optimizer) if isinstance(optimizer, list | tuple) else [optimizer]
@@ -19,7 +28,13 @@ class Optimizers:
                 raise ConfigurationError(
                     f"optimizer is a {type(member).__name__}, expected torch.optim.Optimizer"
                 )
-        self.members: list[Optimizer] = members
+        self.outermost: list[Optimizer] = members
+        """The update steps these, in the order in which the program has passed them."""
+        self.containers: list[Optimizer] = list(filter(list_contained_optimizers, members))
+        self.members: list[Optimizer] = [
+            member for each in members for member in list_contained_optimizers(each) or [each]
+        ]
+        """These own the saved state. A container is replaced by its members."""
 
     @property
     def param_groups(self) -> list[dict[str, Any]]:

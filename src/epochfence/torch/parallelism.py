@@ -19,7 +19,7 @@ MAX_RELATIVE_NORM_DIFFERENCE = 1e-5
 SUMMARY_COLUMN_COUNT = 61
 
 
-def _list_process_groups(model: nn.Module) -> list["torch.distributed.ProcessGroup"]:
+def list_process_groups(model: nn.Module) -> list["torch.distributed.ProcessGroup"]:
     """Return one group per dimension of the model's largest mesh."""
     meshes = [p.device_mesh for p in model.parameters() if is_distributed(p)]
     return max(meshes, key=lambda mesh: mesh.size()).get_all_groups() if meshes else []
@@ -36,7 +36,7 @@ def _list_rank_counts(model: nn.Module) -> list[int]:
 
 def _find_unequal_parameters(model: nn.Module) -> set[str]:
     """Return the unsharded parameters, such as experts, that differ between the mesh's ranks."""
-    if not (groups := _list_process_groups(model)):
+    if not (groups := list_process_groups(model)):
         return set()
     digests = {
         name: xxhash.xxh3_64_intdigest(view_as_array(parameter).tobytes())
@@ -53,10 +53,14 @@ def _find_unequal_parameters(model: nn.Module) -> set[str]:
 
 
 def _summarize_gradient(parameter: torch.Tensor) -> torch.Tensor:
-    """Return the gradient's norm, and then the column sums of its elements."""
     gradient = parameter.new_zeros(0) if parameter.grad is None else parameter.grad.to_dense()
-    gradient = torch.view_as_real(gradient.resolve_conj()) if gradient.is_complex() else gradient
-    values = gradient.detach().flatten().double()
+    return summarize_tensor(gradient)
+
+
+def summarize_tensor(tensor: torch.Tensor) -> torch.Tensor:
+    """Return the norm of `tensor`, and then the column sums of its elements."""
+    tensor = torch.view_as_real(tensor.resolve_conj()) if tensor.is_complex() else tensor
+    values = tensor.detach().flatten().double()
     padded = nn.functional.pad(values, (0, -len(values) % SUMMARY_COLUMN_COUNT))
     norm = torch.linalg.vector_norm(values, dim=0, keepdim=True)
     return torch.cat([norm, padded.view(-1, SUMMARY_COLUMN_COUNT).sum(0)])
@@ -66,7 +70,7 @@ class UnshardedReplicas:
     """Parameters that start equal on all ranks, but whose gradients fully_shard does not reduce."""
 
     def __init__(self, model: nn.Module, *, is_data_parallel: bool) -> None:
-        self._groups = _list_process_groups(model) if is_data_parallel else []
+        self._groups = list_process_groups(model) if is_data_parallel else []
         unequal_names = _find_unequal_parameters(model) if self._groups else set()
         self._parameters = {
             name: p

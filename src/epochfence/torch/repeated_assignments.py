@@ -106,6 +106,15 @@ class AssignmentObserver:
             for iterate in (_iter_leaves, _iter_dicts)
         )
 
+    def list_unobserved_names(self) -> list[str]:
+        """Return the entries with an empty list that `state_dict` copies, which hides `clear()`."""
+        leaves = _iter_leaves(self._name, self._read_state())
+        return [
+            key[0]
+            for key, (value, _) in leaves
+            if isinstance(value, list) and key not in self._leaves
+        ]
+
     def _select_unassigned(self) -> _Leaves:
         return _select_identical(self._leaves, _iter_leaves(self._name, self._read_state()))
 

@@ -24,6 +24,7 @@ from epochfence.protocol.steps import JobRollback, SavedStep, Step
 from epochfence.state.memory import Array
 from epochfence.state.metrics import Metrics, validate_weight
 from epochfence.torch.batch_digests import BATCH_DIGESTS_KEY, BatchVerifier
+from epochfence.torch.buffer_reductions import BufferReductions
 from epochfence.torch.constructor_values import ConstructorValues
 from epochfence.torch.data_parallel import find_data_partition
 from epochfence.torch.determinism import (
@@ -32,6 +33,7 @@ from epochfence.torch.determinism import (
     is_flushing_denormals,
     seed_generators,
 )
+from epochfence.torch.dropout_masks import DropoutMaskGuard
 from epochfence.torch.gradients import DUPLICATES_KEY, PRESENCE_KEY
 from epochfence.torch.heap import disable_heap_trimming
 from epochfence.torch.layout_inputs import ModelLayout
@@ -46,6 +48,7 @@ from epochfence.torch.parallelism import (
     RankAgreement,
     UnshardedReplicas,
     count_stage_ranks,
+    list_process_groups,
     validate_parallelism,
 )
 from epochfence.torch.refusal_record import RefusalRecord
@@ -72,6 +75,7 @@ class Replica:
     before this member's first step after a rollback.
     `override_hyperparameters` lists keys of `param_groups` whose values replace the saved ones.
     `state` names further small objects to save: dicts, or those with a `state_dict`.
+    `buffer_reductions` says, by name or glob pattern, how the groups' buffers are combined.
     """
 
     def __init__(
@@ -84,6 +88,8 @@ class Replica:
         max_grad_norm: float | None = None,
         seed: int = 0,
         override_hyperparameters: Iterable[str] = (),
+        buffer_reductions: BufferReductions | None = None,
+        allow_shared_dropout_masks: bool = False,
         data_mesh: "DeviceMesh | None" = None,
         pipeline_mesh: "DeviceMesh | None" = None,
         on_saved: Callable[[SavedStep], object] | None = None,
@@ -104,9 +110,13 @@ class Replica:
             max_grad_norm,
             stage_size,
             objects=state,
+            buffer_reductions=buffer_reductions,
             group=self.settings.group,
         )
-        optimizers = self._optimizers = training.optimizers.members
+        optimizers = self._optimizers = [
+            *training.optimizers.members,
+            *training.optimizers.containers,
+        ]
         validate_parallelism(model, stage_size, max_grad_norm)
         hyperparameters, loaded = training.hyperparameters, take_loaded_values(training.optimizers)
         hyperparameters.metrics, self._exported_flags = loaded.metrics, loaded.flags
@@ -180,6 +190,9 @@ class Replica:
         self._optimizer_guard = StepCallGuard(optimizers, lambda: training.is_updating)
         self._resources = ExitStack()
         self._resources.callback(self._close_loaders)
+        checks_masks = partition.count < stage_size and not allow_shared_dropout_masks
+        self._dropout_guard = DropoutMaskGuard(list_process_groups(model) if checks_masks else [])
+        self._resources.callback(self._dropout_guard.end_observation)
         for member in optimizers:
             self._resources.enter_context(member.register_load_state_dict_pre_hook(_refuse_loading))
         self.extend_deadline = self._core.extend_deadline
@@ -252,7 +265,7 @@ class Replica:
         return result
 
     @contextmanager
-    def _expose_state(self, *, is_callback: bool) -> Iterator[None]:
+    def _expose_state(self, *, is_callback: bool, keep_additions: bool = False) -> Iterator[None]:
         """Let user code run the model on the state, with no effect on the step in progress."""
         guard = self._optimizer_guard
         loop_thread, guard.loop_thread = guard.loop_thread, None
@@ -260,7 +273,9 @@ class Replica:
         try:
             with (
                 self._state.expose_saved_values(
-                    may_have_changes=may_have_changes, is_callback=is_callback
+                    may_have_changes=may_have_changes,
+                    is_callback=is_callback,
+                    keep_additions=keep_additions,
                 ),
                 torch.random.fork_rng(devices=[]),
             ):
@@ -333,6 +348,7 @@ class Replica:
     def _begin_step(self, steps: Iterator[Step], final_step: int) -> Step | None:
         self._contribution = self._weight = None
         self._stream.begin_step()
+        self._dropout_guard.end_observation()
         self._iterator_id = id(steps)
         if self._values_at_break:
             self._expected_values, self._values_at_break = self._values_at_break, {}
@@ -371,6 +387,7 @@ class Replica:
             self._verifier.begin_step(step.batch_index, record, is_inside_loop)
             self._step_index = 0 if is_discarded else step.index
             self._seed_step(step)
+            self._dropout_guard.begin_observation()
         return step
 
     def _find_saved_batch_record(self) -> str:
@@ -531,6 +548,7 @@ class Replica:
     def _submit_gradients(self, metrics: Metrics | None, weight: SupportsFloat | None) -> None:
         self._check_program()
         if self._contribution is None:
+            self._dropout_guard.check_masks()
             self._stream.check_unmodified()
             self._unsharded.check_gradients()
             self._agreement.check_step(
@@ -573,16 +591,22 @@ class Replica:
                 self._record_expected_values()
 
     @contextmanager
-    def use_saved_state(self, timeout: float = 600.0) -> Iterator[int]:
+    def use_saved_state(
+        self, timeout: float = 600.0, *, keep_additions: bool = False
+    ) -> Iterator[int]:
         """Wait until the model equals a saved step, yield its index and extend the deadline.
 
         Changes to buffers, gradients and torch's random generator inside the block are undone.
+        `keep_additions` declares that the block removes nothing that its step added to small state.
         """
         step_index = self.wait_for_saved_step()
         # A nested block must not compare the buffers, which this block may change.
         expected, self._expected_values = self._expected_values, {}
         try:
-            with self._core.extend_deadline(timeout), self._expose_state(is_callback=False):
+            with (
+                self._core.extend_deadline(timeout),
+                self._expose_state(is_callback=False, keep_additions=keep_additions),
+            ):
                 yield step_index
         finally:
             self._expected_values = expected

@@ -15,7 +15,9 @@ from epochfence.state.sparse import ChangedRows
 from epochfence.state.update import GROUP_SUM_KEY
 from epochfence.torch.assignments import read_scalars
 from epochfence.torch.batch_digests import verify_batch_records
+from epochfence.torch.buffer_reductions import BufferReductions
 from epochfence.torch.buffers import ModelBuffers
+from epochfence.torch.containers import ContainerStep, refuse_omitted_containers
 from epochfence.torch.determinism import (
     has_step_hooks,
     is_flushing_denormals,
@@ -48,13 +50,14 @@ class TrainingState:
         *,
         objects: Mapping[str, Any] | None = None,
         group: int = 0,
+        buffer_reductions: BufferReductions | None = None,
     ) -> None:
         if not (max_grad_norm is None or callable(max_grad_norm) or max_grad_norm > 0):
             raise ConfigurationError(f"max_grad_norm={max_grad_norm} is not a positive number")
         self.optimizers, objects = Optimizers(optimizer), {} if objects is None else objects
         model, self._max_grad_norm = unwrap_model(model), max_grad_norm
         self.parameters = ModelParameters(model)
-        self.buffers = ModelBuffers(model, group)
+        self.buffers = ModelBuffers(model, group, buffer_reductions)
         shares = self.optimizers.assign_parameters(self.parameters.named)
         optimized: dict[str, Tensor] = {
             n: p for n, p in self.parameters.named.items() if any(n in s for s in shares)
@@ -67,6 +70,12 @@ class TrainingState:
         self._steps = [
             OptimizerStep(model, member, shares[index], index)
             for index, member in enumerate(self.optimizers.members)
+        ]
+        self._outermost_steps: list[ContainerStep | OptimizerStep] = [
+            ContainerStep(model, each, len(self._steps) + index)
+            if each in self.optimizers.containers
+            else self._steps[self.optimizers.members.index(each)]
+            for index, each in enumerate(self.optimizers.outermost)
         ]
         self.gradients = GradientBuckets(
             trainable,
@@ -169,13 +178,17 @@ class TrainingState:
         return texts, self._flags.read_flags()
 
     @contextmanager
-    def expose_saved_values(self, *, may_have_changes: bool, is_callback: bool) -> Iterator[None]:
+    def expose_saved_values(
+        self, *, may_have_changes: bool, is_callback: bool, keep_additions: bool = False
+    ) -> Iterator[None]:
         """Hide the step in progress, and undo the block's changes to buffers and gradients."""
         buffers = self.buffers.copy_buffers()
         self.load_objects()
         if not is_callback and self.parameters.has_new_versions():
             self.buffers.load_buffers(buffers)  # They belong to the weights that were loaded.
-        hiding = self.hyperparameters.hide_changes(is_callback=is_callback)
+        hiding = self.hyperparameters.hide_changes(
+            is_callback=is_callback, keep_additions=keep_additions
+        )
         gradients = [parameter.grad for parameter in self._optimized.values()]
         self.clear_gradients()
         try:
@@ -207,13 +220,17 @@ class TrainingState:
                 "parameter later, add it first, create the Replica and then freeze it"
             )
 
+    def _has_hooks_or_containers(self) -> bool:
+        return bool(self.optimizers.containers) or any(map(has_step_hooks, self.optimizers.members))
+
     def collect_contribution(self) -> dict[str, Any]:
         """Take the gradients from the parameters, and add the step's other changes."""
         self.check_unmodified()
+        refuse_omitted_containers(self.optimizers)
         if self.hyperparameters.is_initial:
             self._flags.check_first_step()
         for name, parameter in self._unowned.items():
-            if parameter.grad is not None and any(map(has_step_hooks, self.optimizers.members)):
+            if parameter.grad is not None and self._has_hooks_or_containers():
                 raise ConfigurationError(
                     f"parameter {name!r} is not in the optimizer, so a step hook would see a "
                     "gradient that is not averaged; add it to the optimizer, or set "
@@ -264,16 +281,15 @@ class TrainingState:
         return scale
 
     def _step_optimizers(self, update: Gradients, scale: float, step_index: int) -> ChangedRows:
-        members = self.optimizers.members
-        is_read_only = all(map(keeps_gradients_unmodified, members))
+        is_read_only = all(map(keeps_gradients_unmodified, self.optimizers.outermost))
         inputs = {name for step in self._steps for name in step.sparse.list_sparse_inputs()}
         rows = self.gradients.assign_gradients(update, scale, inputs, is_read_only=is_read_only)
-        if any(map(has_step_hooks, members)):  # A hook may write any optimizer's parameter.
+        if self._has_hooks_or_containers():  # A hook may write any optimizer's parameter.
             rows = {}
         changed = {k: v for step in self._steps for k, v in step.predict_changes(rows).items()}
         self.is_updating = True
         try:
-            for step in self._steps:
+            for step in self._outermost_steps:
                 step.run_step(update, step_index)
             self.on_optimizers_stepped(step_index)
         finally:

@@ -77,24 +77,37 @@ class ExportInfo(Record, frozen=True):
     is_weights_only: bool = False
     skipped_batches: BatchRanges = ()
     """What rollbacks have left out above the highest consumed batch."""
+    has_header_checksum: bool = True
+    """Format 1 has none, so a flipped bit in its metadata cannot be detected."""
 
     @property
     def batch_position(self) -> BatchPosition:
         """The consumed batches, for the `batch_position` of a job that continues this one."""
+        return self.get_batch_position()
+
+    def get_batch_position(self, *, allow_unverified: bool = False) -> BatchPosition:
+        """`allow_unverified` accepts the position of format 1, which has no checksum."""
         subject = f"the export of step {self.step} of job {self.job_id}"
         if self.batch_count is None:
             raise ConfigurationError(
                 f"{subject} has no batch position, because the disks recorded none for that "
                 "checkpoint; resume that job and export while it runs"
             )
+        pending = self.pending_batch_indexes or ()
+        position = BatchPosition(self.batch_count, pending, self.skipped_batches)
         if self.pending_batch_indexes is None:
             logger.warning(
                 "%s does not record its pending batches; if it was taken shortly after an epoch "
                 "change, a job that continues from it skips or repeats some batches",
                 subject,
             )
-        pending = self.pending_batch_indexes or ()
-        return BatchPosition(self.batch_count, pending, self.skipped_batches)
+        if not (self.has_header_checksum or allow_unverified):
+            raise ConfigurationError(
+                f"{subject} has format 1, so no checksum covers its batch position {position}; "
+                "compare that with the job's logs, and accept it with "
+                "get_batch_position(allow_unverified=True)"
+            )
+        return position
 
 
 def get_rank_path(directory: Path, rank: int) -> Path:
@@ -247,6 +260,7 @@ def _decode_metadata(metadata: dict[str, str]) -> tuple[tuple[TensorSpec, ...], 
         msgspec.json.decode(metadata.get("quarantined_batch_indexes", "[]"), type=tuple[int, ...]),
         "weights_checksum" in metadata,
         msgspec.json.decode(metadata.get("skipped_batches", "[]"), type=BatchRanges),
+        "header_checksum" in metadata,
     )
     return msgspec.json.decode(metadata["tensors"], type=tuple[TensorSpec, ...]), info
 
