@@ -15,11 +15,12 @@ pytestmark = pytest.mark.usefixtures("cluster")
 
 
 def train_epoch(replica, loader, final_step):
-    samples = []
-    for _, batch in replica.iter_batches(loader, final_step):
-        samples += batch.tolist()
+    samples = {}  # A step may be yielded again, and only its last computation is saved.
+    for step, batch in replica.iter_batches(loader, final_step):
+        if not step.is_warmup:
+            samples[step.index] = batch.tolist()
         replica.submit_gradients()
-    return sorted(samples)
+    return sorted(sample for batch in samples.values() for sample in batch)
 
 
 @pytest.mark.parametrize("length", [2, 8])
