@@ -35,22 +35,10 @@ def _partition_groups(
 
 
 def _find_designated_groups(state: JobState) -> list[Group]:
-    """Return the groups that `initial_state_group` names, or else those that loaded an export.
-
-    Otherwise it is group 0, as in DistributedDataParallel, unless two known states are equal.
-    """
+    """Return the groups that `initial_state_group` names, or else those that loaded an export."""
     if named := _partition_groups(state, state.groups, lambda d: d.initial_state_group):
         return [group for group in state.groups if group.id in named]
-    if loaded := [g for g in state.groups if state.declarations.get_declaration(g.id).export]:
-        return loaded
-    if _is_wait_waived(state) or state.groups[0].departure.has_started:
-        return []
-    states = _partition_groups(state, state.groups, lambda d: d.initial_checksums or None)
-    return state.groups[:1] if states and all(len(ids) == 1 for ids in states.values()) else []
-
-
-def _is_wait_waived(state: JobState) -> bool:
-    return state.recovery.is_forced or state.recovery.allows_new_job
+    return [g for g in state.groups if state.declarations.get_declaration(g.id).export]
 
 
 def _find_ambiguity(state: JobState) -> str | None:
@@ -95,7 +83,8 @@ def find_awaited_groups(state: JobState) -> list[int]:
 
 
 def _is_state_unknown(state: JobState, group: Group) -> bool:
-    is_first_choice = state.epoch is None and state.adopted is None and not _is_wait_waived(state)
+    is_waived = state.recovery.is_forced or state.recovery.allows_new_job
+    is_first_choice = state.epoch is None and state.adopted is None and not is_waived
     declaration = state.declarations.get_declaration(group.id)
     return is_first_choice and not declaration.initial_checksums and not group.departure.has_started
 
