@@ -1,6 +1,6 @@
 # One of two groups' checkpoint is replaced with random weights
 
-Model testers listed this documented limit. Group 1 alone loads a checkpoint, and group 0's
+Model testers listed this documented limit, which is open. Group 1 alone loads a checkpoint, and group 0's
 random weights become step 0.
 
 The library gets two unequal states, exactly as from an unseeded program, which must keep working. So any rule
@@ -12,8 +12,8 @@ Equal states of torch's generator would suggest a seeded program, whose two stat
 `transformers.Trainer` seeds it in its constructor, after an unseeded model was created, so that would refuse its usual script.
 Observing `load_state_dict` needs a patch of `nn.Module` before the Replica exists, and misses `from_pretrained` and `copy_`.
 
-**Decision.** The rule is now that of `DistributedDataParallel`: if all known states differ, group 0's becomes step 0, and the job waits
-for it without a timeout. Before, the lowest ready group won, so a slow or crashed group 0 lost its checkpoint. A drain of group 0 or a
-forced recovery ends the wait. Refusing all different states would refuse every unseeded program.
+Expected failure: `tests/member/test_ambiguous_initial_state.py`.
 
-Test: `tests/member/test_ambiguous_initial_state.py`.
+**Failed attempt (2ec1070).** If all known states differed, the job waited for group 0's, as DDP does. Simulator seed 213 and
+`test_groups_return_to_their_own_states_if_all_hold_parts_of_a_lost_one` then stalled, since they require a start without
+group 0. The rule was withdrawn. It needs reviewed replacements of both checks that require the stall and its end.

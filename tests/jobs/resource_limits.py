@@ -24,6 +24,7 @@ MAX_DISK_MIB_BY_FILE = {
     "member/test_long_heals.py": 300,
     "member/test_partial_gradients.py": 900,
     "member/test_sparse_gradients.py": 1000,
+    "monitoring/test_stall_views.py": 600,
     "prior_art/test_faults.py": 400,
     "prior_art/test_setting_effects.py": 300,
     "protocol/test_listeners.py": 300,
