@@ -75,6 +75,8 @@ def run_rank(directory, kind, dtype, source):
     if source:
         options["batch_position"] = load_export(source, model, optimizer, scheduler).batch_position
     loaded_state, samples = copy_state(model, optimizer), []
+    if kind == "hsdp":  # The dimension name "model" does not say whether its ranks share samples.
+        options["data_mesh"] = next(model.parameters()).device_mesh
     with Replica(model, optimizer, scheduler, max_grad_norm=MAX_GRAD_NORM, **options) as replica:
         loader = replica.create_loader(range(1000), GROUP_BATCH_SIZE // data_size, shuffle=False)
         for _, batch in replica.iter_batches(loader, STEP_COUNT):
