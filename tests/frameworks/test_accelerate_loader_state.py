@@ -5,7 +5,6 @@ import pytest
 import torch
 from frameworks.script_job import ScriptJob
 from frameworks.test_accelerate_scripts import SavedValues, Training
-from jobs.known_issues import check_promise, parametrize_trigger
 from torch.utils.data import DataLoader
 
 from epochfence import ConfigurationError
@@ -20,11 +19,10 @@ def gather_after_unfinished_iterations(script):
     @torch.no_grad()
     def gather_evaluation_values(_):
         values.clear()
-        values.append(accelerator.gather(next(iter(validation))).item())
+        with pytest.raises(ConfigurationError, match="in the loop over the evaluation's loader"):
+            accelerator.gather(next(iter(validation)))
         values.append(accelerator.gather_for_metrics(next(open_iterator)).item())
         values.append(sum(accelerator.gather_for_metrics(batch).item() for batch in validation))
-        batches = [batch for _, batch in zip(range(len(validation)), validation, strict=False)]
-        values.append(accelerator.gather(torch.cat(batches)).sum().item())
 
     training, values = Training(script, step_count=2), []
     accelerator = training.accelerator
@@ -38,7 +36,7 @@ def gather_after_unfinished_iterations(script):
 
 def test_unfinished_iteration_allows_gather_only_for_evaluations(tmp_path):
     results = ScriptJob(tmp_path, gather_after_unfinished_iterations, 2).run_groups()
-    assert results == [[0, 1, 6, 6]] * 2
+    assert results == [[1, 6]] * 2
 
 
 def gather_sample_count(script, evaluates_first=False, uses_function=False):
@@ -57,10 +55,10 @@ def gather_sample_count(script, evaluates_first=False, uses_function=False):
 
 
 @pytest.mark.parametrize("option", ["evaluates_first", "uses_function"])
-@parametrize_trigger("is_enabled", False, True, "the call is not known to have a training value")
-def test_gather_of_a_training_total_is_complete_or_refused(tmp_path, option, is_enabled):
+@pytest.mark.parametrize("is_enabled", [False, True])
+def test_gather_of_a_training_total_is_refused(tmp_path, option, is_enabled):
     results = ScriptJob(tmp_path, gather_sample_count, 2).run_groups(**{option: is_enabled})
-    check_promise(results in ([4, 4], ["refused"] * 2), results)
+    assert results == ["refused"] * 2
 
 
 def record_epoch_ends(script, variant):

@@ -12,7 +12,7 @@ import accelerate
 import pytest
 import torch
 from frameworks.script_job import ScriptJob, wait_for_file
-from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
+from jobs.known_issues import check_promise, parametrize_trigger
 from safetensors.torch import load_file
 from torch.utils.data import DataLoader
 from tqdm import tqdm
@@ -159,7 +159,7 @@ def test_rollback_to_step_zero_repeats_only_the_start_of_the_first_epoch(tmp_pat
 def decay_rate_per_epoch(script, max_steps):
     training, saved = Training(script, step_count=4), SavedValues(rate=1.0)
     training.accelerator.register_for_checkpointing(saved)
-    for _ in training.iter_epochs(3, max_steps=max_steps):
+    for _ in training.iter_epochs(3, max_steps=max_steps, discard_epoch_end=True):
         training.optimizers[0].param_groups[0]["lr"] = saved.rate
         training.run_epoch()
         saved.rate /= 2
@@ -321,16 +321,17 @@ def test_edit_of_the_local_gradient_is_refused(tmp_path, optimizer_count):
 def call_collectives(script):
     training = Training(script)
     accelerator, value = training.accelerator, torch.ones(1)
-    validation = accelerator.prepare(DataLoader(torch.arange(6.0)))
+    validation = accelerator.prepare(DataLoader(torch.arange(6.0), 6))
     for _ in training.iter_epochs(1):
         training.run_epoch()
         for collective in (accelerator.gather, accelerator.gather_for_metrics, accelerator.reduce):
             with pytest.raises(ConfigurationError, match="only one group's samples"):
                 collective(value)
-        samples = accelerator.gather(torch.cat([*validation]))
-        mean = accelerator.reduce(samples.mean(), "mean")
-        with pytest.raises(ConfigurationError, match="without a division by num_processes"):
-            accelerator.reduce(mean, "sum")
+        for batch in validation:
+            samples = accelerator.gather(accelerate.utils.gather(batch))
+            mean = accelerator.reduce(samples.mean(), "mean")
+            with pytest.raises(ConfigurationError, match="without a division by num_processes"):
+                accelerator.reduce(mean, "sum")
         with pytest.raises(ConfigurationError, match="process_index"):
             accelerator.gather(samples[accelerator.process_index :: accelerator.num_processes])
     return mean.item()
@@ -497,32 +498,23 @@ def test_loader_is_refused_where_its_batches_differ_from_those_under_ddp(tmp_pat
     assert ScriptJob(tmp_path, use_loaders, 2).run_groups() == [[2, 1, 8, 8]] * 2
 
 
-def evaluate_after_training(script):
-    training = Training(script, step_count=2)
-    lengths = [len(loader := training.loader)]
-    for _ in training.iter_epochs(1):
-        training.run_epoch()
-        lengths += [sum(1 for _ in tqdm(loader))]
-    return [*lengths, len(loader), sum(1 for _ in tqdm(loader)), len(loader)]
-
-
-def test_pass_after_the_last_step_is_not_refused(tmp_path):
-    assert ScriptJob(tmp_path, evaluate_after_training, 2).run_groups() == [[2, 4, 2, 4, 4]] * 2
-
-
 def average_after_training(script, reads_length_first):
+    def compute_mean(loader):
+        length = len(loader) if reads_length_first else None
+        return sum(batch.item() for batch in loader) / (length or len(loader))
+
     training = Training(script, step_count=2)
     for _ in training.iter_epochs(1):
         training.run_epoch()
-    length = len(training.loader) if reads_length_first else None
-    return sum(batch.item() for batch in training.loader) / (length or len(training.loader))
+    with pytest.raises(ConfigurationError, match="second prepared DataLoader"):
+        compute_mean(training.loader)
+    return compute_mean(training.accelerator.prepare(DataLoader(training.loader.dataset)))
 
 
-@parametrize_trigger("reads_length_first", False, True, "len() cannot tell what it will divide")
-def test_mean_of_a_pass_after_the_loop(tmp_path, reads_length_first):
+@pytest.mark.parametrize("reads_length_first", [False, True])
+def test_mean_of_a_pass_after_the_loop_needs_a_second_loader(tmp_path, reads_length_first):
     job = ScriptJob(tmp_path, average_after_training, 2)
-    means = job.run_groups(reads_length_first=reads_length_first)
-    check_promise(means == [1, 1], means)
+    assert job.run_groups(reads_length_first=reads_length_first) == [1, 1]
 
 
 def train_second_accelerator(script):
@@ -565,16 +557,12 @@ def log_losses(script, first_call, is_copy=True):
 
 
 LOSS_ENTRIES = [[name, step, 1 - step] for step in (4, 5, 6) for name in ("own", "mean")]
-UNKNOWN_ORIGIN = mark_known_issue("log() cannot tell a value's origin")
 
 
-@pytest.mark.parametrize(
-    "first_call",
-    [None, *(pytest.param(call, marks=UNKNOWN_ORIGIN) for call in ("mean_loss", "evaluation"))],
-)
+@pytest.mark.parametrize("first_call", [None, "mean_loss", "evaluation"])
 def test_loss_of_a_dry_run_is_not_logged(tmp_path, first_call):
     (entries,) = ScriptJob(tmp_path, log_losses).run_groups(kill_steps=(4,), first_call=first_call)
-    check_promise(entries == LOSS_ENTRIES[1:], entries)
+    assert entries == LOSS_ENTRIES[1:]
 
 
 def test_loss_tensor_of_a_dry_run_gets_the_saved_value(tmp_path):

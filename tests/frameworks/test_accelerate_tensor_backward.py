@@ -6,7 +6,6 @@ import pytest
 import torch
 from frameworks.script_job import ScriptJob, wait_for_file
 from frameworks.test_accelerate_scripts import Training
-from jobs.known_issues import check_promise, parametrize_trigger
 from torch.utils.checkpoint import checkpoint
 
 from epochfence import ConfigurationError
@@ -115,20 +114,23 @@ def run_two_backward_passes(script, uses_tensor_method, clips_gradient):
                     torch.nn.utils.clip_grad_norm_(model.parameters(), 0.5)
                 run_backward(model(batch).mean() + 2)
                 optimizer.step()
+        return accelerator.mean_loss
     except ConfigurationError as error:
         return str(error)
-    return accelerator.mean_loss
 
 
-@parametrize_trigger("uses_tensor_method", False, True, "no gradient hook sees the loss")
-def test_mean_loss_covers_the_backward_pass(tmp_path, uses_tensor_method):
+@pytest.mark.parametrize("uses_tensor_method", [False, True])
+def test_mean_loss_covers_the_backward_pass_or_is_refused(tmp_path, uses_tensor_method):
     job = ScriptJob(tmp_path, run_two_backward_passes, 2)
     losses = job.run_groups(uses_tensor_method=uses_tensor_method, clips_gradient=False)
-    check_promise(losses == [3, 3], losses)
+    if uses_tensor_method:
+        assert ["call accelerator.backward(loss)" in str(loss) for loss in losses] == [True, True]
+    else:
+        assert losses == [3, 3]
 
 
-@parametrize_trigger("uses_tensor_method", False, True, "only optimizer.step() compares the norms")
+@pytest.mark.parametrize("uses_tensor_method", [False, True])
 def test_edit_between_backward_passes_is_refused(tmp_path, uses_tensor_method):
     job = ScriptJob(tmp_path, run_two_backward_passes, 2)
     result, _ = job.run_groups(uses_tensor_method=uses_tensor_method, clips_gradient=True)
-    check_promise("changed after backward()" in str(result), result)
+    assert "changed after backward()" in str(result)

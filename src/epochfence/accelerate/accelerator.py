@@ -15,7 +15,11 @@ from accelerate.data_loader import prepare_data_loader
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
+from epochfence.accelerate.collectives import guard_collective_functions
 from epochfence.accelerate.epochs import BodyPhase, EpochDriver
+from epochfence.accelerate.logged_values import select_saved_values
+from epochfence.accelerate.main_writes import MainProcessWrites
+from epochfence.accelerate.partial_epoch import PartialEpochGuard
 from epochfence.accelerate.wrappers import PreparedLoader, TrainingIteration
 from epochfence.errors import ConfigurationError
 from epochfence.frameworks.loop import FrameworkLoop, write_output
@@ -60,10 +64,11 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         """`is_main_process` at the entry of `main_process_first`."""
         self._is_writing = False
         """The one group that writes a checkpoint is the main process for its hooks."""
+        self._main_writes: MainProcessWrites | None = None
         self._has_evaluated = False
         """Whether the script's latest values cover all samples of a prepared loader."""
-        self._is_latest_batch_local = False
-        """Whether the latest batch of any prepared loader is one of several groups' batches."""
+        self._evaluation_key: object = None
+        """Identifies the unfinished iteration over a whole loader that has the latest batch."""
         self._open_iterations: dict[object, list[bool] | None] = {}
         """For each unfinished iteration over a whole loader, the models' modes when it last yielded
         a batch in the loop, or None if gradients were disabled then."""
@@ -142,7 +147,12 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
     def mean_loss(self) -> float:
         """The last step's loss, averaged over its micro-batches and contributors."""
         driver = self._get_driver("mean_loss")
-        driver.has_dry_run_values = False
+        if driver.has_unreported_loss:
+            _refuse_call(
+                "mean_loss in a script that calls loss.backward(), whose loss it would omit,",
+                "call accelerator.backward(loss), or torch.autograd.grad for a gradient that the "
+                "optimizer does not apply",
+            )
         return driver.loop.replica.metrics.get("loss", math.nan)
 
     @property
@@ -152,12 +162,25 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
             return True
         if not driver.loop.is_loop_thread:
             return driver.loop.is_main_group()
-        if self._is_main_in_block is not None:
-            return driver.confirm_step() and self._is_main_in_block
-        # Another group may wait for the lock of `main_process_first`, so its holder cannot wait.
-        return (
-            driver.confirm_step() and (driver.loop if self._lock_depth else driver).is_main_group()
-        )
+        if not driver.confirm_step():
+            return False
+        if (is_main := self._is_main_in_block) is None:
+            # Another group may wait for the lock of `main_process_first`, so its holder cannot.
+            is_main = (driver.loop if self._lock_depth else driver).is_main_group()
+        if is_main and self._main_writes:
+            self._main_writes.start_redirection()
+        return is_main
+
+    def _may_publish_main_write(self) -> bool:
+        """A step hook's write, or one after an exception, belongs to no saved step."""
+        driver = self._get_driver("is_main_process")
+        if self._is_writing or driver.loop.is_interrupted or driver.phase is BodyPhase.ABANDONED:
+            return False
+        return not (driver.loop.step and driver.loop.is_updating)
+
+    def _stop_main_writes(self) -> None:
+        if self._main_writes:
+            self._main_writes.stop_redirection()
 
     @property
     def is_local_main_process(self) -> bool:
@@ -206,15 +229,10 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         if isinstance(data_loader, PreparedLoader):
             return data_loader
         whole = prepare_data_loader(data_loader, num_processes=1, process_index=0)
-        loader = PreparedLoader(
-            data_loader, whole, self._iter_loader, self._count_batches, self._has_training_ended
-        )
+        loader = PreparedLoader(data_loader, whole, self._iter_loader, self._count_batches)
         if self._training_loader is None:
             self._training_loader, loader.process_count = loader, self.num_processes
         return loader
-
-    def _has_training_ended(self) -> bool:
-        return self._driver is not None and self._driver.loop.step is None
 
     def _count_batches(self, loader: PreparedLoader) -> int:
         if loader is not self._training_loader:
@@ -223,6 +241,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         return self._options.count_epoch_steps(len(loader.source), count) * count
 
     def _iter_training_batches(self, loader: PreparedLoader, driver: EpochDriver) -> Iterator[Any]:
+        self._stop_main_writes()
         for batch in driver.iter_batches(loader.take_assigned_epoch()):
             if self.gradient_accumulation_steps != self._micro_batch_count:
                 _refuse_call(
@@ -230,13 +249,14 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
                     "run each stage as a job of its own",
                 )
             self._has_evaluated, self._is_before_accumulate = False, True
-            self._is_latest_batch_local = self.num_processes > 1
+            self._evaluation_key = None
             self._has_accumulated_in_step &= not driver.is_first_micro_batch
             if driver.is_last_micro_batch:
                 self._uses_accumulate = bool(self._uses_accumulate)
             self.gradient_state._set_sync_gradients(driver.is_first_micro_batch)
-            with self._observe_gradients():
+            with self._observe_gradients(driver):
                 yield batch
+            self._stop_main_writes()
 
     def _iter_loader(self, loader: PreparedLoader) -> Iterator[Any]:
         driver = self._driver
@@ -250,20 +270,20 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
             context = driver.loop.use_saved_model()
         elif driver:  # In training mode, the loader's batches may be a part of the step.
             context = driver.loop.extend_deadline()
-        key = object()
-        loader.has_whole_length = driver is not None and driver.phase is BodyPhase.FINISHED
+        key, outer_key = object(), self._evaluation_key
         with context:
             try:
                 for batch in loader.whole:
-                    self._has_evaluated, self._is_latest_batch_local = True, False
+                    self._has_evaluated, self._evaluation_key = True, key
                     loader.training_iteration = None
                     if self._driver:
-                        self._driver.has_dry_run_values &= self._driver.is_computing
                         modes = self._list_modes() if torch.is_grad_enabled() else None
                         self._open_iterations[key] = modes
                     yield batch
             finally:
                 self._open_iterations.pop(key, None)
+                if self._evaluation_key is key:
+                    self._evaluation_key = outer_key if outer_key in self._open_iterations else None
         loader.record_evaluation()
 
     @contextmanager
@@ -276,7 +296,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
                 self.gradient_state._remove_dataloader(iteration)
 
     @contextmanager
-    def _observe_gradients(self) -> Iterator[None]:
+    def _observe_gradients(self, driver: EpochDriver) -> Iterator[None]:
         """Detect the backward passes of `Tensor.backward`, which bypasses `backward`."""
         owners = {
             id(parameter): prepared.optimizer
@@ -290,6 +310,8 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
                     if parameter.requires_grad:
                         hook = partial(self._record_gradient, name, owners.get(id(parameter)))
                         hooks.enter_context(parameter.register_post_accumulate_grad_hook(hook))
+                        check = partial(driver.check_gradient, name)
+                        hooks.enter_context(parameter.register_hook(check))
             yield
 
     def _record_gradient(self, name: str, optimizer: Optimizer | None, parameter: Tensor) -> None:
@@ -362,8 +384,27 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
                 ):
                     scheduler.step(*arguments, **keywords)
 
-    def iter_epochs(self, epoch_count: int, *, max_steps: int | None = None) -> Iterator[int]:
-        """Join the job, and yield the epoch that it is in until it ends. An epoch may repeat."""
+    @contextmanager
+    def join_job(self) -> Iterator[None]:
+        """Wraps the loop over `iter_epochs`. The block's end tells a finished run from a crash."""
+        error: BaseException | None = None
+        try:
+            yield
+        except BaseException as raised:
+            error = raised
+            raise
+        finally:
+            if self._driver:
+                self._driver.leave_job(error)
+
+    def iter_epochs(
+        self, epoch_count: int, *, max_steps: int | None = None, discard_epoch_end: bool = False
+    ) -> Iterator[int]:
+        """Join the job, and yield the epoch that it is in until it ends. An epoch may repeat.
+
+        `discard_epoch_end` continues a run that ended inside an epoch, although the changes of
+        registered objects after its inner loop are not saved.
+        """
         loader, micro_batch_count = self._training_loader, self.gradient_accumulation_steps
         if self._driver or loader is None or not (self._models and self._optimizers):
             raise ConfigurationError(
@@ -382,7 +423,16 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         loop = FrameworkLoop(self._options, model, optimizers, objects, self._override_counters)
         limit = MAX_STEP if max_steps is None else max_steps
         loop.join_job(loader.source, micro_batch_count, min(epoch_count * epoch_step_count, limit))
-        self._driver = EpochDriver(loop, epoch_step_count, len(optimizers), self.num_processes)
+        guard = PartialEpochGuard(
+            loop, [*self._custom_objects], discard_epoch_end=discard_epoch_end
+        )
+        self._driver = EpochDriver(
+            loop, epoch_step_count, len(optimizers), self.num_processes, guard
+        )
+        self._main_writes = MainProcessWrites(
+            self._may_publish_main_write, self._write_output, self._options.settings.group
+        )
+        guard_collective_functions(self._check_collective_function)
         self._micro_batch_count: int = micro_batch_count
         atexit.register(loop.leave_job, SystemExit(1))  # A finished loop has left by then.
         return self._driver.iter_epochs()
@@ -428,11 +478,12 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
     def _check_evaluation(self, call: str, *, may_follow_loader: bool = False) -> None:
         """Each group evaluates all samples, so only a training batch would need a collective."""
         driver = self._driver
-        # An unfinished iteration stays registered in `gradient_state`.
-        is_in_loader = not self._is_latest_batch_local and any(
-            not isinstance(each, TrainingIteration | None)
-            for each in self.gradient_state.dataloader_references
-        )
+        is_in_loader = self._evaluation_key is not None
+        if self.num_processes == 1:  # A closed iteration stays registered in `gradient_state`.
+            is_in_loader |= any(
+                not isinstance(each, TrainingIteration | None)
+                for each in self.gradient_state.dataloader_references
+            )
         is_evaluation = self._has_evaluated or is_in_loader
         is_allowed = is_evaluation if may_follow_loader else is_in_loader
         if driver and driver.expects_batches and not is_allowed:
@@ -441,12 +492,20 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
                 "read accelerator.mean_loss after the step. For an evaluation inside an epoch, "
                 "call it in the loop over the evaluation's loader",
             )
-        if self.num_processes > 1 and not is_evaluation:
+        self._check_all_samples(call)
+
+    def _check_all_samples(self, call: str) -> None:
+        """After an evaluation's loop, its total and one group's training total look the same."""
+        if self.num_processes > 1 and self._evaluation_key is None:
             _refuse_call(
                 f"{call} of a value that may cover only one group's samples",
-                "evaluate on a prepared DataLoader without reading process_index, or read "
-                "accelerator.mean_loss after each step",
+                "call it in the loop over a prepared evaluation DataLoader, and select no samples "
+                "by process_index. Each group gets all of that loader's samples, so use their "
+                "total without this call. For training, read accelerator.mean_loss after each step",
             )
+
+    def _check_collective_function(self) -> None:
+        self._check_all_samples("accelerate.utils' gather, reduce, broadcast or padding")
 
     def gather(self, tensor: Any) -> Any:
         self._check_evaluation("gather()")
@@ -486,11 +545,19 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
             self._driver.set_trigger()
         return self._driver.check_trigger() if self._driver else is_set
 
-    def log(self, *arguments: Any, **keywords: Any) -> None:
-        driver = self._driver if self._driver and self._driver.loop.is_loop_thread else None
-        is_repeated = driver and driver.phase is BodyPhase.EPILOGUE and driver.loop.is_repeated
-        if not driver or (driver.confirm_step() and not (is_repeated or driver.has_dry_run_values)):
-            super().log(*arguments, **keywords)
+    def log(self, values: Mapping[str, Any], *arguments: Any, **keywords: Any) -> None:
+        if (driver := self._driver) and driver.loop.is_loop_thread:
+            is_repeated = driver.phase is BodyPhase.EPILOGUE and driver.loop.is_repeated
+            if not driver.confirm_step() or is_repeated:
+                return
+            if driver.has_dry_run_values:
+                groups = (group for each in self._optimizers for group in each.param_groups)
+                # A value of the batch may be 0 or 1 by chance, as an accuracy often is.
+                rates = [group["lr"] for group in groups if group.get("lr") not in (None, 0, 1)]
+                saved = [driver.loop.replica.metrics.get("loss"), *rates]
+                if not (values := select_saved_values(values, saved)):
+                    return
+        super().log(values, *arguments, **keywords)
 
     def _write_output(self, write: Callable[[OutputWriter], None]) -> None:
         driver = self._driver

@@ -16,6 +16,7 @@ from torch.optim import Optimizer
 
 from epochfence.accelerate.barrier import ScriptBarrier
 from epochfence.accelerate.exits import is_leaving_loop, observe_exit_calls
+from epochfence.accelerate.partial_epoch import PartialEpochGuard
 from epochfence.accelerate.pending_steps import PendingSteps
 from epochfence.errors import ConfigurationError
 from epochfence.frameworks.gradient_guard import GradientGuard
@@ -53,17 +54,25 @@ def _exit_for_restart() -> NoReturn:
 
 class EpochDriver:
     def __init__(
-        self, loop: FrameworkLoop, epoch_step_count: int, optimizer_count: int, process_count: int
+        self,
+        loop: FrameworkLoop,
+        epoch_step_count: int,
+        optimizer_count: int,
+        process_count: int,
+        partial_epoch_guard: PartialEpochGuard,
     ) -> None:
-        self._process_count = process_count
+        self._process_count, self._partial_epoch_guard = process_count, partial_epoch_guard
         self.loop, self._epoch_step_count = loop, epoch_step_count
         self._optimizer_count, self.pending_steps = optimizer_count, PendingSteps()
         self._dry_run, self._pause = ExitStack(), ExitStack()
         self.phase = BodyPhase.UNDONE
         self.is_first_micro_batch = self.is_last_micro_batch = True
         self._loss = 0.0
-        self._gradient_guard: GradientGuard | None = None
-        """For a step with several contributors, until `run_backward` creates the loop's guard."""
+        self._gradient_guards: dict[str, GradientGuard] | None = None
+        """A step with several contributors has one per parameter name, until `run_backward`."""
+        self._is_in_backward = False
+        self.has_unreported_loss = False
+        """Whether the script has run a backward pass that bypassed `run_backward`."""
         self.dry_run_losses: list[Tensor] = []
         """The arguments of the dry run's `backward` calls."""
         self._epoch = 0
@@ -78,7 +87,7 @@ class EpochDriver:
         """The job is in another epoch than the script, so even an epilogue has no effect."""
         self._index_before_jump: int | None = None
         self.has_dry_run_values = False
-        """Whether the script's latest values are of a batch that belongs to no saved step."""
+        """Whether the inner loop's body has a batch that belongs to no saved step."""
         self._position: ScriptPosition = (loop.completed_index, 0, 0)
         self._barrier = ScriptBarrier(loop.replica, self._get_position)
 
@@ -182,7 +191,9 @@ class EpochDriver:
             self._is_epoch_stale = self.has_dry_run_values = False
             self._index_before_jump = None
             self.phase = BodyPhase.FINISHED if self.loop.step is None else BodyPhase.ABANDONED
-            if self.phase is BodyPhase.ABANDONED and is_clean:
+            if self.phase is BodyPhase.FINISHED and not self.loop.is_interrupted:
+                self._partial_epoch_guard.mark_changes()
+            elif self.phase is BodyPhase.ABANDONED and is_clean:
                 self._finish_job()
 
     def _begin_step(self) -> bool:
@@ -204,6 +215,14 @@ class EpochDriver:
 
     def iter_batches(self, dataset_epoch: int | None) -> Iterator[Any]:
         self.loop.begin_epoch(self._epoch if dataset_epoch is None else dataset_epoch)
+        try:
+            yield from self._iter_epoch_batches()
+        finally:
+            self.has_dry_run_values = False
+            is_inside_epoch = self.loop.completed_index % self._epoch_step_count != 0
+            self._partial_epoch_guard.record_state(is_inside_epoch=is_inside_epoch)
+
+    def _iter_epoch_batches(self) -> Iterator[Any]:
         while self._begin_step():
             if self.phase is not BodyPhase.DRY_RUN:
                 self._pause.close()
@@ -212,7 +231,7 @@ class EpochDriver:
             batches = batches[-1:] if self.phase is BodyPhase.DRY_RUN else batches
             step = self.loop.step
             has_peers = step and max(self._process_count, step.contributor_count) > 1
-            self._gradient_guard = GradientGuard() if has_peers else None
+            self._gradient_guards = {} if has_peers else None
             step_index = self.loop.completed_index + (self.phase is BodyPhase.COMPUTATION)
             is_last_step = step_index % self._epoch_step_count == 0
             for index, batch in enumerate(batches, 1):
@@ -262,16 +281,32 @@ class EpochDriver:
 
     def run_backward(self, loss: Tensor, *, is_last: bool, **keywords: Any) -> None:
         self._loss += loss.item()
-        self._gradient_guard = None
+        self._check_gradients()
+        self._gradient_guards = None
         # The script may read the gradients of a dry run too.
         is_last = is_last and self.is_last_micro_batch and self.phase is BodyPhase.COMPUTATION
-        self.loop.run_backward(loss, is_last=is_last, **keywords)
+        self._is_in_backward = True
+        try:
+            self.loop.run_backward(loss, is_last=is_last, **keywords)
+        finally:
+            self._is_in_backward = False
+
+    def _check_gradients(self) -> None:
+        for guard in (self._gradient_guards or {}).values():
+            guard.check_unmodified()
+
+    def check_gradient(self, name: str, _: Tensor) -> None:
+        """A tensor hook, which runs before a backward pass adds to the gradient of `name`."""
+        if self._gradient_guards and self.is_computing and name in self._gradient_guards:
+            self._gradient_guards[name].check_unmodified()
 
     def record_gradient(self, name: str, optimizer: Optimizer, parameter: Tensor) -> None:
         """Call from a gradient hook. The norm is recorded after the backward pass's other hooks."""
         if optimizer in self.pending_steps:  # A plain loop has updated `parameter` by now.
             self.check_before_step("backward()")
-        if guard := self._gradient_guard:
+        self.has_unreported_loss |= not self._is_in_backward
+        if self._gradient_guards is not None:
+            guard = self._gradient_guards[name] = GradientGuard()
             Variable._execution_engine.queue_callback(partial(guard.record_norm, name, parameter))
 
     def check_before_step(self, call: str) -> None:
@@ -302,8 +337,8 @@ class EpochDriver:
                 self.loop.expose_zero_gradients()
                 self.loop.record_state()  # A stale epoch also reverts the epilogue.
             else:
-                if self._gradient_guard:
-                    self._gradient_guard.check_unmodified()
+                self._check_gradients()
+                self._partial_epoch_guard.check_continuation()
                 self._position = index, MAX_STEP, 0
                 self._barrier.has_moved.set()
                 self.loop.submit_step({"loss": self._loss})
@@ -377,6 +412,7 @@ class EpochDriver:
         except StepUndoneError:
             _exit_for_restart()
         self.phase = BodyPhase.FINISHED
+        self._partial_epoch_guard.mark_changes()
         self.loop.leave_job()
 
     def finish_if_abandoned(self) -> None:
@@ -385,6 +421,15 @@ class EpochDriver:
             self._finish_job()
 
     def end_training(self) -> None:
-        if (error := self._get_exception()) is None:
-            self.confirm_step()
+        self.leave_job(self._get_exception())
+
+    def leave_job(self, error: BaseException | None) -> None:
+        """Leave as a crashed process, unless `error` is None or an exit with code 0."""
+        if isinstance(error, SystemExit) and error.code in (None, 0):
+            error = None
+        if error is None:
+            if self.phase is BodyPhase.ABANDONED:
+                self._finish_job()
+            if self.confirm_step() and self.phase is not BodyPhase.FINISHED:
+                self._partial_epoch_guard.mark_changes()  # A variable holds the outer iterator.
         self.loop.leave_job(error)

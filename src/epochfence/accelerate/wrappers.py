@@ -1,14 +1,11 @@
 """What `Accelerator.prepare` returns for a DataLoader."""
 
-import logging
 from collections.abc import Callable, Iterator
 from typing import Any
 
 from torch.utils.data import DataLoader
 
 from epochfence.errors import ConfigurationError
-
-logger = logging.getLogger(__name__)
 
 
 class TrainingIteration:
@@ -34,15 +31,12 @@ class PreparedLoader:
         whole: Any,
         iterate: Callable[["PreparedLoader"], Iterator[Any]],
         count_batches: Callable[["PreparedLoader"], int],
-        has_training_ended: Callable[[], bool],
     ) -> None:
-        self.source, self.whole, self._has_training_ended = source, whole, has_training_ended
+        self.source, self.whole = source, whole
         self._iterate, self._count_batches = iterate, count_batches
         self._assigned_epoch: int | None = None
         self.process_count = 1
         """The groups among which its batches are divided."""
-        self.has_whole_length = False
-        """Whether `len()` counts all batches, since an iteration has followed the script's loop."""
         self._reported_length: int | None = None
         self._is_evaluated = False
         self.training_iteration: TrainingIteration | None = None
@@ -65,13 +59,10 @@ class PreparedLoader:
         length = self._reported_length
         if not self._is_evaluated or length is None or length == len(self.source):
             return
-        message = (
+        raise ConfigurationError(
             f"len() of the training loader is {length}, but outside the inner loop it yields all "
             f"{len(self.source)} batches; evaluate on a second prepared DataLoader of its dataset"
         )
-        if not self._has_training_ended():
-            raise ConfigurationError(message)
-        logger.warning(message)  # A refusal would keep the script from writing its model.
 
     def set_epoch(self, epoch: int) -> None:
         self._assigned_epoch = epoch
@@ -85,8 +76,7 @@ class PreparedLoader:
         return self._iterate(self)
 
     def __len__(self) -> int:
-        length = len(self.source) if self.has_whole_length else self._count_batches(self)
-        self._reported_length = length
+        length = self._reported_length = self._count_batches(self)
         self._check_length()
         return length
 

@@ -1,0 +1,54 @@
+"""How an Accelerate script ends its run, and what a continued run then has."""
+
+import atexit
+from contextlib import suppress
+
+import pytest
+from frameworks.script_job import ScriptJob
+from frameworks.test_accelerate_known_issues import count_ended_runs
+from frameworks.test_accelerate_scripts import SavedValues, Training
+
+from epochfence import ConfigurationError
+
+
+def track_best(script, best_weight=17, **options):
+    training, best = Training(script), SavedValues(error=100)
+    training.accelerator.register_for_checkpointing(best)
+    try:
+        for _ in training.iter_epochs(3, **options):
+            training.run_epoch()
+            best.error = min(best.error, abs(training.weight - best_weight))
+    except ConfigurationError as error:
+        return str(error)
+    return best.error
+
+
+def test_continuation_without_a_changed_best_score_is_refused(tmp_path):
+    job = ScriptJob(tmp_path, track_best)
+    assert job.run_groups(max_steps=17) == job.run_groups(max_steps=17) == [0]
+    (message,) = job.run_groups()
+    assert "at step 17" in message and "discard_epoch_end=True" in message
+    assert job.run_groups(discard_epoch_end=True) == [job.run_plain()] == [3]
+
+
+@pytest.mark.parametrize(("max_steps", "best_weight"), [(17, 10), (20, 20)])
+def test_continuation_that_loses_no_change_is_accepted(tmp_path, max_steps, best_weight):
+    job = ScriptJob(tmp_path, track_best)
+    assert job.run_groups(max_steps=max_steps, best_weight=best_weight) == [0]
+    assert job.run_groups(best_weight=best_weight) == [0]
+
+
+def leave_block(script, exit_code):
+    training = Training(script)
+    with suppress(SystemExit), training.accelerator.join_job():
+        for _ in zip(range(1), training.iter_epochs(2), strict=False):
+            training.run_epoch()
+            if exit_code is not None:
+                raise SystemExit(exit_code)
+    atexit._run_exitfuncs()
+
+
+@pytest.mark.parametrize(("exit_code", "run_count"), [(None, 1), (0, 1), (1, 0)])
+def test_end_of_join_job_decides_whether_the_run_ends(tmp_path, exit_code, run_count):
+    ScriptJob(tmp_path, leave_block).run_groups(exit_code=exit_code)
+    assert ScriptJob(tmp_path, count_ended_runs).run_groups() == [run_count]
