@@ -26,3 +26,5 @@ tester `loader-check` found four silent regressions:
 Nor could it fix a stream or a dataset of equal length, which looks like the first one with another transform.
 
 **Test.** An expected failure in `tests/torch_adapter/test_loaders_per_epoch.py`.
+
+**Later decision, which closes the open case and its expected failure.** The third option was chosen. The error names the offset that aligns the loader, and `allow_partial_pass=True` accepts the position.

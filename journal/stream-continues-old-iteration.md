@@ -28,3 +28,5 @@ The model tester `callback-check` found that the comparison for persistent worke
 its generator. It now restores both. Test: `test_persistent_workers_leave_the_programs_epoch_and_generator`.
 A wrapper that forwards `set_epoch` to an attribute not named `sampler` still leaves that one at epoch 0, and a change that spares epoch 0
 is missed. A deep copy would copy the dataset. The comparison stays, since ignoring new weights was worse.
+
+**Later decision, which closes the open case and its expected failure.** Every source is now read again at a new loop or epoch unless its pickled form is equal, or it declares `is_mutable = False`. Only a stream's persistent worker keeps its copy. The cost is one reading of the current pass; earlier passes are no longer read for the window.

@@ -38,3 +38,5 @@ one had already begun that pass.
 **Cost.** 1.5 KiB per update, and a digest of each item that a rank copies. All groups exit, also those with the right data.
 
 **Test.** `tests/torch_adapter/test_stream_verification.py`, with an expected failure, and `tests/frameworks/test_stream_resumes.py`.
+
+**Later decision, which closes the open case and its expected failure.** The saved batch is now always compared, unless the source declares `is_mutable = True`. That replaces the `SourceMonitor` and the test of the first 16 items.

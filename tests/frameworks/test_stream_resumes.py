@@ -95,6 +95,8 @@ def train_on_stream(script, framework, final_step, missing_item=None, changed_in
             stream.offset = 1000 * step_index
 
     stream, samples = Stream(missing_item), []
+    if changed_in:
+        stream.is_mutable = True
     try:
         PROGRAMS[framework](script, stream, final_step, begin_epoch, end_step, samples)
     except ConfigurationError as error:

@@ -108,7 +108,8 @@ def test_next_phase_may_have_another_dataset_but_not_only_another_batch_size(set
         model, optimizer = create_objects()
         with Replica(model, optimizer, **settings) as replica:
             for dataset, steps in zip(datasets, (2, final_step), strict=True):
-                for _ in replica.iter_batches(replica.create_loader(dataset, 26), steps):
+                loader = replica.create_loader(dataset, 26, allow_partial_pass=True)
+                for _ in replica.iter_batches(loader, steps):
                     submit_step(replica, model)
             with pytest.raises(ConfigurationError, match=CHANGES[0][1]):
                 replica.iter_batches(replica.create_loader(datasets[1], 11), 9)

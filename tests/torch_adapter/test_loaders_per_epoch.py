@@ -4,10 +4,9 @@ import multiprocessing
 
 import pytest
 import torch
-from jobs.known_issues import check_promise, parametrize_trigger
 from torch.utils.data import DataLoader, IterableDataset, WeightedRandomSampler
 from torch_adapter.test_replica import cluster as cluster
-from torch_adapter.test_stream_verification import create_replica
+from torch_adapter.test_stream_verification import Stream, create_replica
 
 from epochfence import ConfigurationError
 
@@ -35,13 +34,27 @@ def test_dataset_with_a_new_length_needs_a_new_loader(length):
         assert train_epoch(replica, replica.create_loader(dataset, 2), 4 + length // 2) == dataset
 
 
-@parametrize_trigger("first_batch_index", 10, 0, "all loaders use the job's batch indexes")
-def test_one_epoch_on_a_second_dataset_has_each_sample(first_batch_index):
-    with create_replica() as replica:
-        train_epoch(replica, replica.create_loader(range(20), 2), 10)
-        loader = replica.create_loader(range(40), 2, first_batch_index=first_batch_index)
-        samples = train_epoch(replica, loader, 30)
-    check_promise(samples == list(range(40)), samples)
+def train_two_datasets(dataset, override_inputs=None, **options):
+    with create_replica(override_inputs=override_inputs) as replica:
+        train_epoch(replica, replica.create_loader(range(30), 2), 10)
+        return train_epoch(replica, replica.create_loader(dataset, 2, **options), 30)
+
+
+def test_second_dataset_is_refused_with_the_offset_that_gives_each_sample():
+    for _ in range(2):
+        with pytest.raises(ConfigurationError, match=r"step 11 .* first_batch_index=10 "):
+            train_two_datasets(range(40))
+    samples = train_two_datasets(range(40), "loader_2.first_batch_index", first_batch_index=10)
+    assert samples == list(range(40))
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_second_dataset_may_start_inside_a_pass_if_that_is_declared(is_stream):
+    dataset, length = (ListStream(), 100) if is_stream else (list(range(30)), 30)
+    with pytest.raises(ConfigurationError, match="allow_partial_pass=True"):
+        train_two_datasets(dataset, shuffle=False)
+    samples = train_two_datasets(dataset, shuffle=False, allow_partial_pass=True)
+    assert samples == sorted(index % length for index in range(20, 60))
 
 
 class ListStream(IterableDataset):
@@ -51,7 +64,7 @@ class ListStream(IterableDataset):
         return iter(self.items)
 
 
-@parametrize_trigger("worker_count", 1, 0, "the iteration of the earlier loop continues")
+@pytest.mark.parametrize("worker_count", [0, 1])
 def test_next_loop_reads_the_items_that_were_assigned_to_a_stream(worker_count):
     stream = ListStream()
     with create_replica() as replica:
@@ -59,7 +72,16 @@ def test_next_loop_reads_the_items_that_were_assigned_to_a_stream(worker_count):
         train_epoch(replica, loader, 2)
         stream.items = range(100, 200)
         samples = train_epoch(replica, loader, 4)
-    check_promise(samples == [102, 103], samples)
+    assert samples == [102, 103]
+
+
+def test_stream_that_is_declared_constant_is_read_once():
+    stream = Stream()
+    stream.is_mutable = False
+    with create_replica() as replica:
+        loader, stream.read_count = replica.create_loader(stream), 0
+        assert [train_epoch(replica, loader, step) for step in (1, 2, 3)] == [[0], [1], [2]]
+    assert stream.read_count == 3
 
 
 @pytest.mark.parametrize(
@@ -120,6 +142,8 @@ def test_set_epoch_keeps_persistent_workers():
 
 def test_resume_accepts_a_file_that_the_program_rewrites_for_each_epoch(tmp_path):
     class FileStream(IterableDataset):
+        is_mutable = True
+
         def __iter__(self):
             return iter(path.read_bytes())
 
@@ -136,7 +160,7 @@ def test_resume_accepts_a_file_that_the_program_rewrites_for_each_epoch(tmp_path
     assert (train_epochs(2), train_epochs(3)) == ([1, 1], [2, 2])
 
 
-@parametrize_trigger("changed_index", 0, 17, "only the first 16 items are compared")
+@pytest.mark.parametrize("changed_index", [0, 17])
 def test_persistent_workers_get_a_changed_sampler(changed_index):
     indexes = [0] * 18
     with create_replica() as replica:
@@ -144,7 +168,7 @@ def test_persistent_workers_get_a_changed_sampler(changed_index):
         loader = replica.create_loader(range(2), 18, **options)
         train_epoch(replica, loader, 1)
         indexes[changed_index] = 1
-        check_promise(1 in train_epoch(replica, loader, 2))
+        assert 1 in train_epoch(replica, loader, 2)
 
 
 def test_persistent_workers_leave_the_programs_epoch_and_generator():

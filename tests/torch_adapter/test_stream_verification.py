@@ -3,13 +3,11 @@
 import multiprocessing
 import sys
 import threading
-from contextlib import suppress
 from itertools import count
 
 import numpy as np
 import pytest
 import torch
-from jobs.known_issues import check_promise, mark_known_issue
 from torch.utils.data import IterableDataset
 from torch_adapter.test_loader import create_loader
 from torch_adapter.test_replica import cluster as cluster
@@ -69,6 +67,10 @@ class Stream(IterableDataset):
                 yield item * self.scale
 
 
+class MutableStream(Stream):
+    is_mutable = True
+
+
 def create_replica(**settings):
     model = torch.nn.Linear(1, 1)
     return Replica(model, torch.optim.SGD(model.parameters()), **settings)
@@ -96,7 +98,7 @@ def test_resume_on_a_stream_with_a_missing_item_needs_an_override(cluster):
 
 @pytest.mark.parametrize("first_run", [(2,), (2, 3)])
 def test_stream_may_change_between_two_loops(cluster, first_run):
-    items = train_stages(Stream(), *first_run) + train_stages(Stream(), 2, 4)
+    items = train_stages(Stream(), *first_run) + train_stages(MutableStream(), 2, 4)
     assert items == [*range(20), *range(-20, -40, -1)]
 
 
@@ -109,21 +111,20 @@ def test_resume_between_two_loops_compares_a_stream_that_the_program_leaves_unch
 
 def test_stream_may_return_to_its_initial_configuration(cluster):
     train_stages(Stream(), 2, 3)
-    assert train_stages(Stream(), 2, 3, 4) == list(range(30, 40))
+    assert train_stages(MutableStream(), 2, 3, 4) == list(range(30, 40))
 
 
 def test_stream_that_cannot_be_serialized_may_change_between_two_loops(cluster):
     train_stages(Stream(), 2)
-    stream = Stream()
+    stream = MutableStream()
     stream.lock = threading.Lock()
     assert train_stages(stream, 2, 3) == list(range(-20, -30, -1))
 
 
-@mark_known_issue("the program may have changed its stream on purpose between the loops")
 def test_resume_between_two_loops_on_a_stream_with_a_missing_item_is_refused(cluster):
     train_stages(Stream(), 3)
-    with suppress(ConfigurationError):
-        check_promise(-30 in train_stages(Stream(missing_item=20), 3, 4))
+    with pytest.raises(ConfigurationError, match="is_mutable = True"):
+        train_stages(Stream(missing_item=20), 3, 4)
 
 
 class CountingSampler:

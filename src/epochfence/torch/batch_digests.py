@@ -17,8 +17,7 @@ from epochfence.protocol.records import Schedule
 from epochfence.protocol.schedule import find_batch_position
 from epochfence.state.memory import Array
 from epochfence.torch.sampling import SampleOrder
-from epochfence.torch.sequential_source import MAX_STEP_PARTS, SequentialSource
-from epochfence.torch.source_digest import SourceMonitor
+from epochfence.torch.sequential_source import MAX_STEP_PARTS
 
 BATCH_DIGESTS_KEY = "batch_digests.2"
 SLOT_COUNT = 32
@@ -35,29 +34,17 @@ _Record = tuple[int, int, int]
 class PartDigests:
     """The digests of the parts that one loader has recently read."""
 
-    def __init__(self, order: SampleOrder, source: SequentialSource | None) -> None:
-        self.order, self._source = order, source
-        self._digests: dict[int, tuple[int, str]] = {}
-        """By part index: the iteration that has read the part, and its digest."""
-        self._iteration_index = 0
+    def __init__(self, order: SampleOrder, *, is_mutable: bool) -> None:
+        self.order, self.is_mutable = order, is_mutable
+        self._digests: dict[int, str] = {}
 
     def add_digests(self, digests: Mapping[int, str]) -> None:
-        self._digests |= {i: (self._iteration_index, digest) for i, digest in digests.items()}
+        self._digests.update(digests)
         if len(self._digests) > 2 * MAX_STEP_PARTS:
             self._digests = dict(list(self._digests.items())[-MAX_STEP_PARTS:])
 
-    def begin_iteration(self) -> None:
-        """The program may have changed the source since the earlier parts were read."""
-        self._iteration_index += 1
-
-    def has_new_start(self) -> bool:
-        """Return whether the first items have changed since the loader was created."""
-        source = self._source
-        return source is not None and source.compute_start_digest() != self.order.source_digest
-
-    def list_digests(self, batch_index: int, *, includes_earlier: bool) -> list[str | None]:
-        entries = (self._digests.get(i, (0, None)) for i in self.order.list_parts(batch_index))
-        return [d if includes_earlier or i == self._iteration_index else None for i, d in entries]
+    def list_digests(self, batch_index: int) -> list[str | None]:
+        return [self._digests.get(index) for index in self.order.list_parts(batch_index)]
 
 
 def _create_mismatch_error(record: _Record, sources: str) -> ConfigurationError:
@@ -65,8 +52,9 @@ def _create_mismatch_error(record: _Record, sources: str) -> ConfigurationError:
         f"the sampler or stream has different items in batch {record[0] ^ _ALL_BITS} for "
         f"{sources}, so samples would be repeated or skipped; give all groups and runs the same "
         "data and order, change an order only in set_epoch(), and move a transform that the loop "
-        "changes to collate_fn, without persistent_workers. To continue on other data, restart all "
-        "groups with override_inputs='sample_order'"
+        "changes to collate_fn, without persistent_workers. If the program changes the source "
+        "between loops or in a framework's hooks, set its attribute is_mutable = True. To continue "
+        "on other data, restart all groups with override_inputs='sample_order'"
     )
 
 
@@ -91,7 +79,6 @@ class BatchVerifier:
         self._saved_record = ""
         self._is_inside_loop = self.has_epochs = False
         """Whether iterations begin inside the loop, whose hooks may then change a source."""
-        self.monitor = SourceMonitor()
 
     def begin_step(self, batch_index: int, saved_record: str, is_inside_loop: bool = True) -> None:
         """`is_inside_loop` means that the last saved step belongs to this step's loop."""
@@ -102,12 +89,8 @@ class BatchVerifier:
         if batch_index == self._batch_index:
             self._loaders[loader] = None
 
-    def _compute_record(self, batch_index: int, includes_earlier: bool = False) -> _Record | None:
-        digests = [
-            digest
-            for loader in self._loaders
-            for digest in loader.list_digests(batch_index, includes_earlier=includes_earlier)
-        ]
+    def _compute_record(self, batch_index: int) -> _Record | None:
+        digests = [d for loader in self._loaders for d in loader.list_digests(batch_index)]
         if not digests or None in digests:
             return None
         texts = repr([loader.order for loader in self._loaders]), repr(digests)
@@ -124,16 +107,12 @@ class BatchVerifier:
         return [*position.pending_batch_indexes, *new_indexes]
 
     def _check_saved_record(self) -> None:
-        is_unchanged = self.monitor.is_unchanged
-        allows_change = self.has_epochs or not self._is_inside_loop
-        if allows_change and not is_unchanged:
+        may_have_changed = self.has_epochs or not self._is_inside_loop
+        if may_have_changed and any(loader.is_mutable for loader in self._loaders):
             return
         for saved in _RECORD.iter_unpack(bytes.fromhex(self._saved_record)):
-            actual = self._compute_record(saved[0] ^ _ALL_BITS, includes_earlier=is_unchanged)
+            actual = self._compute_record(saved[0] ^ _ALL_BITS)
             if actual and actual[:2] == saved[:2] and actual != saved:
-                # The monitor does not see a file that the program has rewritten.
-                if allows_change and any(loader.has_new_start() for loader in self._loaders):
-                    return
                 raise _create_mismatch_error(saved, f"group {self._group} and the last saved step")
 
     def collect_records(self, schedule: Schedule | None, step_index: int) -> Array:

@@ -1,11 +1,12 @@
 """A DataLoader that loads batches by their global index and prefetches a forecast."""
 
 import logging
+import time
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
-from contextlib import AbstractContextManager, suppress
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import partial
-from typing import Any, NamedTuple, cast
+from typing import Any, NamedTuple
 
 from torch.utils.data import DataLoader, Dataset, default_collate, default_convert, get_worker_info
 
@@ -21,7 +22,8 @@ from epochfence.torch.sequential_source import MAX_STEP_PARTS, SequentialSource
 from epochfence.torch.source_digest import compute_source_digest
 
 logger = logging.getLogger(__name__)
-SAMPLER_DIGEST_CPU_SECONDS = 0.5
+SOURCE_DIGEST_CPU_SECONDS = 1.0
+SLOW_RESTART_SECONDS = 5.0
 
 
 class _Seek(NamedTuple):
@@ -124,13 +126,14 @@ class BatchLoader:
         dataset: Any,
         order: SampleOrder,
         source: Iterable[Any] | None,
-        on_load: Callable[[int], None],
+        on_load: Callable[["BatchLoader", int], None],
         extend_deadline: Callable[[], AbstractContextManager[object]],
         verifier: BatchVerifier,
         /,
         *,
         is_batched: bool,
         collate_fn: Callable[[Any], Any] | None = None,
+        allow_partial_pass: bool = False,
         **options: Any,
     ) -> None:
         """Without `is_batched`, each sample is a batch, as with `DataLoader(batch_size=None)`."""
@@ -157,9 +160,9 @@ class BatchLoader:
         self._worker_inputs = dataset, collate_fn, options.get("worker_init_fn")
         self._worker_digest: int | str | None = None
         self._is_iteration_new = False
-        self._index_source = None if is_stream(dataset) else source
-        self._pass_lengths: set[int | None] = set()
-        """Of the sampler at the start of each iteration, if there is no worker."""
+        self.source, self.allows_partial_pass = source, allow_partial_pass
+        self._is_mutable: bool | None = getattr(source, "is_mutable", None)
+        """The source's declaration of whether the program changes it, if there is one."""
         self._loader = DataLoader(
             self._batches,
             batch_size=None,
@@ -174,9 +177,10 @@ class BatchLoader:
         self._suspects: set[_Request | None] = set()
         """The requests that were outstanding at the last failure, which are not prefetched."""
         has_replacement = getattr(getattr(source, "sampler", source), "replacement", False)
-        self.compared_sources = [] if source is None or has_replacement else [source]
+        self._is_compared = source is not None and not has_replacement
         """Draws with replacement are independent, so they may differ between groups."""
-        self._verifier, self.part_digests = verifier, PartDigests(order, self._batches.source)
+        self._verifier = verifier
+        self.part_digests = PartDigests(order, is_mutable=bool(self._is_mutable))
         self.prefetch_count = self._loader.num_workers * (self._loader.prefetch_factor or 0)
 
     def get_sample_indexes(self, batch_index: int) -> list[int]:
@@ -206,11 +210,17 @@ class BatchLoader:
     def load_batch(self, batch_index: int, forecast: Sequence[int] = ()) -> Any:
         """Return batch `batch_index` and prefetch `forecast`. A wrong forecast costs only time."""
         self._check_length()
-        self._on_load(batch_index)
-        self._stop_outdated_workers()
-        with self._verifier.monitor.observe_read(self.compared_sources):
-            batch = self._fetch_with_retry(batch_index, forecast)
-        if self.compared_sources:
+        self._on_load(self, batch_index)
+        is_restarted, start_time = self._stop_outdated_iteration(batch_index), time.monotonic()
+        batch = self._fetch_with_retry(batch_index, forecast)
+        if is_restarted and (seconds := time.monotonic() - start_time) > SLOW_RESTART_SECONDS:
+            logger.warning(
+                "reading the current pass of the %s again took %.0f s; if the program never "
+                "changes that source, set its attribute is_mutable = False",
+                type(self.source).__name__,
+                seconds,
+            )
+        if self._is_compared:
             self._verifier.record_load(self.part_digests, batch_index)
         return batch
 
@@ -278,21 +288,12 @@ class BatchLoader:
         """Return a digest of what a new iteration must see, or None if it always restarts."""
         if self._has_temporary_workers():  # A stream's new worker reads the pass from its start.
             return compute_source_digest(self._worker_inputs) if is_stream(self.dataset) else None
-        if self._index_source is None or self._batches.source is None:
-            return None
-        if self._loader.num_workers:  # Persistent workers stay unless the indexes differ.
-            return self._batches.source.compute_start_digest()
-        return compute_source_digest(self._index_source, SAMPLER_DIGEST_CPU_SECONDS)
-
-    def _can_restart_sampler(self) -> bool:
-        """Without workers, a sampler of varying length continues, which keeps its pass starts."""
-        if (sampler := self._index_source) is None or self._loader.num_workers:
-            return sampler is not None
-        length = None
-        with suppress(TypeError, NotImplementedError):  # A BatchSampler asks its own sampler.
-            length = len(cast(Sized, sampler))
-        self._pass_lengths.add(length)
-        return length is not None and len(self._pass_lengths) == 1
+        source, has_workers = self._batches.source, self._loader.num_workers > 0
+        if source is None or self._is_mutable is False or (has_workers and is_stream(self.dataset)):
+            return "constant"
+        # A call of `set_epoch` must not restart persistent workers.
+        with source.reset_epoch() if has_workers else nullcontext():
+            return compute_source_digest(self.source, SOURCE_DIGEST_CPU_SECONDS)
 
     def _has_temporary_workers(self) -> bool:
         return self._loader.num_workers > 0 and not self._has_persistent_workers
@@ -300,19 +301,29 @@ class BatchLoader:
     def begin_iteration(self) -> None:
         """As in a DataLoader, use the current sampler, and dataset unless workers persist."""
         self._is_iteration_new = True
-        self.part_digests.begin_iteration()
-        self._verifier.monitor.check_sources(self.compared_sources)
         self._verifier.has_epochs = True  # Unless `iter_steps` follows.
 
-    def _stop_outdated_workers(self) -> None:
-        """Runs at the first load, since a framework's hook may change the dataset before that."""
+    def _stop_outdated_iteration(self, batch_index: int) -> bool:
+        """Return whether a sampler or stream must be read again from the start of its pass.
+
+        This runs at the first load, since a framework's hook may change the dataset before that.
+        """
         is_new, self._is_iteration_new = self._is_iteration_new, False
-        if is_new and (self._has_temporary_workers() or self._can_restart_sampler()):
-            digest = self._worker_digest
-            if digest is None or digest != self._compute_worker_digest():
-                self.close()
-                if self._batches.source:
-                    self._batches.source.discard_parts()
+        source, digest, is_running = self._batches.source, self._worker_digest, bool(self._iterator)
+        if not is_new:
+            return False
+        is_comparable = digest == "constant" or not (digest is None or self._is_mutable)
+        if is_comparable and digest == self._compute_worker_digest():
+            return False
+        if source and is_running and not self._loader.num_workers:
+            # Only the old iteration knows whether its pass has ended. The change may have broken
+            # it, and the new iteration raises any error that persists.
+            with self._extend_deadline(), suppress(Exception):
+                source.read_part(self.order.list_parts(batch_index)[0])
+        self.close()
+        if source:
+            source.discard_parts()
+        return is_running and source is not None
 
     def close(self) -> None:
         """Stop the workers. The next `load_batch` starts new ones."""

@@ -381,7 +381,7 @@ class Replica:
             is_discarded = step.is_warmup or self._core._is_step_discarded
             if not (is_discarded or is_continued):
                 self._constructor_values.assign_overrides(step.index)
-            self._loaders.current_batch_index = step.batch_index
+            self._loaders.begin_step(step, is_discarded=is_discarded)
             is_inside_loop = self._ended_final_step + 1 < step.index and not is_continued
             record = self._find_saved_batch_record() if step.index <= final_step else ""
             self._verifier.begin_step(step.batch_index, record, is_inside_loop)
@@ -406,12 +406,8 @@ class Replica:
         """
         steps = self._core.iter_steps(final_step)
         begin_step = partial(self._refusal.record_errors()(self._begin_step), steps, final_step)
-        for loader in self._created_loaders:
-            loader.part_digests.begin_iteration()
         self._verifier.has_epochs = False
-        self._verifier.monitor.begin_loop(
-            source for loader in self._created_loaders for source in loader.compared_sources
-        )
+        self._loaders.begin_loop(max(self._ended_final_step, self._submitted_index) + 1)
         weakref.finalize(begin_step, self._record_break, id(steps))
         return iter(begin_step, None)
 
@@ -429,6 +425,7 @@ class Replica:
         shuffle: bool | None = None,
         micro_batch_count: int | None = None,
         first_batch_index: int = 0,
+        allow_partial_pass: bool = False,
         **options: Any,
     ) -> BatchLoader:
         """Return a loader of `batch_size` samples per data-parallel rank.
@@ -437,7 +434,8 @@ class Replica:
         are those of a DataLoader. Without a sampler, a map-style dataset is shuffled by default.
         With `micro_batch_count`, a step gets a list of that many batches.
         `first_batch_index` is an offset that is added to every batch index. To continue an earlier
-        job, use the `batch_position` setting instead.
+        job, use the `batch_position` setting instead. `allow_partial_pass` lets a later loop on
+        this dataset start inside a pass.
         """
         if isinstance(dataset, DataLoader):
             if batch_size != 1 or shuffle is not None:
@@ -477,6 +475,7 @@ class Replica:
             self._extend_deadline_for_seek,
             self._verifier,
             is_batched=batch_size is not None,
+            allow_partial_pass=allow_partial_pass,
             **options,
         )
         self._loaders.record_creation(order)
@@ -542,7 +541,6 @@ class Replica:
         contribution = self._state.collect_contribution() | arrays
         if not is_warmup:
             self._has_contributed = True
-            self._verifier.monitor.stop_monitoring()
         return contribution
 
     def _submit_gradients(self, metrics: Metrics | None, weight: SupportsFloat | None) -> None:

@@ -68,13 +68,17 @@ def _preserve_samplers(source: Iterable[Any]) -> Iterator[None]:
             generator.set_state(state)
 
 
-def _start_pass(source: Iterable[Any], seed: int, pass_index: int) -> Iterator[Any]:
+def _prepare_pass(source: Iterable[Any], seed: int, pass_index: int) -> None:
     seed_generators(seed := derive_seed("pass", seed, pass_index))
     for each in _list_samplers(source):
         if set_epoch := getattr(each, "set_epoch", None):
             set_epoch(pass_index)
         if isinstance(generator := getattr(each, "generator", None), torch.Generator):
             generator.manual_seed(seed)
+
+
+def _start_pass(source: Iterable[Any], seed: int, pass_index: int) -> Iterator[Any]:
+    _prepare_pass(source, seed, pass_index)
     return iter(source)
 
 
@@ -116,11 +120,12 @@ class SequentialSource:
         """Call this before a fork, whose child would share the offsets of open files."""
         self._iterator, self._new_digests = None, {}
 
-    def compute_start_digest(self) -> str:
-        """Return the digest of the first items as they are now. Ends the iteration in progress."""
-        self._iterator = None  # It may share a position with the new ones.
-        with _preserve_samplers(self._source):
-            return compute_order_digest(self._source, self._seed)
+    @contextmanager
+    def reset_epoch(self) -> Iterator[None]:
+        """Temporarily give the source the epoch and the generator state of its first pass."""
+        with _preserve_samplers(self._source), _isolate_iteration():
+            _prepare_pass(self._source, self._seed, 0)
+            yield
 
     def discard_parts(self) -> None:
         self._recent = {}
@@ -154,7 +159,8 @@ class SequentialSource:
                 self._pass_starts.append(position)
             if position == previous_start or position != self._pass_starts[pass_index]:
                 raise ConfigurationError(
-                    f"pass {pass_index - 1} over the {name} is empty, or has changed its length"
+                    f"pass {pass_index - 1} over the {name} is empty, or has changed its length; "
+                    "call create_loader again after such a change, or make it in set_epoch()"
                 )
 
     def read_part(self, index: int) -> list[Any]:
@@ -162,7 +168,11 @@ class SequentialSource:
             return self._recent[index]
         distance = (index - self._next_part) // self._stride + 1
         if self._iterator is None or index < self._next_part:
-            self._next_part = max(index % self._stride, index - self._window * self._stride)
+            # The window omits earlier passes that are known, since it would read a whole one.
+            position = index * self._part_size
+            pass_start = self._pass_starts[bisect_right(self._pass_starts, position) - 1]
+            earlier_count = (position - pass_start) // (self._part_size * self._stride)
+            self._next_part = index - min(self._window, earlier_count) * self._stride
             self._iterator = self._iter_items(self._next_part * self._part_size)
             self._recent = {}
         elif distance <= MAX_STEP_PARTS:

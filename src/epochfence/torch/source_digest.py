@@ -7,8 +7,8 @@ import random
 import sys
 import sysconfig
 import time
-from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Iterator
+from contextlib import suppress
 from types import CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
@@ -18,7 +18,6 @@ from torch import Tensor
 
 from epochfence.torch.tensors import view_as_array
 
-MONITOR_CPU_SECONDS = 3.0
 _STANDARD_LIBRARY = sysconfig.get_path("stdlib")
 _SEEDED_GENERATOR_IDS = {id(vars(random)["_inst"]), id(np.random.mtrand._rand)}
 """The loader sets their states for each pass and batch."""
@@ -96,46 +95,3 @@ def compute_source_digest(value: object, cpu_seconds: float = math.inf) -> int |
         _SourcePickler(SimpleNamespace(write=hash_bytes), protocol=5).dump(value)
         return hasher.intdigest()
     return None
-
-
-class SourceMonitor:
-    """Tracks whether anything but the loaders has changed a source since the first loop began."""
-
-    def __init__(self) -> None:
-        self.is_unchanged = True
-        """False also once a digest is unavailable, or the monitor is stopped."""
-        self._digests: set[int | None] = set()
-        self._has_baseline = False
-        self._remaining_seconds = MONITOR_CPU_SECONDS
-
-    def _compute_digests(self, sources: Iterable[object]) -> set[int | None]:
-        digests = set()
-        for source in sources:
-            if self.is_unchanged:
-                start_time = time.thread_time()
-                digests.add(compute_source_digest(source, self._remaining_seconds))
-                self._remaining_seconds -= time.thread_time() - start_time
-                self.is_unchanged = None not in digests
-        return digests
-
-    def check_sources(self, sources: Iterable[object]) -> None:
-        if self._has_baseline:
-            digests = self._compute_digests(sources)
-            self.is_unchanged &= digests <= self._digests
-
-    def begin_loop(self, sources: Iterable[object]) -> None:
-        if self._has_baseline:
-            self.check_sources(sources)
-        else:
-            self._digests, self._has_baseline = self._compute_digests(sources), True
-
-    @contextmanager
-    def observe_read(self, sources: Sequence[object]) -> Iterator[None]:
-        """An iteration may change a source's own attributes, as `set_epoch` does."""
-        self.check_sources(sources)
-        yield
-        if self._has_baseline:
-            self._digests |= self._compute_digests(sources)
-
-    def stop_monitoring(self) -> None:
-        self.is_unchanged = False
