@@ -7,7 +7,7 @@ from weakref import WeakValueDictionary
 
 from epochfence.healing.provisional import FinishedSpans, ReductionOutput
 from epochfence.state import ChunkSet, Manifest, Shard, Update
-from epochfence.storage import DiskStore
+from epochfence.storage import CheckpointStore
 from epochfence.storage.stripe_file import StripeFile
 
 MAX_RECENT_UPDATE_COUNT = 64
@@ -23,7 +23,7 @@ class Copy(NamedTuple):
 
 
 class Catalog:
-    def __init__(self, shard: Shard, store: DiskStore) -> None:
+    def __init__(self, shard: Shard, store: CheckpointStore) -> None:
         self._shard = shard
         self._store = store
         self._budget_bytes = max(MIN_RECENT_UPDATE_BYTES, shard.byte_count // 16)

@@ -20,7 +20,7 @@ from epochfence.state.manifest import group_ranges
 from epochfence.state.memory import BufferPool, map_parallel
 from epochfence.state.saved_copy import Staging
 from epochfence.state.sparse import split_specs
-from epochfence.storage import DiskStore, files
+from epochfence.storage import StripeSource, files
 from epochfence.storage.stripe_file import StripeFile
 from epochfence.transport.credentials import Token
 
@@ -108,7 +108,7 @@ class Fetcher:
     """Thread-safe. Fetches follow changes of `transfer`, and pause while it is None."""
 
     def __init__(
-        self, token: Token, stores: Sequence[DiskStore] = (), rate_limit: float | None = None
+        self, token: Token, stores: Sequence[StripeSource] = (), rate_limit: float | None = None
     ) -> None:
         self.transfer: Transfer | None = None
         self.client_id = secrets.randbits(63)

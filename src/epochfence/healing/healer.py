@@ -16,7 +16,7 @@ from epochfence.protocol.rank_messages import Heal, RankReply
 from epochfence.protocol.records import NO_STEP, Address, HealProgress, StepValue
 from epochfence.state import Manifest, Shard, Update
 from epochfence.state.saved_copy import Staging
-from epochfence.storage import DiskStore
+from epochfence.storage import CheckpointStore
 from epochfence.transport.credentials import Token
 
 CLOSE_TIMEOUT_SECONDS = 2.0
@@ -32,7 +32,7 @@ class Healer:
     def __init__(
         self,
         shard: Shard,
-        store: DiskStore,
+        store: CheckpointStore,
         server: ChunkServer,
         *,
         rank: int,

@@ -26,7 +26,7 @@ from epochfence.state.layout import copy_memory
 from epochfence.state.manifest import MAX_CHUNK_BYTES, group_ranges
 from epochfence.state.memory import allocate_buffer, shorten_switch_interval
 from epochfence.state.saved_copy import Staging
-from epochfence.storage import DiskStore, files
+from epochfence.storage import CheckpointStore, files
 from epochfence.storage.stripe_file import StripeFile
 from epochfence.transport.blocking import (
     receive_frame,
@@ -53,7 +53,7 @@ UNSENT_LIMIT_BYTES = 256 << 10
 
 
 class ChunkServer:
-    def __init__(self, shard: Shard, store: DiskStore) -> None:
+    def __init__(self, shard: Shard, store: CheckpointStore) -> None:
         self._store = store
         self.catalog = Catalog(shard, store)
         self.rejected_count = 0

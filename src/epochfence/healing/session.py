@@ -26,7 +26,7 @@ from epochfence.protocol.records import NO_STEP, Address, HealProgress, Snapshot
 from epochfence.protocol.service_messages import TransferFailed
 from epochfence.state import ChunkSet, Manifest, Shard, Update
 from epochfence.state.saved_copy import Staging
-from epochfence.storage import DiskStore
+from epochfence.storage import CheckpointStore
 from epochfence.transport.credentials import Token
 
 logger = logging.getLogger(__name__)
@@ -42,7 +42,7 @@ class Learner:
     """What all heals of a rank share. `reply` and `fail` are called from any thread."""
 
     shard: Shard
-    store: DiskStore
+    store: CheckpointStore
     catalog: Catalog
     rank: int
     token: Token

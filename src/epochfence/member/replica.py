@@ -27,7 +27,8 @@ from epochfence.protocol.service_messages import COMPRESSION_KEY, Leave, Release
 from epochfence.protocol.steps import JobRollback, SavedStep, Step
 from epochfence.rank.executor import RankExecutor
 from epochfence.rank.job_identity import JobIdentity
-from epochfence.rank.state_worker import Callbacks, State
+from epochfence.rank.state_worker import Callbacks
+from epochfence.state.backend import State
 from epochfence.state.gradients import Gradients, describe_gradients
 from epochfence.state.metrics import (
     Metrics,

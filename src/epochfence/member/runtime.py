@@ -8,6 +8,7 @@ from functools import partial
 
 import uvloop
 
+from epochfence.collective import Collective
 from epochfence.group.record_digests import open_process_digests
 from epochfence.group.record_files import RecordFiles
 from epochfence.protocol.member_settings import MemberSettings
@@ -16,8 +17,11 @@ from epochfence.protocol.records import Address
 from epochfence.protocol.service_messages import KeepAlive, Release
 from epochfence.rank.client import MemberClient
 from epochfence.rank.executor import RankExecutor
-from epochfence.rank.state_worker import Callbacks, State
+from epochfence.rank.state_worker import Callbacks
 from epochfence.rank.watchdog import Watchdog
+from epochfence.state.backend import HostBackend, State
+from epochfence.storage import DiskStore
+from epochfence.transport.credentials import Credentials
 from epochfence.transport.sockets import raise_file_limit
 
 HEARTBEAT_TIMEOUT_SECONDS = 1.0
@@ -40,9 +44,23 @@ class MemberRuntime:
         with ExitStack() as resources:
             self._loop = uvloop.new_event_loop()
             resources.callback(self._loop.close)
+            backend = HostBackend(
+                state, callbacks.apply_update, callbacks.update_only, settings.saved_copy_path
+            )
+            resources.callback(backend.close)
+            store = DiskStore(settings.data_directory)
+            resources.callback(store.close)
+            credentials = Credentials(
+                settings.token, settings.run_id, lambda: store.job_id, group=settings.group
+            )
+            collective = Collective(settings.group, credentials)
+            resources.callback(collective.close)
             self.executor = RankExecutor(
                 settings,
-                state,
+                backend,
+                store,
+                collective,
+                credentials,
                 callbacks,
                 environment,
                 lambda reply: self.client.send_reply(reply),
@@ -54,7 +72,7 @@ class MemberRuntime:
                 digests_path = settings.record_digests_path or resources.enter_context(
                     open_process_digests(settings.data_directory)
                 )
-                memory = RecordFiles(self.executor.store, digests_path)
+                memory = RecordFiles(store, digests_path)
                 resources.callback(memory.close)
             self.client: MemberClient = MemberClient(
                 settings,

@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
 
-from epochfence.collective import Collective
+from epochfence.collective.reducer import Reducer
 from epochfence.errors import MemberReleased, ProgramRefusedError, ProtocolError
 from epochfence.group.session import ImplicitData
 from epochfence.healing import ChunkServer, Healer
@@ -25,15 +25,15 @@ from epochfence.rank import effects as work
 from epochfence.rank.job_identity import JobIdentity
 from epochfence.rank.machine import RankMachine
 from epochfence.rank.runner import RankRunner
-from epochfence.rank.state_worker import Callbacks, EarlyVerification, State, StateWorker
+from epochfence.rank.state_worker import Callbacks, EarlyVerification, StateWorker
 from epochfence.rank.stripe_copier import StripeCopier
 from epochfence.rank.stripe_writer import StripeWriter
 from epochfence.rank.threads import RankThreads
 from epochfence.rank.trainer import Trainer
 from epochfence.rank.update_worker import UpdateWorker
-from epochfence.state import Shard
+from epochfence.state.backend import StateBackend
 from epochfence.state.gradients import GradientLayoutError, Gradients
-from epochfence.storage import DiskStore
+from epochfence.storage import CheckpointStore
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import Channel
 
@@ -47,13 +47,21 @@ class RankExecutor:
     def __init__(
         self,
         settings: MemberSettings,
-        state: State,
+        backend: StateBackend,
+        store: CheckpointStore,
+        reducer: Reducer,
+        credentials: Credentials,
         callbacks: Callbacks,
         environment: dict[str, str],
         send_reply: Callable[[ranks.RankReply], None],
         call_on_loop: Callable[[Callable[[], None]], None],
     ) -> None:
-        """`send_reply` is called on the event loop. `call_on_loop` must be thread-safe."""
+        """`send_reply` is called on the event loop. `call_on_loop` must be thread-safe.
+
+        The caller closes `backend`, `store` and `reducer`, after this executor.
+        """
+        self._backend, self.shard, self.store = backend, backend.shard, store
+        self._collective, self.credentials = reducer, credentials
         self._has_default_directory = settings.has_default_data_directory
         self._rank, self._compute_summand = settings.rank, callbacks.compute_summand
         self._machine = RankMachine(settings.rank, has_summand=bool(callbacks.compute_summand))
@@ -78,13 +86,6 @@ class RankExecutor:
         self._has_finished = False
 
         with ExitStack() as resources:
-            self.shard = Shard(state, callbacks.update_only, settings.saved_copy_path)
-            resources.callback(self.shard.close)
-            self.store = DiskStore(settings.data_directory)
-            resources.callback(self.store.close)
-            self.credentials = Credentials(
-                settings.token, settings.run_id, lambda: self.store.job_id, group=settings.group
-            )
             self.threads = RankThreads(self.trainer, self.fail)
             resources.callback(self.threads.close)
             self._writer = StripeWriter(
@@ -98,11 +99,9 @@ class RankExecutor:
             resources.callback(self._server.close)
             catalog = self._server.catalog
             self._states: StateWorker = StateWorker(
-                state, self.shard, callbacks, catalog, self._writer, self.threads, self._complete
+                backend, callbacks, catalog, self._writer, self.threads, self._complete
             )
-            resources.callback(self._states.guard.set_write_access, True)
-            self._collective = Collective(settings.group, self.credentials)
-            resources.callback(self._collective.close)
+            resources.callback(reducer.abort)  # Its callbacks use the threads.
             self._healer = Healer(
                 self.shard,
                 self.store,
@@ -188,7 +187,7 @@ class RankExecutor:
     def _execute_effect(self, effect: work.RankEffect) -> None:
         match effect:
             case ranks.Compute():
-                self.trainer.put_item(self._states.guard.prepare_computation)
+                self.trainer.put_item(self._backend.prepare_computation)
                 self.trainer.put_item(effect)
             case work.ReduceGradient():
                 self._updates.start_reduce(effect)
@@ -274,7 +273,7 @@ class RankExecutor:
         verification: EarlyVerification | None = None,
     ) -> None:
         """Copy `gradients`, which took `seconds` to compute, on the training thread."""
-        self._states.guard.check_bindings()
+        self._backend.check_bindings()
         if verification is None:
             self._states.verify_state(command.request_id)
         self._writer.record_computation(seconds)

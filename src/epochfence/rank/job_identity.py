@@ -8,7 +8,7 @@ from epochfence.protocol.rank_messages import CommitStep, EnterEpoch, Heal
 from epochfence.protocol.records import format_job_id
 from epochfence.protocol.steps import JobRollback
 from epochfence.rank.trainer import Trainer
-from epochfence.storage import DiskStore
+from epochfence.storage import CheckpointStore
 
 _entered_fork_epochs: dict[tuple[Path, str], int] = {}
 """By data directory and job id. A program's own variables outlast its Replicas."""
@@ -17,7 +17,7 @@ _entered_fork_epochs: dict[tuple[Path, str], int] = {}
 class JobIdentity:
     def __init__(
         self,
-        store: DiskStore,
+        store: CheckpointStore,
         trainer: Trainer,
         on_rollback: Callable[[JobRollback], object] | None,
     ) -> None:

@@ -2,7 +2,7 @@
 
 import logging
 import time
-from collections.abc import Callable, MutableMapping
+from collections.abc import Callable
 from concurrent.futures import Future
 from dataclasses import dataclass
 from functools import partial
@@ -17,15 +17,13 @@ from epochfence.rank.initial_state import InitialState
 from epochfence.rank.stripe_writer import StripeWriter
 from epochfence.rank.threads import RankThreads
 from epochfence.rank.update_worker import HeldUpdate
-from epochfence.state import Manifest, Shard, Update, UpdateLink
+from epochfence.state import Manifest, Update, UpdateLink
+from epochfence.state.backend import StateBackend
 from epochfence.state.gradients import Gradients, describe_gradients
-from epochfence.state.guard import StateGuard
-from epochfence.state.memory import Array
 from epochfence.state.saved_copy import RowChanges
 from epochfence.state.sparse import ChangedRows
 
 logger = logging.getLogger(__name__)
-State = MutableMapping[str, Array]
 MAX_APPLICATION_COUNT = 4
 MAX_VERIFICATION_AGE_SECONDS = 1.0
 """After a longer wait for the commit, another verification costs little and may find a bit flip."""
@@ -52,21 +50,17 @@ class EarlyVerification:
 class StateWorker:
     def __init__(
         self,
-        state: State,
-        shard: Shard,
+        backend: StateBackend,
         callbacks: Callbacks,
         catalog: Catalog,
         writer: StripeWriter,
         threads: RankThreads,
         complete: Callable[[work.Completion], None],
     ) -> None:
-        self._state, self._shard, self._callbacks = state, shard, callbacks
+        self._backend, self._shard, self._callbacks = backend, backend.shard, callbacks
         self._catalog, self._writer = catalog, writer
         self._threads, self._complete = threads, complete
-        self._applied_digests: dict[int, bytes] = {}
-        """Of the chunks that a computation can read, after the last update."""
-        self.guard = StateGuard(state, shard, callbacks.update_only)
-        self.initial_state = InitialState(state, shard)
+        self.initial_state = InitialState(backend.state, backend.shard)
 
     def execute_task(self, task: work.ApplyUpdate | work.SaveState | work.RestoreState) -> None:
         """Runs on the training thread."""
@@ -82,15 +76,15 @@ class StateWorker:
 
     def verify_state(self, request_id: int) -> None:
         self._threads.read_state(
-            lambda: self._complete(work.VerificationEnded(request_id, *self.guard.verify_state()))
+            lambda: self._complete(
+                work.VerificationEnded(request_id, *self._backend.verify_state())
+            )
         )
 
     def start_early_verification(self) -> EarlyVerification | None:
-        if self.guard.has_last_verification_failed:
+        if (verifier := self._backend.create_early_verifier()) is None:
             return None
-        expected = self._applied_digests
-        is_match = self._threads.run_in_pool(lambda: self._shard.hash_exposed_chunks() == expected)
-        return EarlyVerification(is_match, time.monotonic())
+        return EarlyVerification(self._threads.run_in_pool(verifier), time.monotonic())
 
     def finish_early_verification(self, verification: EarlyVerification, request_id: int) -> None:
         """Runs on the training thread, once the applied step is saved."""
@@ -101,11 +95,7 @@ class StateWorker:
             self.verify_state(request_id)
 
     def call_apply_update(self, update: Update, link: UpdateLink) -> object:
-        with self.guard.allow_writes():
-            gradients = update.create_apply_argument(link)
-            result = self._callbacks.apply_update(self._state, gradients, link.step)
-            self._shard.check_bindings()
-        return result
+        return self._backend.apply_update(update.create_apply_argument(link), link.step)
 
     def _apply_timed(self, update: Update, link: UpdateLink) -> tuple[object, float]:
         start_time = time.monotonic()
@@ -151,9 +141,7 @@ class StateWorker:
             self._complete(work.StateHashed(request_id, ""))
             self._complete(work.UpdateStored(request_id, "", 0, None))
             return
-        # Hashed later, they could include a write of the loop that no replay repeats.
-        exposed_digests = self._applied_digests = self._shard.hash_exposed_chunks(reproduced)
-        parity = self._shard.compute_exposed_parity()
+        complete_manifest = self._backend.record_applied_state(reproduced)
 
         def seal_and_store() -> None:
             if held.seal_update(link):
@@ -163,8 +151,7 @@ class StateWorker:
                 self._complete(work.UpdateStored(request_id, "", 0, None))
 
         def hash_state() -> None:
-            manifest = reproduced or self._shard.compute_manifest(exposed_digests)
-            self.guard.record_parity(manifest.checksum, parity)
+            manifest = complete_manifest()
             if isinstance(result, ChangedRows):
                 changes = RowChanges(link.base_checksum, manifest.checksum, result.rows)
                 self._shard.record_row_changes(changes)
@@ -190,7 +177,7 @@ class StateWorker:
         elif effect.undoes_update or shard.compute_manifest().checksum != shard.position[1]:
             shard.restore_state()
         if effect.restores_initial_state:
-            with self.guard.allow_writes():
+            with self._backend.allow_writes():
                 self.initial_state.restore_copy()
         is_copied = self.initial_state.is_replaced
         self._complete(work.StateRestored(effect.request_id, *shard.position, is_copied))
@@ -205,4 +192,4 @@ class StateWorker:
         # Admission compares checksums, and an initial state may equal a later step's.
         self._shard.position = (step, checksum)
         self._shard.ensure_saved()
-        self.guard.ensure_parity()
+        self._backend.record_healed_state()

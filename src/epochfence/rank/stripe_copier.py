@@ -16,7 +16,7 @@ from epochfence.protocol.service_messages import StripeCopied
 from epochfence.state import ChunkSet, Manifest
 from epochfence.state.memory import allocate_buffer
 from epochfence.state.saved_copy import Pin, Staging
-from epochfence.storage import DiskStore
+from epochfence.storage import CheckpointStore
 from epochfence.storage.stripe_file import StripeFile
 from epochfence.transport.credentials import Token
 
@@ -79,7 +79,7 @@ class StripeCopier:
     def __init__(
         self,
         settings: MemberSettings,
-        store: DiskStore,
+        store: CheckpointStore,
         token: Token,
         send_reply: Callable[[RankReply], None],
     ) -> None:

@@ -13,7 +13,7 @@ from epochfence.protocol.service_messages import StorageFailed
 from epochfence.rank.threads import RankThreads
 from epochfence.state import Manifest, Shard, Update
 from epochfence.state.saved_copy import CorruptPinError
-from epochfence.storage import DiskStore
+from epochfence.storage import CheckpointStore
 from epochfence.storage.space_reserve import FULL_DISK_ERRNOS, ReserveExhaustedError
 
 logger = logging.getLogger(__name__)
@@ -28,7 +28,7 @@ class StripeWriter:
         self,
         rank: int,
         shard: Shard,
-        store: DiskStore,
+        store: CheckpointStore,
         threads: RankThreads,
         send_reply: Callable[[RankReply], None],
     ) -> None:

@@ -9,7 +9,8 @@ from functools import partial
 
 import numpy as np
 
-from epochfence.collective import Collective, CollectiveError
+from epochfence.collective import CollectiveError
+from epochfence.collective.reducer import Reducer
 from epochfence.collective.reduction import InputProgress, ResultSpan, Segment
 from epochfence.healing import Healer
 from epochfence.healing.catalog import Catalog
@@ -49,7 +50,7 @@ class UpdateWorker:
 
     def __init__(
         self,
-        collective: Collective,
+        collective: Reducer,
         healer: Healer,
         catalog: Catalog,
         threads: RankThreads,

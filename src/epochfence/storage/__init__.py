@@ -1,6 +1,7 @@
 """A member's files: stripes and records."""
 
+from epochfence.storage.interface import CheckpointStore, StripeSource
 from epochfence.storage.record_file import RecordFile
 from epochfence.storage.store import DiskStore
 
-__all__ = ["DiskStore", "RecordFile"]
+__all__ = ["CheckpointStore", "DiskStore", "RecordFile", "StripeSource"]

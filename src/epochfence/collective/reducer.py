@@ -1,0 +1,40 @@
+"""What a rank needs of an all-reduce. `Collective` documents the methods."""
+
+import socket
+from collections.abc import Sequence
+from concurrent.futures import Future
+from typing import Protocol
+
+from epochfence.collective.reduction import InputProgress, ResultSpan, Segment
+from epochfence.protocol.records import Address
+
+
+class Reducer(Protocol):
+    """Averages arrays over the groups of an epoch. No method waits for the network."""
+
+    @property
+    def rejected_count(self) -> int: ...
+
+    @property
+    def finished_spans(self) -> Sequence[ResultSpan]: ...
+
+    def accept(self, accepted: socket.socket) -> None: ...
+
+    def set_epoch(self, job_id: str, epoch: int, peers: dict[int, Address]) -> None: ...
+
+    def start_reduce(
+        self,
+        step: int,
+        attempt: int,
+        segments: list[Segment],
+        contributors: frozenset[int],
+        layout_digest: str,
+        inputs: InputProgress | None = None,
+        phase: int = 0,
+    ) -> Future[None]: ...
+
+    def abort(self) -> None: ...
+
+    def get_unreachable(self) -> tuple[int, ...]: ...
+
+    def is_receiving(self) -> bool | None: ...

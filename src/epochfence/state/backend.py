@@ -1,0 +1,120 @@
+"""Where a rank's live state resides, and how it is updated and verified there."""
+
+from collections.abc import Callable, Collection, MutableMapping
+from contextlib import AbstractContextManager
+from pathlib import Path
+from typing import Any, Protocol
+
+from epochfence.protocol.service_messages import StateModified
+from epochfence.state.guard import StateGuard
+from epochfence.state.manifest import Manifest
+from epochfence.state.memory import Array
+from epochfence.state.shard import Shard
+
+State = MutableMapping[str, Array]
+
+
+class StateBackend(Protocol):
+    """The state that the program computes with. Storage and heals see only `shard`.
+
+    Methods run on the training thread, unless they say otherwise.
+    """
+
+    @property
+    def state(self) -> State:
+        """The live arrays in host memory, which `shard` hashes and saves."""
+
+    @property
+    def shard(self) -> Shard: ...
+
+    def apply_update(self, gradients: Any, step: int) -> object:
+        """Advance the state to `step`, and return the result of the program's callback."""
+
+    def record_applied_state(self, manifest: Manifest | None) -> Callable[[], Manifest]:
+        """Hash what the next computation can write. `manifest` is the state's, if it is known.
+
+        Returns a function for the state thread, which hashes the remainder beside that computation.
+        """
+
+    def record_healed_state(self) -> None:
+        """Prepare an initial or healed state for verification. Runs on the state thread."""
+
+    def allow_writes(self) -> AbstractContextManager[None]:
+        """Enclose a write to `state` that is no update."""
+
+    def prepare_computation(self) -> None:
+        """Called before the program receives a step."""
+
+    def check_bindings(self) -> None:
+        """Raise ConfigurationError if the program has added, removed or replaced a tensor."""
+
+    def verify_state(self) -> tuple[bool, StateModified | None]:
+        """Return whether the computation read the shard's position. Runs on the state thread."""
+
+    def create_early_verifier(self) -> Callable[[], bool] | None:
+        """Return a function for any thread: whether the state equals the last applied one.
+
+        Returns None if only `verify_state` may decide.
+        """
+
+    def close(self) -> None: ...
+
+
+class HostBackend:
+    """The program computes directly with the NumPy arrays of `state`."""
+
+    def __init__(
+        self,
+        state: State,
+        apply_update: Callable[[Any, Any, int], object],
+        update_only: Collection[str],
+        saved_copy_path: Path | None,
+    ) -> None:
+        self.state, self._apply_update = state, apply_update
+        self.shard = Shard(state, update_only, saved_copy_path)
+        self._guard = StateGuard(state, self.shard, update_only)
+        self._applied_digests: dict[int, bytes] = {}
+        """The digests of the chunks that a computation can read, after the last update."""
+
+    def apply_update(self, gradients: Any, step: int) -> object:
+        with self._guard.allow_writes():
+            result = self._apply_update(self.state, gradients, step)
+            self.shard.check_bindings()
+        return result
+
+    def record_applied_state(self, manifest: Manifest | None) -> Callable[[], Manifest]:
+        # Hashed later, they could include a write of the loop that no replay repeats.
+        exposed_digests = self._applied_digests = self.shard.hash_exposed_chunks(manifest)
+        parity = self.shard.compute_exposed_parity()
+
+        def complete_manifest() -> Manifest:
+            complete = manifest or self.shard.compute_manifest(exposed_digests)
+            self._guard.record_parity(complete.checksum, parity)
+            return complete
+
+        return complete_manifest
+
+    def record_healed_state(self) -> None:
+        self._guard.ensure_parity()
+
+    def allow_writes(self) -> AbstractContextManager[None]:
+        return self._guard.allow_writes()
+
+    def prepare_computation(self) -> None:
+        self._guard.prepare_computation()
+
+    def check_bindings(self) -> None:
+        self._guard.check_bindings()
+
+    def verify_state(self) -> tuple[bool, StateModified | None]:
+        return self._guard.verify_state()
+
+    def create_early_verifier(self) -> Callable[[], bool] | None:
+        if self._guard.has_last_verification_failed:
+            return None
+        expected = self._applied_digests
+        return lambda: self.shard.hash_exposed_chunks() == expected
+
+    def close(self) -> None:
+        self._guard.set_write_access(True)
+        self.shard.close()
