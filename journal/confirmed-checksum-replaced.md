@@ -1,5 +1,7 @@
 # A checksum that all groups acknowledged was replaced
 
+**Partly overturned.** One acknowledgement now binds the checksum, so confirmations are no longer counted: see [the later decision](restarted-disks-without-the-log.md).
+
 The model tester `known` restarted a job with another `apply_update` and an empty service log. The last saved
 step got another checksum, since any two agreeing groups could overrule a claim of several groups.
 

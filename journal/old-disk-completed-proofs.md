@@ -1,5 +1,7 @@
 # An old disk completed proofs
 
+**Partly overturned.** Without the proposing log, several old disks, or one beside empty ones, now stall: see [the later decision](restarted-disks-without-the-log.md).
+
 The model tester `known` lost about 40 saved steps in four ways: by restoring one machine, by restoring a standby's machine beside
 a paused service, by truncating a `progress` file, and by rerunning on the machines of an earlier run.
 

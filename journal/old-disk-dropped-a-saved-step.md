@@ -1,5 +1,7 @@
 # One old disk dropped a saved step
 
+**Partly overturned.** The case of two old disks now stalls without the proposing log: see [the later decision](restarted-disks-without-the-log.md).
+
 The model tester `known` restored one of five machines after a power loss, and started two others late. The last saved step was
 computed again.
 

@@ -1,5 +1,7 @@
 # Two old disks refuted a step with a retained checkpoint
 
+**Partly overturned.** The open case below now stalls without the proposing log: see [the later decision](restarted-disks-without-the-log.md).
+
 Simulator seed 1138727 saved step 0 with two values. Five groups with different initial states saved it, and all crashed before
 step 1. The service lost its log, two holders of a chunk returned to copies of their disks from before the step, and the
 third was destroyed. The copy of step 0 failed, and a new initial state replaced it without an operator. Three lost disks exceed P7, so

@@ -1,5 +1,7 @@
 # A standby takes over with a log that a restore has abandoned
 
+**Partly overturned.** Such a standby now refuses every takeover, and names its remedy: see [the later decision](restarted-disks-without-the-log.md).
+
 **Found by.** The model tester `fifth-record`. The bug is partly fixed, and 0.4.0 has it too.
 
 **Symptom.** The groups and the service were restored from a backup, but not a standby that had served since. At the next takeover:

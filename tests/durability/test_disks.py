@@ -49,6 +49,7 @@ def test_repair_after_a_removal_tolerates_two_more_lost_disks(start_job, lost_gr
     for node in job.get_all_members():
         node.environment["TRAINER_SEED"] = "1"  # The initial state is no base for a replay.
     job.start_all()
+    job.force_stall("for the service with that log")
     status = job.wait_for_groups(job.all_groups)
     assert status.saved_step >= saved_step
     job.wait_for_event("saved", index=job.wait_for_more_steps().saved_step)

@@ -254,6 +254,8 @@ def test_killed_job_is_exported_at_its_last_saved_step(start_job, tmp_path, lost
 
     # A cold start resumes at the same step, and so announces one that was still unannounced.
     job.start_all()
+    if lost_groups:
+        job.force_stall("for the service with that log")
     job.wait_for_step(info.step + 2)
     if job.get_events("saved", index=info.step):
         check_export(job, output, info)

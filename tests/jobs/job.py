@@ -15,9 +15,11 @@ from jobs.trainer import Trainer, compute_gradient, compute_next_weights, get_fl
 
 import epochfence
 from epochfence.protocol.records import Address
+from epochfence.protocol.service_messages import Recover
 from epochfence.protocol.status import Status, TransferStatus
 from epochfence.testing.checker import check_history
 from epochfence.testing.cluster import EVENT_FILE_NAME, Cluster, Node
+from epochfence.transport.client import send_command
 
 TESTS_DIRECTORY = Path(__file__).parents[1]
 PYTHON_PATH = f"{TESTS_DIRECTORY}:{Path(epochfence.__file__).parents[1]}"
@@ -141,6 +143,12 @@ class Job(Cluster):
 
     def wait_for_stall(self, kind: str) -> Status:
         return self.wait_until(lambda status: status.stall_kind == kind, description=kind)
+
+    def force_stall(self, reason: str) -> None:
+        """Wait for a stall that names `reason` and `recover --force`, and run that command."""
+        texts = (reason, "recover --force")
+        self.wait_until(lambda status: all(text in (status.stall_reason or "") for text in texts))
+        assert send_command(self.addresses, self.token, Recover(force=True)).is_successful
 
     def wait_for_copy(self, fraction: float) -> TransferStatus:
         """Wait until a transfer has verified `fraction` of its snapshot."""

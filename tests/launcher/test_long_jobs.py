@@ -112,7 +112,7 @@ def test_added_groups_restore_a_job_whose_original_groups_are_blank(workspace):
     launcher.wait_for_matches("has a job of group 1")
     workspace.start_command("run", f"--quorum={quorum}", "--group=1", "--data-dir=data", *PROGRAM)
     # The first machine of group 0 could be training with the first service.
-    launcher.wait_for_matches("cannot start: .*disks of group 0.*recover --force")
+    launcher.wait_for_matches("1 of 2 groups remember .*disks of group 0.*recover --force")
     workspace.run_command("recover", "--force", f"--quorum={quorum}")
     after = wait_for_steps(quorum, 0, 1)
     assert after.job_id.startswith(f"{before.job_id}-r") and after.saved_step > before.saved_step

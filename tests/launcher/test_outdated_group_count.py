@@ -26,8 +26,10 @@ def test_empty_original_groups_wait_for_the_groups_of_their_launchers_options(wo
     start_launcher("original", [0])
     service.wait_for_matches("has a job of group 3.*--groups 4")
     start_launcher("added", [1, 2, 3])
+    service.wait_for_matches("3 of 4 groups remember the job.*recover --force")
+    workspace.run_command("recover", "--force", f"--quorum={quorum}")
     after = wait_for_steps(quorum, 0, 1, 2, 3)
-    assert after.job_id == before.job_id and after.saved_step > before.saved_step
+    assert after.job_id.startswith(f"{before.job_id}-r") and after.saved_step > before.saved_step
 
 
 def test_launcher_with_all_groups_empty_is_refused_for_its_group_count(workspace):

@@ -263,7 +263,8 @@ def test_status_never_shows_a_lower_saved_step_after_the_service_loses_its_disk(
     job.start(*job.get_members(0, 1))
     for _ in range(start_count):
         job.restart(job.services[0])
-        shown_steps.add(job.wait_for_stall("below_minimum").saved_step)
+        status = job.wait_until(lambda s: "waiting for group 2" in (s.stall_reason or ""))
+        shown_steps.add(status.saved_step)
     job.start_all()
     job.wait_until(
         lambda status: shown_steps.add(status.saved_step) or (status.saved_step or 0) > step
@@ -301,7 +302,7 @@ def get_acknowledged_step(node: Node) -> int:
     return progress.load().acknowledgement.value.step
 
 
-def test_two_groups_outvote_a_corrupt_acknowledgement_that_no_report_refutes(tmp_path):
+def test_force_drops_a_corrupt_acknowledgement_that_no_report_refutes(tmp_path):
     with Job(tmp_path, group_count=2) as job:
         job.start_all()
         job.wait_for_step(1)
@@ -314,6 +315,8 @@ def test_two_groups_outvote_a_corrupt_acknowledgement_that_no_report_refutes(tmp
         wait_for_result(lambda: get_acknowledged_step(corrupt) == step, "a synced acknowledgement")
         job.restart(empty_disk, wipe=True)
         job.start(service)
+        job.force_stall("only 1 groups that remember the job synced it")
+        job.force_stall("no group reproduces its checksum")
         job.wait_for_step(step + 3)
 
 

@@ -150,6 +150,9 @@ def test_old_disk_completes_no_proof_of_a_standby(tmp_path):
         time.sleep(OBSERVATION_SECONDS)
         assert count_takeovers(job) == takeover_count and not service.is_running
         job.start(*job.get_members(1))
+        wait_for_reason(job, standby, "for the service with that log")
+        assert send_command([standby.address], job.token, Recover(take_over=True)).is_successful
+        job.force_stall("for the service with that log")
         # The first commit may repeat the last saved step, if only the lost service logged it.
         after = wait_for_takeover(job, before)
         assert after.saved_step >= before.saved_step and after.epoch > before.epoch

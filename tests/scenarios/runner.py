@@ -18,6 +18,7 @@ import msgspec
 from epochfence.protocol import rank_messages, service_messages
 from epochfence.protocol.records import EpochRecord, TransferRecord
 from epochfence.protocol.service_messages import OpenTransfer, Refusal, Stop
+from epochfence.quorum.recovery import COLD_START_SECONDS
 from epochfence.quorum.removal import require_epoch_change
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.testing.simulator.data_model import Disk
@@ -77,6 +78,7 @@ class ScenarioRunner:
         self._refusable_hosts = set()
         self._announced_transfers = {}
         self._lost_records = []
+        self._kept_steps = {}
         self._send_message = Endpoint.send_message
 
     def run_file(self, path: Path):
@@ -334,6 +336,16 @@ class ScenarioRunner:
         """The operator's `recover --force`."""
         self.job.operator.force_recovery(self._get_processes(service)[0])
 
+    def _run_force_unproven(self, service, reason="lacks the log that proposed that epoch"):
+        """The service must stall with `reason`. Its force must then keep every saved step."""
+        commit_count = self._get_status(service)["counters"]["commits"]
+        self._run_sleep(COLD_START_SECONDS + 5)
+        reasons = (f"stall_reason~{reason}", "stall_reason~recover --force")
+        self._run_expect(service, f"counters.commits={commit_count}", *reasons)
+        assert self._get_status(service)["stall_kind"] in ("recovering", "unconfirmed_epoch")
+        self._kept_steps = dict(self.job.invariants.saved)
+        self._run_force(service)
+
     def _run_take_over(self, service):
         """The operator's `recover --take-over`."""
         command = service_messages.Recover(take_over=True)
@@ -404,6 +416,7 @@ class ScenarioRunner:
     def _run_abandon_history(self):
         """Have the invariants continue from the next epoch, which loses steps on purpose."""
         self.job.invariants.permit_history_loss()
+        self._kept_steps = {}
         self.job.reductions.clear()
 
     def _run_allow_refusal(self, groups):
@@ -488,6 +501,7 @@ class ScenarioRunner:
         self._run_wait(service, f"groups={groups}")
         bound = self._get_status(service)["counters"]["commits"] + int(step_count) - 1
         self._run_wait(service, f"groups={groups}", f"counters.commits>{bound}")
+        assert self._kept_steps.items() <= self.job.invariants.saved.items(), "a force lost steps"
 
     def _run_expect_no_skipped_batch(self):
         self.job.invariants.check_no_batch_is_skipped(window=0)

@@ -1,7 +1,6 @@
 """A backup's restore omits a standby, whose log ends in a run that the restore has abandoned."""
 
 import pytest
-from jobs.known_issues import check_promise, parametrize_trigger
 from msgspec.structs import replace
 from scenarios.scripted_job import CHECKPOINT, COMMIT, ScriptedJob, create_report, create_value
 from scenarios.test_job_settings import ADDRESS, record_epoch
@@ -43,21 +42,20 @@ def run_election(has_log, has_rollback, live_step):
     return standby, log, report
 
 
-@parametrize_trigger(
-    "live_step", ABANDONED_STEP + 1, ABANDONED_STEP, "such a step looks like an abandoned one"
-)
-def test_standby_repeats_no_abandoned_rollback(live_step):
-    standby, _, _ = run_election(has_log=True, has_rollback=True, live_step=live_step)
-    check_promise(standby.state is None)
-    assert "two histories conflict" in standby.get_status().stall_reason
+@pytest.mark.parametrize("has_rollback", [False, True])
+@pytest.mark.parametrize("live_step", [ABANDONED_STEP - 1, ABANDONED_STEP, LIVE_STEP])
+def test_standby_does_not_continue_an_abandoned_log(live_step, has_rollback):
+    standby, _, _ = run_election(has_log=True, has_rollback=has_rollback, live_step=live_step)
+    assert standby.state is None
+    reason = standby.get_status().stall_reason
+    assert "two histories conflict" in reason and "with an empty data directory" in reason
 
 
 @pytest.mark.parametrize("has_rollback", [False, True])
-@parametrize_trigger("has_log", False, True, "the abandoned epoch has the higher term")
-def test_takeover_continues_the_restored_job(has_log, has_rollback):
-    standby, log, report = run_election(has_log, has_rollback, LIVE_STEP)
+def test_emptied_standby_continues_the_restored_job(has_rollback):
+    standby, log, report = run_election(False, has_rollback, LIVE_STEP)
     live = report.membership.epoch
-    check_promise(standby.state, standby.get_status().stall_reason)
+    assert standby.state, standby.get_status().stall_reason
 
     # A takeover starts an ordinary recovery on the standby's log.
     job = ScriptedJob(len(live.groups), live.job.min_replicas, log)
@@ -66,4 +64,4 @@ def test_takeover_continues_the_restored_job(has_log, has_rollback):
     job.run_for(10)
     status = job.get_status()
     position = (status.job_id, status.saved_step)
-    check_promise(position == (live.job.full_id, LIVE_STEP), position)
+    assert position == (live.job.full_id, LIVE_STEP)

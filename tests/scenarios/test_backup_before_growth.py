@@ -21,5 +21,6 @@ def test_cold_start_waits_for_the_other_groups_of_the_options():
         sleep 20
         expect A stall_kind=recovering 'stall_reason~waiting for groups 1, 2 for up to 30 s'
         start 1,2
+        force-unproven A
         save-steps A 0,1,2
     """)

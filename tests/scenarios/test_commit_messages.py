@@ -174,29 +174,26 @@ def test_other_update_than_the_adopted_one_is_not_saved():
 
 
 @pytest.mark.parametrize(
-    ("previous_groups", "old_disk_groups", "groups", "is_saved"),
+    ("previous_groups", "old_disk_groups", "groups"),
     [
-        ((0, 1), (1,), (0, 1), True),
-        ((0, 1), (), (0, 1), False),
-        ((0, 1), (1,), (0,), False),
-        ((0, 1), (), (0,), False),
-        ((0,), (), (0, 1), False),
-        ((0,), (), (0,), False),
+        ((0, 1), (1,), (0, 1)),
+        ((0, 1), (), (0, 1)),
+        ((0, 1), (1,), (0,)),
+        ((0, 1), (), (0,)),
+        ((0,), (), (0, 1)),
+        ((0,), (), (0,)),
     ],
 )
-def test_only_an_unconfirmed_state_is_replaced_if_both_epochs_have_several_groups(
-    previous_groups, old_disk_groups, groups, is_saved
-):
+def test_claimed_state_is_not_replaced(previous_groups, old_disk_groups, groups):
     job = recover_acknowledged_step(previous_groups, old_disk_groups=old_disk_groups)
     if 1 not in groups:
         job.kill_groups(1)
         job.wait_for_epoch()
     job.acknowledge_step(value=WRONG_STATE)
-    assert job.commit.value == (WRONG_STATE if is_saved else COMMIT.value)
-    if not is_saved:
-        job.wait_for_epoch()
-        job.acknowledge_step()
-        assert job.commit.value == NEXT_VALUE
+    assert job.commit.value == COMMIT.value
+    job.wait_for_epoch()
+    job.acknowledge_step()
+    assert job.commit.value == NEXT_VALUE
 
 
 def test_recovery_adopts_the_acknowledgement_of_the_newest_attempt():

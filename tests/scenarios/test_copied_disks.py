@@ -100,6 +100,7 @@ def test_old_copies_drop_no_step_of_an_absent_holder(fault):
         {repeat_command("restore-disk", copies)}
         mark-copied {copies}
         start A,{copies},{others}
+        force-unproven A
         sleep 45
     """)
     if fault in ("empty disk", "copied empty disk"):
@@ -186,6 +187,7 @@ def test_group_that_returns_to_the_originals_of_a_moved_job_forks_no_history():
         {repeat_command("restore-disk", "0,1,2")}
         reach 0,1,2,4 B
         start B,0,1,2,4
+        force-unproven B
         save-steps B 0,1,2,4
     """)
 

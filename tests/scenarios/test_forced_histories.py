@@ -28,7 +28,7 @@ def test_forced_recovery_starts_a_new_job_id():
     assert get_lineage_id(full_id) == epoch.job.full_id != full_id
 
 
-@pytest.mark.parametrize(("empty_count", "has_new_id"), [(1, False), (2, True)])
+@pytest.mark.parametrize(("empty_count", "has_new_id"), [(0, False), (1, True), (2, True)])
 def test_restart_of_a_first_epoch_has_a_new_id_if_empty_disks_may_hide_steps(
     empty_count, has_new_id
 ):

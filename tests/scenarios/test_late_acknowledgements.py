@@ -1,9 +1,8 @@
-"""Two acknowledgements bind the checksum of step 11, whenever their reports arrive."""
+"""An acknowledgement binds the checksum of step 11 until a report refutes its claim."""
 
 import itertools
 
 import pytest
-from jobs.known_issues import check_promise, parametrize_trigger
 from msgspec.structs import replace
 from scenarios.scripted_job import (
     COMMIT,
@@ -50,7 +49,7 @@ def check_checksum_is_kept(job):
 
 
 @pytest.mark.parametrize("groups", [*itertools.permutations(range(2)), (2, 0, 1)], ids=str)
-def test_report_after_the_recovery_confirms_the_claim(groups):
+def test_report_after_the_recovery_keeps_the_claim(groups):
     epoch = create_epoch(len(groups), len(groups))
     job = ScriptedJob(len(groups), len(groups), [epoch, COMMIT])
     for group in groups:
@@ -61,7 +60,7 @@ def test_report_after_the_recovery_confirms_the_claim(groups):
 
 
 @pytest.mark.parametrize("has_restart", [False, True])
-def test_report_after_the_next_epoch_confirms_the_claim(has_restart):
+def test_report_after_the_next_epoch_keeps_the_claim(has_restart):
     job, first_epoch = start_epoch_without_group_1()
     second_epoch = job.epoch
     if has_restart:
@@ -73,24 +72,19 @@ def test_report_after_the_next_epoch_confirms_the_claim(has_restart):
     check_checksum_is_kept(job)
 
 
-def test_repeated_report_of_one_group_confirms_no_claim():
+def test_claim_of_one_group_outlasts_a_service_restart():
     job, first_epoch = start_epoch_without_group_1()
     job = restart_service(job, job.epoch)
     job.connect_group(2, create_report(job.epoch, attempt=0))
     acknowledgement = Acknowledgement(NEXT_VALUE, first_epoch.number, 0, 0)
     job.connect_group(0, create_report(job.epoch, COMMIT, acknowledgement, attempt=0))
     job.run_for(1)
-    job.acknowledge_step(value=CHANGED_VALUE)
-    assert job.commit.value == CHANGED_VALUE
+    check_checksum_is_kept(job)
 
 
-@parametrize_trigger("is_absent", False, True, "one acknowledgement may have a flipped bit")
-def test_checksum_is_kept_without_the_second_acknowledgement(is_absent):
-    job, first_epoch = start_epoch_without_group_1()
-    if not is_absent:
-        report_acknowledgement(job, 1, first_epoch)
-    job.acknowledge_step(value=CHANGED_VALUE)
-    check_promise(job.commit == COMMIT, job.commit)
+def test_checksum_is_kept_without_the_second_acknowledgement():
+    job, _ = start_epoch_without_group_1()
+    check_checksum_is_kept(job)
 
 
 def test_restart_during_the_stall_claims_no_rejected_result():
@@ -154,8 +148,7 @@ def test_epoch_end_of_another_epoch_or_step_keeps_the_claim(end_fields):
     check_checksum_is_kept(recover_before_epoch_end(**end_fields))
 
 
-def test_epoch_end_after_the_next_epoch_confirms_no_claim():
+def test_epoch_end_after_the_next_epoch_keeps_the_recorded_claim():
     job, epoch = start_epoch_without_group_1()
     report_epoch_end(job, 1, epoch, EpochEnd(epoch.term, epoch.number, COMMIT.value.step))
-    job.acknowledge_step(value=CHANGED_VALUE)
-    assert job.commit.value == CHANGED_VALUE
+    check_checksum_is_kept(job)

@@ -2,7 +2,6 @@
 
 import pytest
 from jobs.known_issues import check_promise, parametrize_trigger
-from msgspec.structs import replace
 from scenarios.runner import ScenarioRunner
 
 THREE_GROUPS = "job group_count=3 min_replicas=2\nstart A,0,1,2\nsave-steps A 0,1,2\n"
@@ -180,17 +179,17 @@ def test_launcher_or_shrink_avoids_a_second_force(script):
     ScenarioRunner(seed=0).run_script(f"{script}kill 0\nstart 0\nsleep 1\nsave-steps A 0")
 
 
-@parametrize_trigger("log_id", 1, 0, "under 0.4.0, the other half may have continued without a log")
-def test_half_of_the_disks_and_the_log_resume_after_an_upgrade(log_id):
-    runner = ScenarioRunner(seed=0)
-    runner.run_script("job group_count=2 min_replicas=2\nstart A")
-    state = runner.job.services[0].machine.state
-    state.history.set_term_record(replace(state.history.term_record, log_id=log_id))
-    state.append_record(state.history.term_record)
-    runner.run_script("start 0,1\nsave-steps A 0,1\nkill A,0\nlose-disk 1\nstart A,0,1\nsleep 10")
-    status = runner.job.services[0].machine.get_status()
-    assert status.counters["commits"] or "--force" in status.stall_reason
-    check_promise(status.counters["commits"], status.stall_reason)
+def test_half_of_the_disks_need_a_force_after_a_service_restart():
+    ScenarioRunner(seed=0).run_script("""
+        job group_count=2 min_replicas=2
+        start A,0,1
+        save-steps A 0,1
+        kill A,0
+        lose-disk 1
+        start A,0,1
+        force-unproven A 'only 1 groups that remember the job synced it'
+        save-steps A 0,1
+    """)
 
 
 def test_operator_forces_one_intact_disk_beside_an_old_and_an_empty_one():

@@ -33,6 +33,7 @@ SCRIPTS = {
         lose-disk A
         power-off 1,2,3,4,5
         start A,0,1,3,5
+        force-unproven A
         sleep 50
         expect A stall_kind=missing_data 'stall_reason~waiting for groups 2, 4, or for'
         abandon-history

@@ -1,9 +1,9 @@
-"""One old group disk loses no saved step, and the simulator reports the loss if several do."""
+"""Old group disks lose no saved step: one beside the service's log, and several without it."""
 
 import pytest
 from scenarios.runner import ScenarioRunner
 
-from epochfence.testing.simulator.invariants import InvariantError
+OPERATOR_COMMANDS = {"lose-disk": "force-unproven A", "power-off": ""}
 
 
 @pytest.mark.parametrize("service_fault", ["lose-disk", "power-off"])
@@ -23,6 +23,7 @@ def test_bare_majority_with_an_old_disk_waits(service_fault, restarted_groups, a
         sleep 40
         expect A stall_kind=recovering 'stall_reason~waiting for group {absent_group},'
         start {absent_group}
+        {OPERATOR_COMMANDS[service_fault]}
         save-steps A 0,1,2
     """)
 
@@ -40,15 +41,11 @@ def test_majority_of_an_even_count_resumes_with_an_old_disk(service_fault):
         power-off 0,2
         restore-disk 1
         start A,1,2,3
+        {OPERATOR_COMMANDS[service_fault]}
         save-steps A 1,2,3
     """)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=InvariantError,
-    reason="without a current group or log, several old disks look like a cold start",
-)
 def test_two_old_disks_lose_no_step():
     ScenarioRunner(seed=0).run_script("""
         job group_count=4 min_replicas=3
@@ -64,4 +61,5 @@ def test_two_old_disks_lose_no_step():
         restore-disk 2
         start A,1,2,3
         sleep 60
+        expect A stall_kind=recovering 'stall_reason~waiting for group 0' stall_reason~--force
     """)

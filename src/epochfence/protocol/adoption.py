@@ -31,34 +31,21 @@ def _get_claimed_value(adopted: AdoptedStep, claim: Claim) -> StepValue:
     return replace(adopted.value, checksums=claim.checksums or adopted.value.checksums)
 
 
-def can_save_value(adopted: AdoptedStep, value: StepValue, group_count: int) -> bool:
-    """Return whether an epoch of `group_count` groups may save `value` in place of `adopted`.
+def can_save_value(adopted: AdoptedStep, value: StepValue) -> bool:
+    """Return whether `value` may be saved in place of `adopted`.
 
-    Two groups that agree have the right state. A group that is alone may have saved, or may be
-    about to save, a wrong one, so both states must then be equal. A confirmed state is no flipped
-    bit, so another result comes from a changed program or processor.
+    A claimed state may have been saved, so no majority replaces it: its groups may have resumed
+    with another `apply_update`.
     """
     return has_same_update(value, adopted.value) and all(
-        claim.checksums == value.checksums
-        or (min(group_count, len(claim.groups)) > 1 and not claim.is_confirmed)
-        for claim in _get_explicit_claims(adopted)
+        claim.checksums == value.checksums for claim in _get_explicit_claims(adopted)
     )
 
 
 def can_epoch_save(epoch: EpochRecord, value: StepValue) -> bool:
-    """Return whether the record of `epoch` allows `value`, whatever later reports refute.
-
-    A confirmed claim, or one of the epoch's only group, binds until the next epoch.
-    """
+    """Return whether the record of `epoch` allows `value`, whatever later reports refute."""
     adopted = epoch.adopted
-    if adopted is None or adopted.value.step != value.step:
-        return True
-    binding = tuple(
-        claim
-        for claim in adopted.claims
-        if claim.is_confirmed or (claim.groups == epoch.groups and len(claim.groups) == 1)
-    )
-    return can_save_value(replace(adopted, claims=binding), value, len(epoch.groups))
+    return adopted is None or adopted.value.step != value.step or can_save_value(adopted, value)
 
 
 def has_epoch_end(memory: ProgressRecord, epoch: EpochRecord, saved_step: int) -> bool:
@@ -97,19 +84,6 @@ def find_adopted_step(
     return AdoptedStep(newest.value, (*earlier, claim))
 
 
-def confirm_claims(adopted: AdoptedStep, group: int, value: StepValue) -> AdoptedStep:
-    """Count `group` for each claim on `value`, which it has acknowledged in any attempt."""
-    claims = []
-    for claim in adopted.claims:
-        if value != _get_claimed_value(adopted, claim) or claim.acknowledging_group == group:
-            claims.append(claim)
-        elif claim.acknowledging_group is None:
-            claims.append(replace(claim, acknowledging_group=group))
-        else:
-            claims.append(replace(claim, is_confirmed=True))
-    return replace(adopted, claims=tuple(claims))
-
-
 def refute_claims(
     adopted: AdoptedStep,
     group: int,
@@ -129,7 +103,7 @@ def refute_claims(
     report, or a conflicting acknowledgement, is certain. A missing acknowledgement on a disk
     only makes the step optional, and if the disk `may_be_old`, only together with a second one.
     The same applies to a claim before `member_epoch`, which may have admitted an old disk.
-    With `is_copy`, a missing acknowledgement has no effect.
+    It has no effect with `is_copy`, or on such a disk if the claim has `is_log_missing`.
     Returns None if the last claim is refuted with certainty.
     """
     step = adopted.value.step
@@ -139,6 +113,7 @@ def refute_claims(
     for claim in adopted.claims:
         claim_order = (claim.epoch, step, claim.attempt)
         is_live = live_attempt is not None and live_attempt[0] == claim.epoch
+        is_unverified = may_be_old or claim.epoch < member_epoch
         if group not in claim.groups or claim.epoch < max(first_epoch, last_order[0]):
             claims.append(claim)
         elif last_order >= claim_order:
@@ -154,9 +129,9 @@ def refute_claims(
         elif not claim.is_first_step and last_order[:2] < (claim.epoch, step - 1):
             # The group acknowledged the previous step, so this disk is old.
             claims.append(claim)
-        elif is_copy:
+        elif is_copy or (is_unverified and claim.is_log_missing):
             claims.append(claim)
-        elif (may_be_old or claim.epoch < member_epoch) and claim.refuting_group in (None, group):
+        elif is_unverified and claim.refuting_group in (None, group):
             claims.append(replace(claim, refuting_group=group))
     if is_certain and len(adopted.claims) == 1:
         return None

@@ -295,18 +295,17 @@ class Claim(Record, frozen=True):
     """The state that was acknowledged. If empty, it is that of the step's `value`."""
     refuting_group: int | None = None
     """A group that lacks the acknowledgement, but whose disk may be an old copy."""
-    is_confirmed: bool = False
-    """At least two groups have acknowledged `checksums`."""
-    acknowledging_group: int | None = None
-    """The first group that has reported an acknowledgement of `checksums`."""
     is_retained: bool = False
     """A restore point has shown that the step was saved, although an old disk lacks it."""
+    is_log_missing: bool = False
+    """A recovery has lacked the service log that would record the step's commit."""
 
 
 class AdoptedStep(Record, frozen=True):
     """An update that an epoch acknowledges afresh. It may be dropped only without `claims`.
 
-    `value.checksums` is the state that one group reached with it, which others may outvote.
+    `value.checksums` is the state that one group reached with it. Without `claims`, others may
+    outvote it.
     """
 
     value: StepValue

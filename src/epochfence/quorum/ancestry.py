@@ -14,6 +14,9 @@ from epochfence.quorum.state import Counter, JobState, format_groups
 
 MAX_TERM_ENDS = 64
 MAX_EPOCH_ENDS = 64
+RESTORE_ADVICE = (
+    "if the groups were restored from a backup, restart this service with an empty data directory"
+)
 
 
 def list_term_ends(state: JobState) -> tuple[tuple[Term, int], ...]:
@@ -110,8 +113,30 @@ def _update_conflict(state: JobState, epoch: EpochRecord) -> Conflict:
     return conflict
 
 
-def review_conflict(state: JobState, epoch: EpochRecord) -> str | None:
+def _find_unreported_change(epoch: EpochRecord, known: list[EpochRecord]) -> str | None:
+    """Name the rollback or forced recovery in the history of `epoch` that `known` lacks."""
+    if known and not any(each.job.generation == epoch.job.generation for each in known):
+        return "a forced recovery"
+    if known and (fork := epoch.job.fork) and not any(each.job.fork == fork for each in known):
+        return f"a rollback to step {fork.step}"
+    return None
+
+
+def review_conflict(state: JobState, epoch: EpochRecord, reports: list[Report]) -> str | None:
     """Return why continuing from `epoch`, the newest one, would discard saved steps."""
+    known = [
+        record
+        for report in reports
+        for record in (report.membership.epoch, *report.membership.proposals)
+        if record and record.job.job_id == epoch.job.job_id
+    ]
+    if change := _find_unreported_change(epoch, known):
+        return (
+            f"two histories conflict: this service's log has {change}, which no reporting group "
+            f"has synced; {RESTORE_ADVICE}; otherwise waiting for "
+            f"{format_groups(epoch.groups)} with their current data directories, or for "
+            f"{FORCE_COMMAND}, which continues the history of that log"
+        )
     conflict = _update_conflict(state, epoch)
     steps = conflict.group_steps
     holders = [f"{format_groups(steps)} (up to step {max(steps.values())})"] if steps else []
@@ -119,8 +144,14 @@ def review_conflict(state: JobState, epoch: EpochRecord) -> str | None:
         holders.append(f"this service (up to step {state.saved_step})")
     if not holders:
         return None
+    is_reported = any(record.order == epoch.order for record in known)
+    advice = (
+        "to keep them, stop the job, and move away the data directories of that epoch's groups "
+        "and service"
+        if is_reported
+        else f"only this service's log has that epoch, so {RESTORE_ADVICE}"
+    )
     return (
         f"two histories conflict: epoch {epoch.number} of {format_groups(epoch.groups)} lacks "
-        f"saved steps of {' and '.join(holders)}; {FORCE_COMMAND} abandons those steps; to keep "
-        "them, stop the job, and move away the data directories of that epoch's groups and service"
+        f"saved steps of {' and '.join(holders)}; {FORCE_COMMAND} abandons those steps; {advice}"
     )

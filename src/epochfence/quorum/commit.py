@@ -64,7 +64,7 @@ def _find_majority_value(state: JobState) -> StepValue | None:
     group_count = len(state.epoch.groups)
     for value, groups in state.attempt.tally.results.items():
         if 2 * len(groups) > group_count:
-            is_valid = state.adopted is None or can_save_value(state.adopted, value, group_count)
+            is_valid = state.adopted is None or can_save_value(state.adopted, value)
             return value if is_valid and can_epoch_save(state.epoch, value) else None
     return None
 

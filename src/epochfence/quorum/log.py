@@ -200,7 +200,7 @@ class ServiceLog:
         )
 
     def _clear_copied_log_id(self) -> None:
-        """`log_id` breaks a tie between two halves of a job, so no two logs may share it."""
+        """A recovery trusts the log with the newest epoch's `log_id`, but a copy may be old."""
         checksum = _compute_origin_checksum(self._path)
         if self._database.execute("PRAGMA application_id").fetchone()[0] == checksum:
             return

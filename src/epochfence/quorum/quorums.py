@@ -2,7 +2,8 @@
 
 Each record is judged in its own configuration, so both rules hold across resizes. Both tolerate
 fewer than `min_replicas` empty disks, and one disk that is an old copy. A disk that detects that it
-is a copy counts only while no disk of the job is missing.
+is a copy counts only while no disk of the job is missing. So does every restarted disk in a
+recovery without the log that proposed the newest epoch.
 """
 
 from collections.abc import Set
@@ -78,23 +79,43 @@ def record_disks(state: JobState, job: JobRecord, groups: Set[int], number: int)
     return replace(job, disk_epochs=disk_epochs, restart_epochs=restart_epochs, log_id=log_id)
 
 
-def _has_enough_disks(state: JobState, job: JobRecord, participant_count: int) -> bool:
-    """Return whether the other disks are no quorum of `job`, even beside empty replacements.
+def has_proposing_log(state: JobState, epoch: EpochRecord) -> bool:
+    """Return whether this service's log proposed `epoch`, and is not a copy from before that."""
+    is_logged = state.epoch is not None and state.epoch.order == epoch.order
+    return is_logged and epoch.job.log_id == state.history.term_record.log_id != 0
 
-    Of two halves, only the one whose service has proposed the epoch is a quorum.
+
+def _is_proposing_process(state: JobState, record: EpochRecord | Configuration) -> bool:
+    """A clone of the service's disk has the same `log_id`, but another `service_id`."""
+    if isinstance(record, EpochRecord):
+        return record.term.service_id == state.term.service_id
+    epochs = (epoch for epoch, _ in state.history.recent_epochs if epoch.number == record.number)
+    return any(_is_proposing_process(state, epoch) for epoch in epochs)
+
+
+def _has_enough_disks(
+    state: JobState, record: EpochRecord | Configuration, participant_count: int
+) -> bool:
+    """Return whether the other disks are no quorum of `record`, even beside empty replacements.
+
+    Of two halves, only the one whose service process has proposed `record` is a quorum.
     """
-    other_count = job.group_count - participant_count
-    wins_tie = job.log_id == state.history.term_record.log_id != 0
-    return other_count < job.min_replicas and (
+    other_count = record.job.group_count - participant_count
+    wins_tie = _is_proposing_process(state, record)
+    return other_count < record.job.min_replicas and (
         participant_count + wins_tie > other_count or state.recovery.is_exclusive
     )
 
 
-def has_lost_quorum(state: JobState, job: JobRecord) -> bool:
-    """Return whether too many groups of `job` have reported empty disks for any quorum."""
+def has_lost_quorum(state: JobState, epoch: EpochRecord) -> bool:
+    """Return whether the groups of `epoch` that have reported empty disks may hide its steps."""
+    job = epoch.job
     reporters = {group for group in state.recovery.reports if group < job.group_count}
-    empty_count = len(reporters - find_participants(state, job, reporters))
-    return not _has_enough_disks(state, job, job.group_count - empty_count)
+    lost = reporters - find_participants(state, job, reporters)
+    has_empty_disk = reporters != _find_record_participants(state, epoch, reporters)
+    if has_empty_disk and not has_proposing_log(state, epoch):
+        lost |= _find_restarted_groups(state, reporters)
+    return not _has_enough_disks(state, epoch, job.group_count - len(lost))
 
 
 def _find_record_participants(
@@ -168,7 +189,12 @@ def _discount_restarted_group(
 
 
 def _describe_awaited_groups(
-    state: JobState, job: JobRecord, present: Set[int], participants: set[int]
+    state: JobState,
+    job: JobRecord,
+    present: Set[int],
+    participants: set[int],
+    *,
+    has_log: bool = True,
 ) -> str:
     absent = set(range(job.group_count)) - present
     lost = set(range(job.group_count)) - absent - participants
@@ -181,12 +207,19 @@ def _describe_awaited_groups(
         parts.append(
             f"the data directories of {format_groups(copies)} are copies, and may lack saved steps"
         )
-    if not absent:
-        awaited = "their data directories, for any group that a resize has added"
-    else:
+    restarted = _find_restarted_groups(state, participants)
+    if restarted and not has_log:
+        parts.append(
+            "this service lacks the log that proposed that epoch, so each disk of the restarted "
+            f"{format_groups(restarted)} may be an old copy"
+        )
+    elif restarted and absent:
+        parts.append(f"a disk of the restarted {format_groups(restarted)} may be an old copy")
+    awaited = "their data directories, for any group that a resize has added"
+    if absent:
         awaited = format_groups(absent)
-        if restarted := _find_restarted_groups(state, participants):
-            parts.append(f"a disk of the restarted {format_groups(restarted)} may be an old copy")
+    elif restarted and not has_log:
+        awaited = "their data directories, for the service with that log"
     return "; ".join([*parts, f"waiting for {awaited}, or for {FORCE_COMMAND}"])
 
 
@@ -204,7 +237,7 @@ def _find_missing_sync(
     old_groups |= copies
     intact = participants - old_groups
     has_few_lost_disks = (
-        bool(participants) if is_exclusive else _has_enough_disks(state, old, len(intact))
+        bool(participants) if is_exclusive else _has_enough_disks(state, previous, len(intact))
     )
     has_all_syncs = len(synced) == old.group_count
     # Without a commit, `recovery.review_job_id` has given the proposal a new id.
@@ -285,7 +318,10 @@ def find_missing_reports(
     old_groups = _find_old_groups(state, participants, newest_epoch, commit)
     old_groups |= _find_unverified_copies(state, job, participants, participants - old_groups)
     accounted = intact = participants - old_groups
-    if not has_all_reports:
+    has_log = has_proposing_log(state, newest_epoch)
+    if not has_log and len(intact) < job.group_count:
+        accounted = intact - _find_restarted_groups(state, intact)
+    elif not has_all_reports:
         accounted = intact & _discount_restarted_group(state, record, participants, old_groups)
     if (
         job.group_count - len(accounted) < job.min_replicas
@@ -294,5 +330,5 @@ def find_missing_reports(
         or (has_all_reports and commit is None)
     ):
         return None
-    awaited = _describe_awaited_groups(state, job, reporters, intact)
+    awaited = _describe_awaited_groups(state, job, reporters, intact, has_log=has_log)
     return f"{len(intact)} of {job.group_count} groups remember the job; {awaited}"

@@ -9,12 +9,7 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from epochfence.protocol.adoption import (
-    confirm_claims,
-    find_adopted_step,
-    has_epoch_end,
-    refute_claims,
-)
+from epochfence.protocol.adoption import find_adopted_step, has_epoch_end, refute_claims
 from epochfence.protocol.records import (
     NO_STEP,
     STRIPE_COPY_COUNT,
@@ -34,6 +29,7 @@ from epochfence.quorum.quorums import (
     find_missing_reports,
     get_predecessors,
     has_lost_quorum,
+    has_proposing_log,
 )
 from epochfence.quorum.state import JobState, format_groups
 
@@ -179,7 +175,7 @@ def _find_missing_proof(
             f"no reporting group remembers a job, and a new job starts only once every group "
             f"has reported; waiting for {format_groups(absent)}{advice}"
         )
-    if conflict := ancestry.review_conflict(state, epoch):
+    if conflict := ancestry.review_conflict(state, epoch, _get_all_reports(state)):
         return conflict
     commit = find_newest_commit(state, epoch)
     records: list[EpochRecord | Configuration] = [epoch, *proposals]
@@ -227,6 +223,10 @@ def _adopt_history(state: JobState, epoch: EpochRecord, newer: list[EpochRecord]
     }
     commit = find_newest_commit(state, epoch)
     if epoch != state.epoch:
+        if epoch.job.log_id == (record := state.history.term_record).log_id != 0:
+            # This log is an old copy of the one that proposed `epoch`.
+            state.history.set_term_record(record := replace(record, log_id=state.term.service_id))
+            state.append_record(record)
         # P4 holds in this log too: the newer epoch already ended these transfers.
         transfers.abort_all_transfers(state, f"epoch {epoch.number} was recovered")
         state.append_record(epoch)
@@ -245,26 +245,17 @@ def _adopt_history(state: JobState, epoch: EpochRecord, newer: list[EpochRecord]
         for report in _get_all_reports(state)
         if _is_same_history(report.membership.epoch, epoch.job)
     )
-    state.history.adopt_step(find_adopted_step(epoch, state.saved_step, records, revision))
-    for group_id, report in state.recovery.evidence.late_reports:
-        _count_acknowledgement(state, group_id, report)
+    adopted = find_adopted_step(epoch, state.saved_step, records, revision)
+    if adopted and not has_proposing_log(state, epoch):
+        claims = tuple(replace(claim, is_log_missing=True) for claim in adopted.claims)
+        adopted = replace(adopted, claims=claims)
+    state.history.adopt_step(adopted)
     for group_id, report in reports.items():
         apply_evidence(state, group_id, report)
         if knows_epoch(report, epoch) and report.attempt is not None:
             state.attempt.start_attempt(max(state.attempt.number, report.attempt))
     for group_id in epoch.groups:
         state.groups[group_id].resume_membership()
-
-
-def _count_acknowledgement(state: JobState, group: int, report: Report) -> None:
-    acknowledgement = report.progress.acknowledgement
-    if not (state.adopted and state.commit and acknowledgement):
-        return
-    # A later epoch's record may carry the claim of an epoch that has ended without this step.
-    known, claimed_epochs = report.membership.epoch, {c.epoch for c in state.adopted.claims}
-    has_ended = known and has_epoch_end(report.progress, known, state.saved_step)
-    if not (known and has_ended and claimed_epochs == {known.number}):
-        state.history.adopt_step(confirm_claims(state.adopted, group, acknowledgement.value))
 
 
 def _apply_epoch_end(state: JobState, report: Report) -> None:
@@ -304,7 +295,6 @@ def apply_evidence(state: JobState, group: int, report: Report) -> None:
     """Confirm the claims that `report` supports, and drop those that it contradicts."""
     assert state.job is not None
     _apply_epoch_end(state, report)
-    _count_acknowledgement(state, group, report)
     if state.adopted is None or not report.membership.has_participated_in(state.job, group):
         return
     if _lacks_retained_step(state, report):
@@ -358,12 +348,12 @@ def _find_damaged_groups(state: JobState, holders: tuple[int, ...]) -> list[int]
 
 
 def _has_refuting_copy(state: JobState, claim: Claim) -> bool:
-    """Return whether a copy ends just before `claim`, and no disk of it is absent or empty."""
+    """Return whether a possible copy ends just before `claim`, and no disk is absent or empty."""
     step, has_refutation = state.saved_step, False
     for report in map(state.recovery.reports.get, claim.groups):
         if not (report and 0 < report.membership.first_epoch <= claim.epoch):
             return False
-        if report.has_copied_disk:
+        if report.has_copied_disk or claim.is_log_missing:
             last = record.order if (record := report.progress.acknowledgement) else (0, NO_STEP, 0)
             has_previous_step = claim.is_first_step or last[:2] >= (claim.epoch, step)
             has_refutation |= has_previous_step and last < (claim.epoch, step + 1, claim.attempt)
@@ -436,7 +426,7 @@ def review_job_id(state: JobState) -> None:
     epoch, job = state.epoch, state.job
     if epoch is None or job is None or state.commit or job.id_offset != epoch.job.id_offset:
         return
-    if has_lost_quorum(state, epoch.job):
+    if has_lost_quorum(state, epoch):
         state.history.configure_job(_assign_new_id(state, job))
         state.change.add_cause("too few disks remember the start of the job")
 

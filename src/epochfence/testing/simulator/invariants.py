@@ -108,11 +108,7 @@ class Invariants:
         epoch = self.last_epoch
         if epoch is None or epoch.adopted is None:
             return False
-        return any(
-            min(len(claim.groups), len(epoch.groups)) == 1
-            and not self.flipped_results.isdisjoint(claim.checksums)
-            for claim in epoch.adopted.claims
-        )
+        return any(not self.flipped_results.isdisjoint(c.checksums) for c in epoch.adopted.claims)
 
     def _has_only_corrupt_acknowledgements(self, step: int) -> bool:
         adopted = self.last_epoch.adopted if self.last_epoch else None

@@ -140,8 +140,25 @@ class Operator(Process):
                 return True
         return membership.has_participated_in(record.job, group)
 
-    def _may_hide_epoch(self, record: EpochRecord, service: ServiceProcess) -> bool:
-        """Return whether the absent groups, the lost disks and one old disk could be a quorum."""
+    def _recovers_without_log(self, service: ServiceProcess) -> bool:
+        """Return whether `service` recovers, and its disk did not start the newest known epoch."""
+        job, state = self._job, service.machine.state
+        if not service.is_alive or (state and state.is_recovered):
+            return False
+        log = job.service_disks[job.services.index(service)]
+        known = [job.disks[member.group][0].membership.epoch for member in job.iter_members()]
+        known += (record for record in log if isinstance(record, EpochRecord))
+        epoch = max(filter(None, known), key=lambda record: record.order)
+        terms = {record.term for record in log if isinstance(record, TermRecord)}
+        return epoch.term not in terms or epoch not in log
+
+    def _may_hide_epoch(
+        self, record: EpochRecord, service: ServiceProcess, *, lacks_log: bool
+    ) -> bool:
+        """Return whether the absent groups, the lost disks and the old ones could be a quorum.
+
+        One restarted disk may be old, or with `lacks_log` all of them.
+        """
         job, groups = self._job, set(range(record.job.group_count))
         running = groups & {member.group for member in job.iter_members()}
         intact = {group for group in running if self._has_intact_disk(group, record)}
@@ -154,16 +171,26 @@ class Operator(Process):
             counted = min(copies.intersection(record.groups) or copies)
             intact, old = intact - copies, old - copies | {counted}
         restarted = {group for group in intact if not job.has_current_disk(group)}
+        is_started = job.invariants.epochs.get(record.number) == record
+        if lacks_log and intact != groups:
+            current = intact - restarted
+            is_resize_proposal = not is_started and record.number == record.job.resize_epoch
+            has_proof = (
+                len(groups - current) < record.job.min_replicas
+                or current.issuperset(record.groups)
+                or (is_resize_proposal and not current.isdisjoint(record.groups))
+            )
+            if not has_proof:
+                return True
         # The proof distrusts one restarted member, even beside an old disk outside the epoch.
         distrusts_member = old.isdisjoint(record.groups) and not restarted.isdisjoint(record.groups)
         may_have_old_disk = running != groups and (distrusts_member if old else bool(restarted))
-        is_started = job.invariants.epochs.get(record.number) == record
         has_member = len(intact.intersection(record.groups)) > may_have_old_disk
         if has_member and record.number == record.job.resize_epoch and not is_started:
             return False
-        log = job.service_disks[job.services.index(service)] if service.is_alive else []
-        terms = {entry.term for entry in log if isinstance(entry, TermRecord)}
-        wins_tie = running == groups and record.term in terms
+        state = service.machine.state
+        is_proposer = state is not None and state.term.service_id == record.term.service_id
+        wins_tie = running == groups and is_proposer
         if len(running) < record.job.min_replicas:
             return True
         voter_count = len(intact) - may_have_old_disk
@@ -186,7 +213,10 @@ class Operator(Process):
             numbers = (each.number for each in records[0].predecessors)
             records += filter(None, map(job.invariants.epochs.get, numbers))
         is_first_start = not job.invariants.saved and len(running) == len(job.members)
-        return not is_first_start and any(self._may_hide_epoch(r, service) for r in records)
+        lacks_log = self._recovers_without_log(service)
+        return not is_first_start and any(
+            self._may_hide_epoch(record, service, lacks_log=lacks_log) for record in records
+        )
 
     def _is_update_destroyed(self) -> bool:
         """Return whether the running groups may lack the update of a step that may be saved."""
@@ -204,10 +234,11 @@ class Operator(Process):
             for rank, checksum in enumerate(adopted.value.checksums)
         )
         for claim in adopted.claims:
-            # A copy refutes no claim while one of its disks is absent or empty.
+            # A possible copy refutes no claim while one of its disks is absent or empty.
             order = (claim.epoch, adopted.value.step, claim.attempt)
             leader_disks = [disks[group][0] for group in running.intersection(claim.groups)]
-            records = (disk.progress.acknowledgement for disk in leader_disks if disk.is_copy)
+            copies = (disk for disk in leader_disks if disk.is_copy or claim.is_log_missing)
+            records = (disk.progress.acknowledgement for disk in copies)
             has_refuting_copy = any(r is None or r.order < order for r in records)
             has_all_disks = all(
                 group in running and 0 < disks[group][0].membership.first_epoch <= claim.epoch
