@@ -4,7 +4,7 @@ Each group is a process, on loopback or, with --link-mbit, behind a limited link
 sample lasts from the last member's start to the last member's end of one all-reduce. Every result
 is checked. Prints one JSON object per payload size.
 
-    python benchmarks/all_reduce.py --groups 8 --kib 1 16384 --variants gloo default topology=ring
+    python benchmarks/all_reduce.py --groups 8 --kib 1024 --variants default topology=two_level
 """
 
 import argparse
@@ -47,7 +47,7 @@ Intervals = dict[tuple[int, str], list[tuple[float, float]]]
 
 
 def parse_tuning(variant: str) -> Tuning:
-    """Parse "default" or comma-separated fields of Tuning, such as "topology=ring,lane_count=2"."""
+    """Parse "default" or fields of Tuning, such as "topology=two_level,lane_count=2"."""
     pairs = [item.split("=") for item in variant.split(",") if item != "default"]
     fields: dict[str, Any] = {k: Topology(v) if k == "topology" else int(v) for k, v in pairs}
     return Tuning(**fields)

@@ -160,3 +160,8 @@ the inputs are safe, which are half of the bytes.
 - **The receiver detects loss.** The sender may have succeeded already, so each frame and keepalive
   carries the count of frames sent.
 - **Silence is counted in timer ticks**, so a member that was itself paused blames no peer.
+
+## Removed topologies
+
+`ring` and `three_level` were never the default, and no measurement above favours them. They were deleted after commit
+e6a6e13, because the repair of an interrupted all-reduce needs every result to have one owner that holds all its operands.

@@ -9,7 +9,7 @@ import pytest
 from collective.cluster import Cluster, wait_until
 from jobs.support import TIMEOUT_SECONDS
 
-from epochfence.collective import Topology, Tuning
+from epochfence.collective import Tuning
 from epochfence.collective.reduction import InputProgress, Segment
 from epochfence.collective.topology import get_plan
 from epochfence.state.memory import get_thread_limit
@@ -30,11 +30,11 @@ def use_one_cpu():
     get_thread_limit.cache_clear()
 
 
-def measure_error(group_count, unit_count, tuning=None):
+def measure_error(group_count, unit_count):
     values = np.random.default_rng(0).standard_normal((group_count, unit_count * UNIT_LENGTH), "f4")
     inputs, outputs = np.zeros((2, group_count, unit_count), ENCODING.output_dtype)
     groups, futures = frozenset(range(group_count)), []
-    with closing(Cluster(groups, tuning)) as cluster:
+    with closing(Cluster(groups)) as cluster:
         cluster.set_epoch(1)
         for group, member in cluster.members.items():
             ENCODING.encode_values(values[group], inputs[group], 1)
@@ -52,10 +52,6 @@ def measure_error(group_count, unit_count, tuning=None):
 @pytest.mark.parametrize("group_count", [17, 37])
 def test_error_does_not_grow_with_the_group_count(group_count, unit_count):
     assert 0.16 < measure_error(group_count, unit_count) < MAX_ERROR
-
-
-def test_third_level_would_exceed_the_error_bound():
-    assert measure_error(27, 257, Tuning(Topology.THREE_LEVEL)) > MAX_ERROR
 
 
 def test_tensor_is_reduced_before_the_next_is_ready():

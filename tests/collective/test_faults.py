@@ -42,7 +42,7 @@ def get_reports(cluster: Cluster) -> set[tuple[int, int]]:
     return {(group, peer) for group, member in members for peer in member.get_unreachable()}
 
 
-@pytest.mark.parametrize("topology", [Topology.DIRECT, Topology.STAR, Topology.RING])
+@pytest.mark.parametrize("topology", [Topology.DIRECT, Topology.STAR])
 @pytest.mark.parametrize("directions", [["upstream"], ["downstream"], ["upstream", "downstream"]])
 @pytest.mark.parametrize("encryption", ["on", "off"])
 def test_black_hole_is_reported(
@@ -52,9 +52,6 @@ def test_black_hole_is_reported(
     with create_relayed_cluster(topology) as (cluster, relay):
         relay.filters.update(dict.fromkeys(directions, lambda _: b""))
         arrays = cluster.start_round(Round(range(3), (100,)), 1)
-        if topology is Topology.RING and directions == ["downstream"]:
-            arrays.check_results()  # The ring sends no data from 1 to 0.
-            return
         wait_until(lambda: get_reports(cluster))
         assert get_reports(cluster) <= {(0, 1), (1, 0)}
         relay.filters.update(dict.fromkeys(directions, bytes))
@@ -83,7 +80,7 @@ def test_silent_peer_is_reported_only_once_no_other_data_arrives() -> None:
         wait_until(lambda: get_reports(cluster) == {(0, 1), (1, 0)})
 
 
-@pytest.mark.parametrize("topology", [Topology.DIRECT, Topology.RING])
+@pytest.mark.parametrize("topology", [Topology.DIRECT, Topology.STAR])
 @pytest.mark.parametrize("is_aborted", [False, True])
 def test_slow_link_is_not_reported(topology: Topology, is_aborted: bool) -> None:
     with create_relayed_cluster(topology) as (cluster, relay):
@@ -102,7 +99,7 @@ def test_slow_link_is_not_reported(topology: Topology, is_aborted: bool) -> None
         arrays.check_results()
 
 
-@pytest.mark.parametrize("topology", [Topology.DIRECT, Topology.TREE, Topology.RING])
+@pytest.mark.parametrize("topology", [Topology.DIRECT, Topology.TREE, Topology.TWO_LEVEL])
 def test_late_members_are_not_reported(topology: Topology) -> None:
     with closing(Cluster(range(6), Tuning(topology))) as cluster:
         peers = cluster.addresses

@@ -168,37 +168,3 @@ def build_grid_plan(
         stages[-1].sends += sends
         stages.append(Stage(receives))
     return stages
-
-
-def build_ring_plan(
-    groups: Sequence[int], group: int, contributors: Set[int], span: range
-) -> list[Stage]:
-    """Slice i is summed along the ring from member i + 1 to member i, then passed around."""
-    count, index = len(groups), groups.index(group)
-    previous, following = groups[index - 1], groups[(index + 1) % count]
-    slices = split_range(span, count)
-    local = Source.INPUT if group in contributors else None
-    stages = []
-    operand_count = 0
-    for hop in range(count):
-        operand_count += hop > 0 and groups[index - hop] in contributors
-        has_partial_sum = operand_count > 0
-        is_input = operand_count == 1 and previous in contributors
-        received = Source.INPUT if is_input else Source.PARTIAL
-        part, is_final = slices[index - hop - 1], hop == count - 1
-        if not part or not (has_partial_sum or local):
-            continue
-        stage, source = Stage(), Source.INPUT
-        if has_partial_sum or is_final:
-            operands = [Hop(previous, Kind.CONTRIBUTION, part, received)] if has_partial_sum else []
-            stage = Stage(operands, part, local, is_final)
-            source = Source.OUTPUT if is_final else Source.PARTIAL
-        if count > 1:
-            kind = Kind.RESULT if is_final else Kind.CONTRIBUTION
-            stage.sends = [Hop(following, kind, part, source)]
-        stages.append(stage)
-    for hop in range(1, count):
-        if part := slices[index - hop]:
-            sends = [Hop(following, Kind.RESULT, part)] if hop < count - 1 else []
-            stages.append(Stage([Hop(previous, Kind.RESULT, part)], sends=sends))
-    return stages

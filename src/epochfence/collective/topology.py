@@ -8,7 +8,7 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from epochfence.collective.frames import MAX_PAYLOAD_BYTES, Kind
-from epochfence.collective.plans import Source, Stage, build_grid_plan, build_ring_plan, split_rows
+from epochfence.collective.plans import Source, Stage, build_grid_plan, split_rows
 from epochfence.state.encodings import Dtype, Encoding
 
 CACHE_LINE_BYTES = 64
@@ -27,18 +27,12 @@ class Topology(StrEnum):
     TWO_LEVEL = "two_level"
     STAR = "star"
     TREE = "tree"
-    # The next two are never the default (journal/all-reduce.md). They need fewer connections, and
-    # are no faster on loopback, since they have more hops. Select THREE_LEVEL if connections are
-    # scarce at hundreds of groups, and RING if concurrent senders overflow a switch's buffers.
-    THREE_LEVEL = "three_level"
-    RING = "ring"
 
 
 # The level count and whether the span is sliced.
 _GRIDS = {
     Topology.DIRECT: (1, True),
     Topology.TWO_LEVEL: (2, True),
-    Topology.THREE_LEVEL: (3, True),
     Topology.STAR: (1, False),
     Topology.TREE: (2, False),
 }
@@ -91,10 +85,8 @@ class Tuning:
         return max(1, MAX_CONCURRENT_BLOCKS // lane_count)
 
     def get_block_bytes(self, topology: Topology, groups: Sequence[int]) -> int:
-        slice_count = len(groups)
-        if topology is not Topology.RING:
-            level_count, is_sliced = _GRIDS[topology]
-            slice_count = min(map(len, split_rows(groups, level_count))) if is_sliced else 1
+        level_count, is_sliced = _GRIDS[topology]
+        slice_count = min(map(len, split_rows(groups, level_count))) if is_sliced else 1
         return min(MAX_BLOCK_BYTES, self.frame_bytes * slice_count)
 
     def find_neighbors(self, groups: tuple[int, ...], group: int) -> set[int]:
@@ -166,8 +158,6 @@ class Plan:
 def _build_stages(
     topology: Topology, groups: tuple[int, ...], group: int, contributors: Set[int], length: int
 ) -> list[Stage]:
-    if topology is Topology.RING:
-        return build_ring_plan(groups, group, contributors, range(length))
     return build_grid_plan(groups, group, contributors, range(length), *_GRIDS[topology])
 
 
