@@ -100,6 +100,8 @@ class FrameworkLoop:
         self._directories = OutputDirectories(options.settings.data_directory.parents[1])
         self._restored_history: object = None
         defaults: dict[str, Any] = {"max_grad_norm": self._get_max_norm, "seed": 0}
+        # A warm-up skips the epilogue and some callbacks, so a correct program's may differ.
+        defaults["warmup_check"] = False
         keywords = defaults | keywords | options.replica_keywords
         self._seed, self._on_saved = keywords["seed"], keywords.get("on_saved")
         keywords["on_saved"] = self._record_saved_step

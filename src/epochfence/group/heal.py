@@ -1,6 +1,7 @@
 """The leader's logic while its group is outside the epoch."""
 
 from epochfence.group.context import Gather, GroupContext
+from epochfence.group.warmup_check import CheckPhase, WarmupCheck, create_warmup_command
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol.records import NO_STEP, Checksums, StepValue, TransferRecord
 from epochfence.protocol.service_messages import (
@@ -24,6 +25,7 @@ class HealDriver:
         self._warmup_request: Warmup | None = None
         """The service's request that came with the newest target."""
         self._warmup: Gather[ranks.Computed] | None = None
+        self._check = WarmupCheck(context)
         context.broadcast_command(ranks.CancelReduce())
         self._stop_ranks(restores_initial_state)
 
@@ -106,6 +108,9 @@ class HealDriver:
                 if self._warmup.add_reply(rank, reply.request_id, reply):
                     self._context.record_computation(self._warmup.get_replies())
                     self._warmup = None
+                    self._check.finish_warmup()
+            case ranks.CalibrationPlanned() | ranks.WarmupCompared():
+                self._check.handle_reply(rank, reply)
             case TransferFailed() if self.transfer:
                 if reply.transfer_id == self.transfer.transfer_id:
                     self._context.send_message(reply)
@@ -144,11 +149,32 @@ class HealDriver:
             context.send_command(rank, command)
 
     @property
-    def _is_warmup_due(self) -> bool:
+    def _may_warm_up(self) -> bool:
+        """The job is running, so no member waits for a warm-up."""
         context = self._context
         is_requested = self._warmup_request and self._target_warmup and not context.stall_reason
         is_step_left = self._target is not None and self._target.step < context.final_step
-        return bool(is_requested and is_step_left and not (context.has_computed or self._warmup))
+        return bool(is_requested and is_step_left)
+
+    @property
+    def _is_warmup_due(self) -> bool:
+        if self._warmup or self._target is None or not self._may_warm_up:
+            return False
+        return not self._context.has_computed or self._check.needs_warmup(self._target)
+
+    @property
+    def _is_ready(self) -> bool:
+        if self._warmup or self._is_warmup_due or self._check.phase is CheckPhase.REFUSED:
+            return False
+        return not (self._check.is_running and self._may_warm_up)
+
+    def _prepare_heal(self, opening: OpenTransfer, target: StepValue) -> bool:
+        """Return False while the warm-up check still needs the initial state."""
+        context = self._context
+        can_calibrate = all(reply.can_calibrate for reply in self._rollback.get_replies())
+        is_checked = can_calibrate and target.step < context.final_step and not context.stall_reason
+        warmup = self._warmup_request if is_checked else None
+        return self._check.prepare_heal(warmup, opening.sources)
 
     @property
     def _has_installed_state(self) -> bool:
@@ -160,21 +186,15 @@ class HealDriver:
             for rank, position in self._positions.items()
         )
 
-    def _start_warmup(self) -> bool:
+    def _start_warmup(self, opening: OpenTransfer) -> bool:
         """Return False unless all ranks hold the target, which they then compute on."""
         target, warmup = self._target, self._target_warmup
         assert target is not None and warmup is not None
-        if self.get_checksums() != target.checksums:
+        if self.get_checksums() != target.checksums or self._check.phase is CheckPhase.CALIBRATING:
             return False
         self._warmup = self._context.create_gather()
-        command = ranks.Compute(
-            self._warmup.request_id,
-            target.step + 1,
-            batch_index=warmup.batch_index,
-            is_warmup=True,
-            contributor_count=warmup.contributor_count,
-            consumed_batch_count=warmup.consumed_batch_count,
-        )
+        warmup = self._check.begin_warmup(target, warmup, opening.sources)
+        command = create_warmup_command(self._warmup.request_id, target.step + 1, warmup)
         self._context.broadcast_command(command)
         return True
 
@@ -191,8 +211,13 @@ class HealDriver:
         final_step = max(context.final_step, min_final_step)
         if self._opening and newest and not context.is_finished:
             if not self._is_started:
-                self._start_heal(self._opening, newest)
-            elif self._is_warmup_due and not self._start_warmup() and self._has_installed_state:
+                if self._prepare_heal(self._opening, newest):
+                    self._start_heal(self._opening, newest)
+            elif (
+                self._is_warmup_due
+                and not self._start_warmup(self._opening)
+                and self._has_installed_state
+            ):
                 pass  # The ranks replay to one target, so that all warm up on the same step.
             elif self._target and self._target.step < min(newest.step, final_step):
                 self._target, self._target_warmup = newest, self._warmup_request
@@ -217,7 +242,7 @@ class HealDriver:
         position = Position(
             min(steps),
             checksums if len(steps) == 1 or is_at_target else (),
-            not (self._warmup or self._is_warmup_due),
+            self._is_ready,
             max(position.replay_seconds for position in self._positions.values()),
             is_mixed=not (is_initial or is_at_target),
             has_other_update=self._context.has_other_update,

@@ -13,6 +13,7 @@ from epochfence.protocol.rank_messages import (
     RankReply,
     Reduced,
     SetFinalStep,
+    WarmupCompared,
 )
 from epochfence.protocol.records import NO_STEP, HealProgress
 from epochfence.protocol.service_messages import KeepAlive, Leave, Refusal
@@ -221,7 +222,7 @@ class RankTable:
         elif type(message) is Computed:
             entry.gradient_layout = message.gradient_layout
             entry.mark_idle(now)
-        elif type(message) is Reduced or type(message) is RankPosition:
+        elif type(message) in (Reduced, RankPosition, WarmupCompared):
             entry.mark_idle(now)
         elif type(message) is Leave:
             entry.has_closed |= not message.can_step

@@ -430,6 +430,11 @@ class Replica:
             )
         self._weight = weight
 
+    def _record_assignments(self, values: Mapping[str, float]) -> None:
+        """Let the warm-up check compare what this step has assigned to small state."""
+        if self._unsubmitted is not None:
+            self._executor.warmup_check.get_sample(self._unsubmitted).assignments = values
+
     def _apply_weight(self, gradients: Gradients) -> Gradients:
         if self._weight is None or not isinstance(gradients, Mapping):
             return gradients

@@ -44,6 +44,7 @@ class SettingKeywords(TypedDict, total=False):
     run_id: str | None
     connect_timeout: float | None
     gradient_compression: str | None
+    warmup_check: bool | None
 
 
 def parse_port_range(text: str) -> range:
@@ -71,6 +72,12 @@ def _parse_positive(text: str) -> float:
     if not 0 < float(text) < math.inf:
         raise ValueError("expected a positive number")
     return float(text)
+
+
+def _parse_boolean(text: str) -> bool:
+    if text.lower() not in ("true", "1", "false", "0"):
+        raise ValueError("expected true or false")
+    return text.lower() in ("true", "1")
 
 
 def _parse_compression(text: str) -> str:
@@ -136,5 +143,6 @@ def load_settings(**keywords: Unpack[SettingKeywords]) -> MemberSettings:
         highest_group=read_setting("highest_group", _parse_index),
         run_file_path=read_setting("run_file", Path),
         program_file_path=read_setting("program_file", Path),
+        warmup_check=read_setting("warmup_check", _parse_boolean) is not False,
         gradient_compression=read_setting("gradient_compression", _parse_compression),
     )

@@ -56,6 +56,8 @@ class MemberSettings:
     """The launcher's memory file, which has the number of its run."""
     program_file_path: Path | None = None
     """The launcher's memory file, in which this program records its Replicas."""
+    warmup_check: bool = True
+    """A new process is refused if its warm-up differs from a member's computation."""
     gradient_compression: str | None = None
     """Off, since it changes the arithmetic. Set it if the all-reduce outlasts the backward pass:
     "int4" sends 27% of the bytes of bfloat16. See journal/gradient-compression.md."""

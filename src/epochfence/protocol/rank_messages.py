@@ -42,6 +42,7 @@ from epochfence.protocol.service_messages import (
     StripeCopied,
     TensorDigests,
     TransferFailed,
+    Warmup,
 )
 
 # Leader to rank.
@@ -72,6 +73,8 @@ class Compute(Message, frozen=True):
     is_speculative: bool = False
     contributor_count: int = 0
     consumed_batch_count: int = 0
+    is_calibration: bool = False
+    """This warm-up repeats step 1 on the initial state, and is answered with WarmupCompared."""
 
 
 class Reduce(Message, frozen=True):
@@ -189,6 +192,27 @@ class Finish(Message, frozen=True):
 
 class LogStack(Message, frozen=True):
     """The group was removed as hung."""
+
+    reason: str
+
+
+class PlanCalibration(Message, frozen=True):
+    """Fetches the sample of step 1 from the member `source`. Answered with CalibrationPlanned."""
+
+    request_id: int
+    source: Address
+
+
+class CompareWarmup(Message, frozen=True):
+    """Compares the last warm-up with the same step of `source`. Answered with WarmupCompared."""
+
+    request_id: int
+    source: Address
+    state_checksum: str
+
+
+class RecordRefusal(Message, frozen=True):
+    """The warm-up check has refused the program, and the rank stores that for its restarts."""
 
     reason: str
 
@@ -312,17 +336,32 @@ class RankPosition(Message, frozen=True):
     """In the answer to a Rollback: the state is no longer this process's initial state."""
     has_replay_mismatch: bool = False
     """The heal waits, since its snapshot suffices for the iteration."""
+    can_calibrate: bool = False
+    """The warm-up check is on, and the rank has not computed. Only a Rollback's answer sets it."""
+
+
+class CalibrationPlanned(Message, frozen=True):
+    request_id: int
+    warmup: Warmup | None
+    """The inputs of step 1. It is None if the rank has another program or initial state."""
+
+
+class WarmupCompared(Message, frozen=True):
+    request_id: int
+    differences: tuple[str, ...] | None
+    """It is None if the results are not comparable."""
 
 
 RankCommand = (
     EnterEpoch | Compute | Reduce | FetchUpdate | CancelReduce | Apply | StoreStep | CommitStep
     | Rollback | Heal | Follow | AbortTransfers | WriteStripe | Retain | DescribeState | Finish
     | CopyStripe | KeepStripes | ScheduleRevision | ProbeLinks | LogWarning
+    | PlanCalibration | CompareWarmup | RecordRefusal
     | LogStack | PrepareSource | Release | Refusal | Ping | ReplacementNotice
 )  # fmt: skip
 RankReply = (
     Join | RankHeartbeat | KeepAlive | SetFinalStep | Computed | Reduced | ReduceError | Applied
     | RankPosition | StorageFailed | CheckpointWritten | TensorDigests | TransferFailed | Leave
     | Declaration | Stop | LinksProbed | ProcessExited | StateVerified | GradientMismatch
-    | StripeCopied
+    | CalibrationPlanned | WarmupCompared | StripeCopied
 )  # fmt: skip

@@ -427,6 +427,8 @@ class Warmup(Message, frozen=True):
     contributor_count: int
     consumed_batch_count: int
     batch_index: int
+    reference: tuple[int, int] | None = None
+    """The warm-up check compares the learner with this contributor, on this batch of it."""
 
 
 class OpenTransfer(Message, frozen=True):

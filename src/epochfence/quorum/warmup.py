@@ -3,6 +3,8 @@
 from epochfence.protocol.schedule import (
     count_batches_before,
     count_contributors,
+    find_suspect,
+    get_batch_indexes,
     select_warmup_batch,
 )
 from epochfence.protocol.service_messages import Warmup
@@ -23,10 +25,12 @@ def plan_warmup(state: JobState) -> Warmup | None:
     if not (is_checked or is_running):
         return None
     schedule, step = state.schedule, state.saved_step + 1
+    batches = get_batch_indexes(schedule, step).items()
     return Warmup(
         count_contributors(schedule, step),
         count_batches_before(schedule, step),
         select_warmup_batch(schedule, step),
+        next((entry for entry in batches if not find_suspect(schedule, entry[1])), None),
     )
 
 

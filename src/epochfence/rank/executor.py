@@ -31,6 +31,7 @@ from epochfence.rank.stripe_writer import StripeWriter
 from epochfence.rank.threads import RankThreads
 from epochfence.rank.trainer import Trainer
 from epochfence.rank.update_worker import UpdateWorker
+from epochfence.rank.warmup_check.worker import WarmupCheckWorker
 from epochfence.state.backend import StateBackend
 from epochfence.state.gradients import GradientLayoutError, Gradients
 from epochfence.storage import CheckpointStore
@@ -64,7 +65,11 @@ class RankExecutor:
         self._collective, self.credentials = reducer, credentials
         self._has_default_directory = settings.has_default_data_directory
         self._rank, self._compute_summand = settings.rank, callbacks.compute_summand
-        self._machine = RankMachine(settings.rank, has_summand=bool(callbacks.compute_summand))
+        self._machine = RankMachine(
+            settings.rank,
+            has_summand=bool(callbacks.compute_summand),
+            can_calibrate=settings.warmup_check,
+        )
         runner = RankRunner(self._machine, self._execute_effect, send_reply)
         self.execute_command = runner.execute_command
         self._send_reply: Callable[[ranks.RankReply], None]
@@ -88,6 +93,15 @@ class RankExecutor:
         with ExitStack() as resources:
             self.threads = RankThreads(self.trainer, self.fail)
             resources.callback(self.threads.close)
+            self.warmup_check = WarmupCheckWorker(
+                settings,
+                environment,
+                self.credentials,
+                partial(getattr, self._machine, "head"),
+                self.threads.run_in_pool,
+                self._send_reply,
+            )
+            resources.callback(self.warmup_check.cancel_requests)
             self._writer = StripeWriter(
                 self._rank, self.shard, self.store, self.threads, self._send_reply
             )
@@ -177,6 +191,8 @@ class RankExecutor:
             self._collective.accept(client)
         elif channel == Channel.CHUNKS:
             self._server.accept(client)
+        elif channel == Channel.SAMPLES:
+            self.warmup_check.accept_socket(client)
         else:
             raise ProtocolError(f"channel {channel} is not served by this member")
 
@@ -246,6 +262,12 @@ class RankExecutor:
             case messages.DescribeState():
                 digest = self.shard.compute_tensor_digests
                 self.threads.read_state(lambda: self._send_reply(messages.TensorDigests(digest())))
+            case ranks.PlanCalibration():
+                self.warmup_check.plan_calibration(effect, self.shard.position[1])
+            case ranks.CompareWarmup():
+                self.warmup_check.compare_warmup(effect)
+            case ranks.RecordRefusal():
+                self.threads.read_state(partial(self.warmup_check.record_refusal, effect.reason))
             case messages.LogWarning():
                 logger.warning("%s", effect.text)
             case ranks.LogStack():
@@ -274,6 +296,11 @@ class RankExecutor:
     ) -> None:
         """Copy `gradients`, which took `seconds` to compute, on the training thread."""
         self._backend.check_bindings()
+        if command.is_warmup:  # The leader requests the comparison once it has Computed.
+            self.warmup_check.finish_sample(gradients, command)
+        if command.is_calibration:  # The heal replaces the state, and fetches the gradient layout.
+            self._updates.withdraw_gradients(command)
+            return
         if verification is None:
             self._states.verify_state(command.request_id)
         self._writer.record_computation(seconds)
@@ -281,11 +308,14 @@ class RankExecutor:
             self._updates.finish_gradients(gradients, command, seconds)
         if verification is not None:
             self._states.finish_early_verification(verification, command.request_id)
+        if not command.is_warmup:  # This overlaps the all-reduce.
+            self.warmup_check.finish_sample(gradients, command)
 
     def submit_partial_gradients(self, gradients: Gradients, command: ranks.Compute) -> None:
         may_store = self.trainer.is_base_saved(command)
         with self._report_layout_mismatch():
             self._updates.add_gradients(gradients, command, may_store=may_store)
+        self.warmup_check.add_gradients(gradients, command)
 
     @contextmanager
     def _report_layout_mismatch(self) -> Iterator[None]:
@@ -323,6 +353,7 @@ class RankExecutor:
 
     def _enter_epoch(self, command: ranks.EnterEpoch) -> None:
         self._healer.stop_heal()
+        self.warmup_check.cancel_requests()
         self._writer.job_id = command.job_id
         self.credentials.learn_job_id(command.job_id)
         self._server.set_epoch(command.job_id, command.epoch)

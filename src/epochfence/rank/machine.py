@@ -44,7 +44,10 @@ class _AppliedStep:
 class RankMachine:
     """Execute `take_effects` in order after every call."""
 
-    def __init__(self, rank: int, *, has_summand: bool = False) -> None:
+    def __init__(
+        self, rank: int, *, has_summand: bool = False, can_calibrate: bool = False
+    ) -> None:
+        self._can_calibrate = can_calibrate
         self._rank, self._has_summand = rank, has_summand
         self.epoch: ranks.EnterEpoch | None = None
         self.head: StepValue | None = None
@@ -161,6 +164,7 @@ class RankMachine:
         self._adopt_layout(started)
 
     def _start_computation(self, command: ranks.Compute) -> None:
+        self._can_calibrate = False
         verdicts = []
 
         def release_if_valid(is_valid: bool) -> None:
@@ -342,7 +346,11 @@ class RankMachine:
     def _restore_state(self, command: ranks.Rollback) -> None:
         def report_position(restored: work.StateRestored) -> None:
             position = ranks.RankPosition(
-                restored.step, restored.checksum, restored.request_id, is_copied=restored.is_copied
+                restored.step,
+                restored.checksum,
+                restored.request_id,
+                is_copied=restored.is_copied,
+                can_calibrate=self._can_calibrate,
             )
             if command.waits_for_background:
                 self._withheld_position = position

@@ -371,6 +371,7 @@ class Hyperparameters:
         """Return the changes of the loop and of the schedulers' next step, and undo them."""
         self._check_automatic_schedulers()
         assigned, saved = self._take_changes(), self._loaded_encoding
+        self.proposals.assigned_options = assigned
         program_values, self._proposed_values = self._proposed_values, {}
         # An override changes param_groups and a scheduler of state= together, so it wins in both.
         priority = bool(program_values) * OVERRIDE_PRIORITY

@@ -25,6 +25,8 @@ class Proposals:
     def __init__(self, group: int) -> None:
         self._group = group
         self._submitted: dict[str, bytes] = {}
+        self.assigned_options: list[tuple[int, str, Any]] = []
+        """The last step assigned these entries of `param_groups`, by group index and key."""
         self.overruled: dict[str, int] = {}
         """The subjects in which the last update differs from this group's, with their winners."""
 

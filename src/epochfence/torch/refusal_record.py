@@ -10,17 +10,11 @@ from pathlib import Path
 from xxhash import xxh3_64_hexdigest
 
 from epochfence.errors import UNSAVED_CHANGE_PREFIX, ConfigurationError
-from epochfence.torch.source_digest import is_program_module
+from epochfence.system.program_sources import compute_file_digest, compute_source_digests
 
 logger = logging.getLogger(__name__)
 FILE_NAME = "unsaved-change.json"
 FORMAT_VERSION = 1
-
-
-def _compute_file_digest(path: str) -> str | None:
-    with suppress(OSError):
-        return xxh3_64_hexdigest(Path(path).read_bytes()) if Path(path).is_file() else None
-    return None
 
 
 class RefusalRecord:
@@ -29,13 +23,7 @@ class RefusalRecord:
     def __init__(self, data_directory: Path) -> None:
         self._path, self._is_written = data_directory / FILE_NAME, False
         self._command_digest = xxh3_64_hexdigest(ascii(sys.orig_argv).encode())
-        names = (name for name in list(sys.modules) if name.partition(".")[0] != "epochfence")
-        paths = {n: getattr(sys.modules.get(n), "__dict__", {}).get("__file__") for n in names}
-        self._file_digests = {
-            path: _compute_file_digest(path)
-            for name, path in paths.items()
-            if isinstance(path, str) and path.endswith(".py") and is_program_module(name)
-        }
+        self._file_digests = compute_source_digests()
 
     def check_program(self) -> None:
         """Raise the stored error if this program has caused it, and delete it otherwise."""
@@ -44,7 +32,7 @@ class RefusalRecord:
         except (OSError, ValueError):
             return
         if record["command"] == self._command_digest and all(
-            _compute_file_digest(path) == digest for path, digest in record["files"].items()
+            compute_file_digest(path) == digest for path, digest in record["files"].items()
         ):
             raise ConfigurationError(
                 f"{record['message']}. An earlier run with this command line and these source "

@@ -370,7 +370,8 @@ class Replica:
         self._state.load_objects()
         if not is_continued:
             self._state.load_requires_grad()
-        self._constructor_values.report_differences()
+        if step is None or not self._core._get_unsubmitted_step().is_calibration:
+            self._constructor_values.report_differences()
         self._state.clear_gradients()
         self._state.gradients.release_submitted()
         if step is None:
@@ -539,6 +540,10 @@ class Replica:
             parameters = self._state.gradients.dense_parameters
             arrays[DUPLICATES_KEY] = find_duplicate_weights(parameters, self._clipped_stages)
         contribution = self._state.collect_contribution() | arrays
+        if assigned := self._state.hyperparameters.proposals.assigned_options:
+            self._core._record_assignments(
+                {f"param_groups[{i}][{k!r}]": v for i, k, v in assigned if isinstance(v, float)}
+            )
         if not is_warmup:
             self._has_contributed = True
         return contribution

@@ -4,8 +4,6 @@ import inspect
 import math
 import pickle
 import random
-import sys
-import sysconfig
 import time
 from collections.abc import Iterator
 from contextlib import suppress
@@ -16,17 +14,11 @@ import numpy as np
 import xxhash
 from torch import Tensor
 
+from epochfence.system.program_sources import is_program_module
 from epochfence.torch.tensors import view_as_array
 
-_STANDARD_LIBRARY = sysconfig.get_path("stdlib")
 _SEEDED_GENERATOR_IDS = {id(vars(random)["_inst"]), id(np.random.mtrand._rand)}
 """The loader sets their states for each pass and batch."""
-
-
-def is_program_module(name: str) -> bool:
-    path = getattr(sys.modules.get(name), "__file__", None) or _STANDARD_LIBRARY
-    is_installed = not {"site-packages", "dist-packages"}.isdisjoint(path.split("/"))
-    return name == "__main__" or not (is_installed or path.startswith(_STANDARD_LIBRARY))
 
 
 def _iter_names(code: CodeType) -> Iterator[str]:

@@ -64,6 +64,7 @@ class Channel(IntEnum):
     CHUNKS = 4
     RENDEZVOUS = 5
     PROBE = 6
+    SAMPLES = 7
 
 
 class ClientRefusedError(RefusedError):

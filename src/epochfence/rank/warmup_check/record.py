@@ -1,0 +1,39 @@
+"""What the warm-up check remembers across restarts. Losing it only skips a check."""
+
+import logging
+from pathlib import Path
+
+import msgspec
+
+from epochfence.rank.warmup_check.samples import ResultSample
+
+logger = logging.getLogger(__name__)
+FILE_NAME = "warmup-check.json"
+FORMAT_VERSION = 1
+
+
+class CheckRecord(msgspec.Struct, frozen=True):
+    program_digest: str
+    first_sample: ResultSample | None = None
+    """The sample of step 1, which lets later learners calibrate."""
+    refusal: str = ""
+    """Why this program was refused. A stalled job would admit its restart without a check."""
+    format: int = FORMAT_VERSION
+
+
+def read_record(path: Path, program_digest: str) -> CheckRecord:
+    """Return an empty record unless `path` has a valid one of this program."""
+    try:
+        record = msgspec.json.decode(path.read_bytes(), type=CheckRecord)
+    except (OSError, ValueError, msgspec.DecodeError):
+        return CheckRecord(program_digest)
+    is_valid = (record.format, record.program_digest) == (FORMAT_VERSION, program_digest)
+    return record if is_valid else CheckRecord(program_digest)
+
+
+def write_record(path: Path, record: CheckRecord) -> None:
+    try:
+        path.touch(0o600)
+        path.write_bytes(msgspec.json.encode(record))
+    except OSError as error:
+        logger.info("cannot write %s: %s", path, error)
