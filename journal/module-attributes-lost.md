@@ -4,7 +4,7 @@
 
 **Symptom.** A restarted group trained with its initial temperature, counter or running mean, with no error.
 
-**Cause.** None of them is state. The bug is open.
+**Cause.** None of them is state. `undeclared-state-checks.md` has the later checks, which do not cover a resume.
 
 **Failed attempt.** The adapter compared the modules' small attributes in each step, sent the changed ones in the update, and
 restored them after a heal, a resume or a rollback. It left out modules with changes that it could not save. That made

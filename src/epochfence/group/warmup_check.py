@@ -145,8 +145,8 @@ class WarmupCheck:
             f"{', '.join(map(str, self._mismatched_steps))} "
             f"({', '.join(differences[:MAX_LISTED_DIFFERENCES])}). A step depends on a value that "
             "a restart loses, such as a counter, a module attribute or a non-persistent buffer; "
-            "derive it from step.index or add it to the saved state, and test the program with "
-            "`epochfence verify`. If the difference is intended, set EPOCHFENCE_WARMUP_CHECK=false"
+            "derive it from step.index or add it to the saved state. "
+            "If the difference is intended, set EPOCHFENCE_WARMUP_CHECK=false"
         )
         context.send_message(GradientMismatch(reason))
         context.broadcast_command(ranks.RecordRefusal(reason))
