@@ -21,7 +21,7 @@ from typing import Any
 import numpy as np
 
 from epochfence import GROUP_SUM_KEY, Replica
-from epochfence.healing.export import export_from_service
+from epochfence.checkpoint.export import export_from_service
 from epochfence.state.memory import Array
 from epochfence.testing.cluster import Cluster
 

@@ -13,8 +13,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from epochfence.healing.export import export_from_disks, export_from_service
-from epochfence.healing.export.file import read_export
+from epochfence.checkpoint.export import export_from_disks, export_from_service
+from epochfence.checkpoint.file import read_export
 from epochfence.testing.checker import check_history
 from epochfence.testing.cluster import Cluster
 from epochfence.testing.workload import Workload, WorkloadSettings

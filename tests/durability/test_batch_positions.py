@@ -4,8 +4,8 @@ import pytest
 from durability.test_exports import ResumedTrainer
 from scenarios.runner import ScenarioRunner
 
-from epochfence.healing.export import export_from_disks, export_from_service
-from epochfence.healing.export.stopped_job import StoppedJob
+from epochfence.checkpoint.export import export_from_disks, export_from_service
+from epochfence.checkpoint.stopped_job import StoppedJob
 from epochfence.protocol.schedule import BatchPosition
 from epochfence.protocol.service_messages import RollBackJob
 from epochfence.transport.client import send_command

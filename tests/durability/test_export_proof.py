@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 from scenarios.scripted_job import COMMIT, create_epoch, create_value
 
-from epochfence.healing.export.stopped_job import open_stopped_job
+from epochfence.checkpoint.stopped_job import open_stopped_job
 from epochfence.protocol.records import Acknowledgement, HardState, ProgressRecord, Schedule
 from epochfence.storage import DiskStore
 

@@ -11,16 +11,16 @@ from jobs.support import TIMEOUT_SECONDS
 from jobs.trainer import Trainer, compute_next_weights
 from safetensors.numpy import load_file
 
-from epochfence.errors import ConfigurationError, StorageError
-from epochfence.healing import export
-from epochfence.healing.export import (
+from epochfence.checkpoint import export
+from epochfence.checkpoint.export import (
     ExportInfo,
     export_from_disks,
     export_from_service,
     export_periodically,
     load_export,
 )
-from epochfence.healing.export.file import read_export
+from epochfence.checkpoint.file import read_export
+from epochfence.errors import ConfigurationError, StorageError
 from epochfence.protocol.schedule import BatchPosition
 
 PADDING_BYTES = 4 << 20

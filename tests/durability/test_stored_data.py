@@ -10,8 +10,8 @@ import pytest
 from durability.stored_data import member
 from jobs.support import read_events
 
+from epochfence.checkpoint.export import export_from_disks, load_export
 from epochfence.errors import ConfigurationError
-from epochfence.healing.export import export_from_disks, load_export
 from epochfence.protocol.records import CommitRecord, EpochRecord, TermRecord
 from epochfence.protocol.schedule import BatchPosition
 from epochfence.quorum.log import ServiceLog

@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 
+from epochfence.checkpoint.file import read_export
 from epochfence.errors import ConfigurationError
-from epochfence.healing.export.file import read_export
 
 
 def test_flipped_bit_in_the_batch_count_of_a_format_1_export_is_not_used_silently(tmp_path):

@@ -13,9 +13,9 @@ from msgspec.structs import replace
 from safetensors import safe_open
 from safetensors.numpy import load_file
 
+from epochfence.checkpoint import export
+from epochfence.checkpoint.file import ExportInfo, write_rank_file
 from epochfence.errors import ConfigurationError, ReplayMismatchError, StorageError
-from epochfence.healing import export
-from epochfence.healing.export.file import ExportInfo, write_rank_file
 from epochfence.protocol import records
 from epochfence.protocol.discovery import ServiceInfo
 from epochfence.protocol.records import Term

@@ -4,14 +4,14 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from epochfence.errors import StorageError
-from epochfence.healing.export.file import (
+from epochfence.checkpoint.file import (
     ExportInfo,
     find_export_info,
     get_rank_path,
     read_export,
     write_rank_file,
 )
+from epochfence.errors import StorageError
 from epochfence.state import Shard
 
 

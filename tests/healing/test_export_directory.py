@@ -11,9 +11,9 @@ from healing.test_export import serve_grants
 from jobs.job import Job
 from monitoring.monitored_job import run_command
 
+from epochfence.checkpoint import export
+from epochfence.checkpoint.file import ExportInfo, get_rank_path, read_export, write_rank_file
 from epochfence.errors import StorageError
-from epochfence.healing import export
-from epochfence.healing.export.file import ExportInfo, get_rank_path, read_export, write_rank_file
 from epochfence.protocol.records import Address
 from epochfence.state import Shard
 from epochfence.storage import files

@@ -7,8 +7,8 @@ from unittest.mock import Mock
 
 import pytest
 
+from epochfence.checkpoint import export
 from epochfence.errors import StorageError
-from epochfence.healing import export
 from epochfence.protocol.records import Address, Snapshot
 from epochfence.protocol.service_messages import ExportHeartbeat, SnapshotGrant
 

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 from safetensors.numpy import load_file
 
+from epochfence.checkpoint.export import load_export
 from epochfence.errors import ConfigurationError, StorageError
-from epochfence.healing.export import load_export
 
 SCRIPT = """
 import time, numpy as np

@@ -4,7 +4,7 @@ import sys
 
 from jobs.known_issues import check_promise, parametrize_trigger
 
-from epochfence.healing.export.file import read_export
+from epochfence.checkpoint.file import read_export
 
 PROGRAM = """
 import os, sys, numpy as np

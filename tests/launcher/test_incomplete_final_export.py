@@ -6,7 +6,7 @@ import sys
 import pytest
 from launcher.test_restored_backup import SCRIPT
 
-from epochfence.healing.export.file import get_rank_path, read_export
+from epochfence.checkpoint.file import get_rank_path, read_export
 
 
 @pytest.mark.parametrize(

@@ -7,7 +7,7 @@ import sys
 import pytest
 from jobs.known_issues import check_promise, mark_known_issue
 
-from epochfence.healing.export.file import read_export
+from epochfence.checkpoint.file import read_export
 
 SCRIPT = """
 import os, signal, sys

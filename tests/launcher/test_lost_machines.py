@@ -10,7 +10,7 @@ import pytest
 from jobs.support import wait_for_result
 from launcher.commands import create_program_command, wait_for_steps
 
-from epochfence.healing.export import load_export
+from epochfence.checkpoint.export import load_export
 from epochfence.protocol.records import parse_addresses
 from epochfence.transport.client import fetch_status
 

@@ -6,7 +6,7 @@ import pytest
 from jobs.support import wait_for_result
 from launcher.commands import wait_for_steps
 
-from epochfence.healing.export.file import read_export
+from epochfence.checkpoint.file import read_export
 
 SCRIPT = """
 import os, time

@@ -18,7 +18,7 @@ from launcher.commands import (
     wait_for_steps,
 )
 
-from epochfence.healing.export.file import find_export_info
+from epochfence.checkpoint.file import find_export_info
 from epochfence.launcher.process import start_process
 from epochfence.protocol.records import parse_addresses
 from epochfence.transport.client import fetch_status

@@ -3,7 +3,7 @@
 import shutil
 import sys
 
-from epochfence.healing.export.file import read_export
+from epochfence.checkpoint.file import read_export
 
 SCRIPT = """
 import sys

@@ -127,7 +127,7 @@ def test_export_skips_unreadable_directories_only_with_proof_of_the_last_step(wo
 
 @pytest.mark.parametrize("pattern", ["data/group-*/rank-0/updates", "data"])
 def test_job_with_deleted_files_is_not_resumable(workspace, pattern):
-    from epochfence.healing.resumability import check_resumable
+    from epochfence.checkpoint.resumability import check_resumable
 
     run = start_run(workspace)
     workspace.wait_for_event("step", index=7)

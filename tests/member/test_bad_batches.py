@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 from jobs.trainer import Trainer
 
-from epochfence.healing.export.stopped_job import open_stopped_job
+from epochfence.checkpoint.stopped_job import open_stopped_job
 from epochfence.protocol.records import Schedule
 from epochfence.quorum.machine import QuorumMachine
 from epochfence.quorum.quarantine import apply_faults

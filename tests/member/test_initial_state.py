@@ -5,7 +5,7 @@ import time
 import pytest
 from jobs.trainer import Trainer
 
-from epochfence.healing.export import export_from_disks, load_export
+from epochfence.checkpoint.export import export_from_disks, load_export
 
 
 class MarkedTrainer(Trainer):

@@ -4,7 +4,7 @@ import pytest
 from jobs.trainer import Trainer
 
 from epochfence import ConfigurationError, Replica
-from epochfence.healing.export import export_from_disks
+from epochfence.checkpoint.export import export_from_disks
 
 
 class DeclaringTrainer(Trainer):

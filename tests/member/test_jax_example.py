@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from epochfence.healing.export import export_from_disks, load_export
+from epochfence.checkpoint.export import export_from_disks, load_export
 from epochfence.testing.cluster import Cluster
 
 EXAMPLE = str(Path(__file__).parents[2] / "examples" / "train_jax.py")

@@ -8,7 +8,7 @@ import pytest
 from jobs.trainer import Trainer
 
 from epochfence import ConfigurationError
-from epochfence.healing.export import export_from_disks
+from epochfence.checkpoint.export import export_from_disks
 from epochfence.state.metrics import StepMetrics, pack_metrics, validate_weight
 
 TOKEN_COUNTS, LOSSES = (1, 9, 90), (-1.0, -0.5, -0.1)

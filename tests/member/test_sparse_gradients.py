@@ -5,7 +5,7 @@ import pytest
 from jobs.trainer import Trainer
 
 from epochfence import SparseGradient
-from epochfence.healing.export import export_from_disks
+from epochfence.checkpoint.export import export_from_disks
 from epochfence.rank.effects import RowsSelected, UpdateObtained
 
 ROW_COUNT, ROW_LENGTH = 40_000, 16

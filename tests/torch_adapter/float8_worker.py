@@ -7,7 +7,7 @@ from pathlib import Path
 import torch
 from torch import nn
 
-from epochfence.healing.export import export_from_service
+from epochfence.checkpoint.export import export_from_service
 from epochfence.torch import Replica
 
 DTYPE = torch.float8_e4m3fnuz

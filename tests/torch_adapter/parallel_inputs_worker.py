@@ -13,7 +13,7 @@ from torch.distributed.tensor import DTensor
 from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
 
 from epochfence import ConfigurationError
-from epochfence.healing.export import export_from_service
+from epochfence.checkpoint.export import export_from_service
 from epochfence.torch import Replica
 
 

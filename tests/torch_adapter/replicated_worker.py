@@ -6,7 +6,7 @@ from pathlib import Path
 
 import torch
 
-from epochfence.healing.export import export_from_service
+from epochfence.checkpoint.export import export_from_service
 from epochfence.torch import Replica, load_export
 
 

@@ -10,7 +10,7 @@ from torch_adapter.test_replica import cluster  # noqa: F401
 from torch_adapter.test_resharding import run_command
 
 from epochfence import ConfigurationError
-from epochfence.healing.export import export_from_service
+from epochfence.checkpoint.export import export_from_service
 from epochfence.testing.cluster import Cluster
 from epochfence.torch import Replica, load_export
 

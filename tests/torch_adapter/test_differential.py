@@ -8,7 +8,7 @@ from torch import nn
 from torch_adapter.local_member import LocalMember
 
 from epochfence import ConfigurationError
-from epochfence.healing.export import export_from_service
+from epochfence.checkpoint.export import export_from_service
 from epochfence.testing.cluster import Cluster
 from epochfence.torch import Replica, load_export
 

@@ -8,9 +8,9 @@ import torch
 from torch import nn
 
 from epochfence import ConfigurationError, RefusedError
-from epochfence.healing.export import export_from_service
-from epochfence.healing.export.file import ExportInfo
-from epochfence.healing.export.loaded import record_loaded_export
+from epochfence.checkpoint.export import export_from_service
+from epochfence.checkpoint.file import ExportInfo
+from epochfence.checkpoint.loaded import record_loaded_export
 from epochfence.testing.cluster import Cluster
 from epochfence.torch import Replica, load_export
 

@@ -8,7 +8,7 @@ import torch
 from torch import nn
 
 from epochfence import ConfigurationError
-from epochfence.healing.export.file import ExportInfo, write_rank_file
+from epochfence.checkpoint.file import ExportInfo, write_rank_file
 from epochfence.state import Shard
 from epochfence.torch import load_export
 from epochfence.torch.training_state import TrainingState

@@ -11,7 +11,7 @@ from torch_adapter import sharded_worker
 from torch_adapter.local_member import LocalMember, run_plain_step
 
 from epochfence import ConfigurationError, StepRefusedError
-from epochfence.healing.export import export_from_service
+from epochfence.checkpoint.export import export_from_service
 from epochfence.testing.cluster import Cluster
 from epochfence.torch import Replica, load_export
 

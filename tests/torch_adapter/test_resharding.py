@@ -14,7 +14,7 @@ from epochfence.torch import load_export
 
 TRAINING_SCRIPT = """
 import sys, torch, transformers
-from epochfence.healing.export import export_from_service
+from epochfence.checkpoint.export import export_from_service
 from epochfence.torch import Replica
 from pathlib import Path
 directory = Path(sys.argv[1])

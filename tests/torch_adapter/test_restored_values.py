@@ -11,7 +11,7 @@ from torch_adapter import replicated_worker
 from torch_adapter.test_differential import Program, Scheduled
 
 from epochfence import ConfigurationError
-from epochfence.healing.export import export_from_service
+from epochfence.checkpoint.export import export_from_service
 from epochfence.testing.cluster import Cluster
 from epochfence.torch import Replica, load_export
 from epochfence.torch.constructor_values import ConstructorValues

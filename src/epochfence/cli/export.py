@@ -16,7 +16,7 @@ from epochfence.errors import ConfigurationError
 from epochfence.monitoring.text import escape_control_characters
 
 if TYPE_CHECKING:
-    from epochfence.healing.export import ExportInfo
+    from epochfence.checkpoint.export import ExportInfo
 
 RETRY_SECONDS = 2.0
 
@@ -89,7 +89,7 @@ def export_step(
     log_format: options.LogFormatOption = options.LogFormat.TEXT,
 ) -> None:
     """Write a saved step as safetensors, from a running job or a stopped job's disks."""
-    from epochfence.healing import export
+    from epochfence.checkpoint import export
     from epochfence.monitoring.logs import configure_logging
     from epochfence.protocol.records import get_lineage_id, parse_addresses
     from epochfence.transport.credentials import Credentials

@@ -129,7 +129,7 @@ class Launcher:
         if status is None or not (saved_step := status.saved_step):
             return
         if settings.data_directory and settings.position.count == 1 and not settings.groups:
-            from epochfence.healing.resumability import check_resumable  # It imports numpy.
+            from epochfence.checkpoint.resumability import check_resumable  # It imports numpy.
 
             try:
                 check_resumable(settings.data_directory, saved_step)
@@ -153,7 +153,7 @@ class Launcher:
         status, directory = self._watcher.status, self._settings.data_directory
         is_incomplete = status is not None and status.saved_step is None
         if status and is_incomplete and directory and self._selection.is_whole_job:
-            from epochfence.healing.resumability import find_stored_step  # It imports numpy.
+            from epochfence.checkpoint.resumability import find_stored_step  # It imports numpy.
 
             if stored := find_stored_step(directory):
                 return replace(status, job_id=stored[0], saved_step=stored[1])
@@ -274,7 +274,7 @@ class Launcher:
         )
         if not (has_ended and directory):
             return False
-        from epochfence.healing.resumability import find_stored_step  # It imports numpy.
+        from epochfence.checkpoint.resumability import find_stored_step  # It imports numpy.
 
         with suppress(StorageError):  # A moved group may have locked its directory.
             return find_stored_step(directory) == (self._get_status().job_id, watcher.saved_step)

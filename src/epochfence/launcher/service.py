@@ -147,8 +147,8 @@ async def export_final_step(
 ) -> None:
     if settings.export_directory is None or settings.data_directory is None:
         return
-    from epochfence.healing import export  # It imports numpy.
-    from epochfence.healing.export.file import find_any_rank_info
+    from epochfence.checkpoint import export  # It imports numpy.
+    from epochfence.checkpoint.file import find_any_rank_info
 
     default_output = output = settings.export_directory / f"final-step-{status.saved_step or 0}"
     stored_id = status.job_id

@@ -5,9 +5,9 @@ from collections.abc import Iterable, Mapping
 
 import numpy as np
 
+from epochfence.checkpoint.file import ExportInfo
+from epochfence.checkpoint.loaded import take_loaded_exports
 from epochfence.errors import ConfigurationError
-from epochfence.healing.export.file import ExportInfo
-from epochfence.healing.export.loaded import take_loaded_exports
 from epochfence.protocol.inputs import (
     INPUT_NAME_PATTERN,
     LAYOUT_PREFIX,

@@ -8,10 +8,10 @@ import torch.distributed
 from torch import nn
 from torch.optim.lr_scheduler import LRScheduler
 
+from epochfence.checkpoint import file as export_file
+from epochfence.checkpoint.file import ExportInfo
+from epochfence.checkpoint.loaded import record_loaded_export
 from epochfence.errors import ConfigurationError
-from epochfence.healing.export import file as export_file
-from epochfence.healing.export.file import ExportInfo
-from epochfence.healing.export.loaded import record_loaded_export
 from epochfence.protocol.inputs import describe_conflicts, find_conflicts
 from epochfence.torch.assignments import read_scalars
 from epochfence.torch.buffers import ModelBuffers

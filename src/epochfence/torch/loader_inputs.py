@@ -3,8 +3,8 @@
 import math
 from collections.abc import Callable
 
+from epochfence.checkpoint.file import ExportInfo
 from epochfence.errors import ConfigurationError, create_unsaved_change_error
-from epochfence.healing.export.file import ExportInfo
 from epochfence.protocol.steps import Step
 from epochfence.torch.loader import BatchLoader
 from epochfence.torch.sampling import SampleOrder

@@ -16,8 +16,8 @@ from torch.optim.lr_scheduler import LRScheduler
 from torch.optim.optimizer import register_optimizer_step_post_hook
 from torch.utils.data import DataLoader
 
+from epochfence.checkpoint.loaded import add_destinations
 from epochfence.errors import ConfigurationError, StepRefusedError, create_unsaved_change_error
-from epochfence.healing.export.loaded import add_destinations
 from epochfence.member.replica import Replica as CoreReplica
 from epochfence.member.settings import SettingKeywords, load_settings
 from epochfence.protocol.steps import JobRollback, SavedStep, Step

@@ -7,8 +7,8 @@ import numpy as np
 import xxhash
 from torch import Tensor
 
+from epochfence.checkpoint.file import ExportInfo, read_export
 from epochfence.errors import ConfigurationError
-from epochfence.healing.export.file import ExportInfo, read_export
 from epochfence.state.memory import Array
 from epochfence.torch.layout_inputs import ModelLayout
 from epochfence.torch.parameters import MODEL_PREFIX, strip_wrappers

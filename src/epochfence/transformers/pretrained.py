@@ -9,9 +9,9 @@ import transformers
 from transformers.utils import GENERATION_CONFIG_NAME
 from transformers.utils.hub import cached_file
 
+from epochfence.checkpoint.file import ExportInfo, read_metadata
 from epochfence.errors import ConfigurationError
 from epochfence.frameworks.work_directory import sync_parents, sync_tree
-from epochfence.healing.export.file import ExportInfo, read_metadata
 from epochfence.torch.export import load_export
 from epochfence.torch.layout_inputs import ModelLayout
 from epochfence.torch.parameters import strip_wrappers

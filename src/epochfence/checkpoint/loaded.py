@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from epochfence.healing.export.file import ExportInfo
+    from epochfence.checkpoint.file import ExportInfo
 
 
 @dataclass(frozen=True)

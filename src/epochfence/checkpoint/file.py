@@ -15,8 +15,8 @@ import msgspec
 import numpy as np
 import xxhash
 
+from epochfence.checkpoint.loaded import record_loaded_export
 from epochfence.errors import ConfigurationError, StorageError
-from epochfence.healing.export.loaded import record_loaded_export
 from epochfence.protocol.records import Record
 from epochfence.protocol.schedule import BatchPosition, BatchRanges
 from epochfence.state import Manifest, TensorSpec

@@ -3,8 +3,8 @@
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
+from epochfence.checkpoint.stopped_job import StoppedJob, open_stopped_job
 from epochfence.errors import ConfigurationError, StorageError
-from epochfence.healing.export.stopped_job import StoppedJob, open_stopped_job
 from epochfence.healing.fetcher import Fetcher
 from epochfence.state import Manifest
 

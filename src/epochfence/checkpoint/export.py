@@ -15,16 +15,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from epochfence.errors import (
-    ConfigurationError,
-    EpochfenceError,
-    RefusedError,
-    ReplayMismatchError,
-    StorageError,
-)
-from epochfence.healing.download import DownloadCancelledError
-from epochfence.healing.environment import describe_environment
-from epochfence.healing.export.file import (
+from epochfence.checkpoint.file import (
     ExportInfo,
     create_tensor_views,
     find_any_rank_info,
@@ -34,7 +25,16 @@ from epochfence.healing.export.file import (
     locate_weights,
     write_rank_file,
 )
-from epochfence.healing.export.stopped_job import StoppedJob, open_stopped_job
+from epochfence.checkpoint.stopped_job import StoppedJob, open_stopped_job
+from epochfence.errors import (
+    ConfigurationError,
+    EpochfenceError,
+    RefusedError,
+    ReplayMismatchError,
+    StorageError,
+)
+from epochfence.healing.download import DownloadCancelledError
+from epochfence.healing.environment import describe_environment
 from epochfence.healing.fetcher import Fetcher, FetchScope, MissingDataError, Transfer
 from epochfence.healing.history import History
 from epochfence.healing.messages import TransferTag

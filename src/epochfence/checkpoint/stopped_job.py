@@ -7,8 +7,8 @@ from contextlib import ExitStack, closing
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+from epochfence.checkpoint.file import ExportInfo
 from epochfence.errors import ConfigurationError, StorageError
-from epochfence.healing.export.file import ExportInfo
 from epochfence.protocol.adoption import find_adopted_step, refute_claims
 from epochfence.protocol.records import (
     NO_STEP,
