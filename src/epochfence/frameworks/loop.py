@@ -261,7 +261,7 @@ class FrameworkLoop:
     @property
     def is_updating(self) -> bool:
         """Whether the caller is a step hook or a scheduler, which cannot call `confirm_step`."""
-        return self.replica._core._executor.trainer.is_running_task
+        return self.replica._core._is_running_task
 
     @property
     def is_loop_thread(self) -> bool:

@@ -21,7 +21,12 @@ from epochfence.member.settings import SettingKeywords, load_settings
 from epochfence.member.signals import handle_sigterm
 from epochfence.monitoring.logs import configure_member_logging
 from epochfence.protocol.rank_messages import Compute, Finish, SetFinalStep
-from epochfence.protocol.records import LAST_CHECKPOINT_TIMEOUT_SECONDS, NO_STEP, parse_address
+from epochfence.protocol.records import (
+    LAST_CHECKPOINT_TIMEOUT_SECONDS,
+    NO_STEP,
+    Schedule,
+    parse_address,
+)
 from epochfence.protocol.schedule import get_batch_index
 from epochfence.protocol.service_messages import COMPRESSION_KEY, Leave, Release, Stop
 from epochfence.protocol.steps import JobRollback, SavedStep, Step
@@ -260,6 +265,16 @@ class Replica:
     @property
     def _executor(self) -> RankExecutor:
         return self._get_runtime().executor
+
+    @property
+    def _schedule(self) -> Schedule | None:
+        """That of the last epoch which this member has entered."""
+        return epoch.schedule if (epoch := self._executor.epoch) else None
+
+    @property
+    def _is_running_task(self) -> bool:
+        """The library is applying, saving or restoring a step on the training thread."""
+        return self._executor.trainer.is_running_task
 
     @property
     def job_id(self) -> str | None:
@@ -564,7 +579,7 @@ class Replica:
 
         The index is the last submitted step's, or the one before if that step was aborted.
         """
-        if self._executor.trainer.is_running_task and not self._is_in_callback:
+        if self._is_running_task and not self._is_in_callback:
             raise RuntimeError(
                 "use_saved_state was called while the state changes; a signal handler should only "
                 "set a flag that the loop reads"

@@ -41,6 +41,7 @@ from epochfence.torch.loaded_values import take_loaded_values
 from epochfence.torch.loader import BatchLoader
 from epochfence.torch.loader_inputs import LoaderInputs
 from epochfence.torch.loader_options import find_sequential_source, is_stream, read_data_loader
+from epochfence.torch.loop_phase import LoopPhase
 from epochfence.torch.loss_scaling import OVERFLOW_KEY
 from epochfence.torch.optimizer_step import SEED_KEY
 from epochfence.torch.optimizers import OptimizerArgument
@@ -129,7 +130,7 @@ class Replica:
         )
         self._is_flushing_denormals: bool | None = None
         """As of the first iteration, and None before it."""
-        self._is_step_unsubmitted = self._has_loop_ended = False
+        self._phase = LoopPhase.BEFORE_LOOP
         self._expected_values = training.describe_assignable(includes_flags=False)
         """What must not change until the next step begins. Empty inside a step."""
         self._values_at_break: dict[str, object] = {}
@@ -269,7 +270,9 @@ class Replica:
         """Let user code run the model on the state, with no effect on the step in progress."""
         guard = self._optimizer_guard
         loop_thread, guard.loop_thread = guard.loop_thread, None
-        may_have_changes = self._is_step_unsubmitted or (is_callback and self._has_loop_ended)
+        may_have_changes = self._phase is LoopPhase.COMPUTING or (
+            is_callback and self._phase is LoopPhase.ENDED
+        )
         try:
             with (
                 self._state.expose_saved_values(
@@ -308,8 +311,7 @@ class Replica:
             self._run_callback("on_rollback", self._on_rollback, rollback)
 
     def _record_expected_values(self) -> None:
-        """Before the first iteration, a program may still freeze parameters and add options."""
-        has_iterated = self._is_flushing_denormals is not None
+        has_iterated = self._phase is not LoopPhase.BEFORE_LOOP
         self._expected_values = self._state.describe_assignable(includes_flags=has_iterated)
 
     def _check_expected_values(self) -> None:
@@ -353,15 +355,14 @@ class Replica:
         if self._values_at_break:
             self._expected_values, self._values_at_break = self._values_at_break, {}
         self._check_program()
-        if self._is_flushing_denormals is None:
-            self._is_flushing_denormals = is_flushing_denormals()
+        if self._phase is LoopPhase.BEFORE_LOOP:
+            self._phase, self._is_flushing_denormals = LoopPhase.WAITING, is_flushing_denormals()
             self._state.record_initial_flags(self._exported_flags)
             self._scheduler_guard.find_custom_schedulers()
-        if self._has_loop_ended:
+        if self._phase is LoopPhase.ENDED:
             self._state.check_unmodified()
         # A new iterator yields an unsubmitted step again, with its changes of small state.
-        is_continued = self._is_step_unsubmitted
-        self._is_step_unsubmitted = self._has_loop_ended = False
+        is_continued, self._phase = self._phase is LoopPhase.COMPUTING, LoopPhase.WAITING
         with self._guard_refusal():
             step = next(steps, None)
         self._optimizer_guard.loop_thread = None if step is None else threading.current_thread()
@@ -375,10 +376,10 @@ class Replica:
         self._state.clear_gradients()
         self._state.gradients.release_submitted()
         if step is None:
-            self._has_loop_ended, self._ended_final_step = True, final_step
+            self._phase, self._ended_final_step = LoopPhase.ENDED, final_step
             self._record_expected_values()
         else:
-            self._is_step_unsubmitted = True
+            self._phase = LoopPhase.COMPUTING
             is_discarded = step.is_warmup or self._core._is_step_discarded
             if not (is_discarded or is_continued):
                 self._constructor_values.assign_overrides(step.index)
@@ -414,7 +415,7 @@ class Replica:
 
     def _record_break(self, iterator_id: int) -> None:
         """A `for` statement releases its iterator at `break`. Later changes are between loops."""
-        if self._is_step_unsubmitted and iterator_id == self._iterator_id:
+        if self._phase is LoopPhase.COMPUTING and iterator_id == self._iterator_id:
             self._values_at_break = self._state.describe_assignable(includes_flags=True)
             del self._values_at_break[GRADIENT_DESCRIPTION]
 
@@ -533,7 +534,7 @@ class Replica:
         self._refusal.record_submission()
 
     def _collect_contribution(self, *, is_warmup: bool) -> dict[str, Array]:
-        schedule = epoch.schedule if (epoch := self._core._executor.epoch) else None
+        schedule = self._core._schedule
         arrays = {BATCH_DIGESTS_KEY: self._verifier.collect_records(schedule, self._step_index)}
         arrays[SEED_KEY] = np.array([b"%08x" % derive_seed(self._seed)])
         if self._clipped_stages is not None:
@@ -564,7 +565,9 @@ class Replica:
             if contribution.get(OVERFLOW_KEY):
                 self._stream.withdraw_parts()
             self._contribution = self._stream.select_remainder(contribution)
-            self._submitted_index, self._is_step_unsubmitted = self._step_index, False
+            self._submitted_index = self._step_index
+            if self._phase is LoopPhase.COMPUTING:  # Otherwise the core refuses this call.
+                self._phase = LoopPhase.WAITING
             self._values_at_break = {}
         is_empty = not self._contribution[PRESENCE_KEY].any()
         with self._guard_refusal():
@@ -581,7 +584,7 @@ class Replica:
             return self._wait_for_saved_step()
 
     def _wait_for_saved_step(self) -> int:
-        is_between_steps = bool(self._expected_values) and not self._has_loop_ended
+        is_between_steps = bool(self._expected_values) and self._phase is not LoopPhase.ENDED
         if is_between_steps:
             self._check_expected_values()
         try:
