@@ -214,11 +214,26 @@ VECTORIZED static void decode_array(char *destination, int format, Py_ssize_t le
     }
 }
 
-/* Returns whether the nearest level would bias the sum of the units at `offset`. */
-INLINE bool needs_stochastic_sum(const Operands *operands, Py_ssize_t offset, int bits) {
+INLINE const uint8_t *get_operand_unit(const Operands *operands, Py_ssize_t k, Py_ssize_t index) {
+    return (const uint8_t *)operands->views[k].buf + index * get_unit_bytes(operands->formats[k]);
+}
+
+INLINE void add_operand(const Operands *operands, Py_ssize_t k, Py_ssize_t index, float *total,
+                        bool is_first) {
+    int bits = operands->formats[k];
+    SPECIALIZE(add_unit(get_operand_unit(operands, k, index), total, BITS, is_first));
+}
+
+/* Returns whether the nearest level would bias the sum of the units at `index`. */
+INLINE bool needs_stochastic_sum(const Operands *operands, Py_ssize_t index, int bits) {
+    bool has_two_bit_operand = false;
     double total = 0.0, stochastic_total = 0.0, largest = 0.0, smallest = INFINITY;
     for (Py_ssize_t k = 0; k < operands->count; k++) {
-        double scale = get_scale((uint8_t *)operands->views[k].buf + offset), square = scale * scale;
+        /* The scale that the operand would have with the output's width. */
+        double scale = get_scale(get_operand_unit(operands, k, index))
+                       * (double)(get_spacing(bits) / get_spacing(operands->formats[k]));
+        double square = scale * scale;
+        has_two_bit_operand |= operands->formats[k] == 2;
         total += square;
         if (scale < 0.0) stochastic_total += square;
         largest = Py_MAX(largest, square);
@@ -228,23 +243,23 @@ INLINE bool needs_stochastic_sum(const Operands *operands, Py_ssize_t offset, in
     double limit = 0.25 * get_spacing(bits) * get_spacing(bits) * largest;
     bool has_dominant_operand = total > largest && total - largest < limit;
     /* A sum of a few operands with four levels has too few distinct values. */
-    bool is_uneven = bits == 2 && total > largest
+    bool is_uneven = bits == 2 && has_two_bit_operand && total > largest
                      && (total < 1.72 * largest || smallest < 0.2 * largest);
     return has_dominant_operand || is_uneven || 2.0 * stochastic_total > total;
 }
 
 /* The rotation is linear and equal for all operands, so the sum needs none. */
-VECTORIZED static void sum_arrays(const Operands *operands, uint8_t *output, Py_ssize_t byte_count,
+VECTORIZED static void sum_arrays(const Operands *operands, uint8_t *output, Py_ssize_t unit_count,
                                   int bits, int divisor) {
     float factor = 1.0f / (float)divisor;
-    for (Py_ssize_t offset = 0; offset < byte_count; offset += get_unit_bytes(bits)) {
+    for (Py_ssize_t index = 0; index < unit_count; index++, output += get_unit_bytes(bits)) {
         float total[UNIT_LENGTH];
-        SPECIALIZE(add_unit((uint8_t *)operands->views[0].buf + offset, total, BITS, true));
+        add_operand(operands, 0, index, total, true);
         for (Py_ssize_t k = 1; k < operands->count; k++)
-            SPECIALIZE(add_unit((uint8_t *)operands->views[k].buf + offset, total, BITS, false));
+            add_operand(operands, k, index, total, false);
         FOR_EACH_VALUE total[i] *= factor;
-        bool is_stochastic = bits < 8 && needs_stochastic_sum(operands, offset, bits);
-        SPECIALIZE(encode_unit(total, output + offset, BITS, 0, is_stochastic));
+        bool is_stochastic = bits < 8 && needs_stochastic_sum(operands, index, bits);
+        SPECIALIZE(encode_unit(total, output, BITS, 0, is_stochastic));
     }
 }
 
@@ -292,13 +307,18 @@ static PyObject *sum_operands(PyObject *module, PyObject *arguments) {
         return NULL;
     if (acquire_operands(list, &operands)) {
         bool is_valid = output.len % get_unit_bytes(bits) == 0;
-        for (Py_ssize_t k = 0; k < operands.count; k++)
-            is_valid &= operands.formats[k] == bits && operands.views[k].len == output.len;
+        Py_ssize_t unit_count = output.len / get_unit_bytes(bits);
+        for (Py_ssize_t k = 0; k < operands.count; k++) {
+            int width = operands.formats[k];
+            /* Only rotated units can be mixed. */
+            is_valid &= (bits == 8 ? width == 8 : width == 2 || width == 4)
+                        && operands.views[k].len == unit_count * get_unit_bytes(width);
+        }
         if (check_arguments(bits, is_valid)) {
             PyThreadState *thread = release_gil(output.len * operands.count * 32 / bits);
-            if (operands.count == 1 && divisor == 1)
+            if (operands.count == 1 && divisor == 1 && operands.formats[0] == bits)
                 memcpy(output.buf, operands.views[0].buf, (size_t)output.len);
-            else sum_arrays(&operands, output.buf, output.len, bits, divisor);
+            else sum_arrays(&operands, output.buf, unit_count, bits, divisor);
             restore_gil(thread);
         }
     }

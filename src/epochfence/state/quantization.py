@@ -15,6 +15,13 @@ UNIT_LENGTH = 64
 MAX_EXACT_ELEMENT_COUNT = 1 << 14
 """Tensors up to this size, such as biases and norms, are never compressed."""
 COMPRESSIBLE_DTYPES = ("float32", "bfloat16", "float16")
+SCALE_BYTES = 2
+MIN_PARTIAL_SUM_BIT_COUNT = 4
+"""A third rounding to 2 bits makes the error exceed the mean (journal/partial-sum-width.md)."""
+
+
+def _get_bit_count(units: Array) -> int:
+    return (units.itemsize - SCALE_BYTES) * 8 // UNIT_LENGTH
 
 
 @dataclass(frozen=True)
@@ -27,8 +34,10 @@ class QuantizedEncoding(Encoding):
 
     def sum_operands(self, operands: Sequence[Array], output: Array, divisor: int | None) -> None:
         """Add in float32, and quantize the result."""
-        pairs = [(operand.view(np.uint8), self.bit_count) for operand in operands]
-        _quantization.sum_operands(pairs, output.view(np.uint8), self.bit_count, divisor or 1)
+        pairs = [(operand.view(np.uint8), _get_bit_count(operand)) for operand in operands]
+        _quantization.sum_operands(
+            pairs, output.view(np.uint8), _get_bit_count(output), divisor or 1
+        )
 
     def _get_arguments(self, values: Array, units: Array) -> tuple[Array, int, Array, int]:
         value_format = NATIVE_FORMATS[values.dtype]
@@ -44,8 +53,11 @@ class QuantizedEncoding(Encoding):
 
 
 def _create_encoding(bit_count: int) -> QuantizedEncoding:
-    unit = np.dtype(f"V{2 + UNIT_LENGTH * bit_count // 8}")
-    return QuantizedEncoding(unit, unit, unit, bit_count)
+    unit, partial_unit = (
+        np.dtype(f"V{SCALE_BYTES + UNIT_LENGTH * count // 8}")
+        for count in (bit_count, max(bit_count, MIN_PARTIAL_SUM_BIT_COUNT))
+    )
+    return QuantizedEncoding(unit, partial_unit, unit, bit_count)
 
 
 QUANTIZED_ENCODINGS = {f"int{bit_count}": _create_encoding(bit_count) for bit_count in (8, 4, 2)}
