@@ -35,7 +35,11 @@ BASELINE_STEP_COUNT = 4
 
 def start_job(directory: Path, options: argparse.Namespace, stack: ExitStack) -> None:
     write_workload_file(directory, create_workload(options))
-    variables = {"EPOCHFENCE_TOKEN": TOKEN, "EPOCHFENCE_WORKLOAD_FILE": WORKLOAD_FILE_NAME}
+    variables = {
+        "EPOCHFENCE_TOKEN": TOKEN,
+        "EPOCHFENCE_RUN_ID": "benchmark",
+        "EPOCHFENCE_WORKLOAD_FILE": WORKLOAD_FILE_NAME,
+    }
 
     def start_process(name: str, *command: str) -> None:
         with (directory / f"{name}.log").open("wb") as log:

@@ -40,6 +40,7 @@ def run_workers(mode: str, group_count: int, *arguments: str) -> list[Any]:
             "OMP_NUM_THREADS": "1",
             "EPOCHFENCE_QUORUM": SERVICE_ADDRESS,
             "EPOCHFENCE_TOKEN": os.urandom(16).hex(),
+            "EPOCHFENCE_RUN_ID": "benchmark",
             "EPOCHFENCE_DATA_DIR": directory,
         }
 

@@ -35,3 +35,7 @@ It was exempt from that rule, and adopted any job. It is now treated like the se
 
 Every process has the same arguments, environment, disk and messages in both, so it recovers the job in the second too. A generated id is lost
 with the disk in the first, and one derived from the command is equal in the second. For the same reason, a replacement with another run id waits.
+
+So both are refused: a service on a non-loopback address needs a run id, which `serve` now also reads from the environment.
+A standby is exempt, since it inherits the id. Loopback is exempt too, so that a job on one machine needs no option.
+Test: `tests/launcher/test_required_run_id.py`.

@@ -1,5 +1,5 @@
 # 4 groups of 2 ranks, one rank per pod. Replace IMAGE with an image that has epochfence and the
-# training program, then:
+# training program, and RUN_ID with a name that no other run has, then:
 #
 #   kubectl create secret generic epochfence-token --from-literal=token="$(openssl rand -hex 32)"
 #   kubectl apply -f examples/kubernetes/job.yaml
@@ -55,6 +55,7 @@ spec:
             - --groups=4
             - --listen=0.0.0.0:29510
             - --http=0.0.0.0:29511
+            - --run-id=RUN_ID
             - --data-dir=/data
             - --token-file=/secrets/token
             - --log-format=json
@@ -130,6 +131,7 @@ spec:
             - --groups=4
             - --group-size=2
             - --launcher-count=8
+            - --run-id=RUN_ID
             - --data-dir=/data
             - --token-file=/secrets/token
             - --log-format=json

@@ -8,7 +8,7 @@
 #
 # One launcher runs on each node. By default, 4 groups of 2 ranks make one rank per node, so each
 # group spans two nodes. The first node's launcher also runs the quorum service, and the next two
-# run standbys. Task T writes its output to slurm-JOB_ID-T.out.
+# run standbys. Task T writes its output to slurm-JOB_ID-T.out. SLURM_JOB_ID is the run id.
 set -euo pipefail
 
 group_count=${GROUP_COUNT:-4}

@@ -16,7 +16,7 @@ with epochfence.Replica({"weights": numpy.zeros(1)}, print, group=0, data_dir="d
 """
 SERVICE = """
 import runpy, sys
-sys.argv[1:] = "serve --groups=1 --listen=127.0.0.1:0 --data-dir=data".split()
+sys.argv[1:] = "serve --groups=1 --run-id=test --listen=127.0.0.1:0 --data-dir=data".split()
 runpy.run_module("epochfence", run_name="__main__")
 """
 NFS_CLIENT = """

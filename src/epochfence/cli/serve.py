@@ -1,6 +1,7 @@
 """`epochfence serve`: the quorum service."""
 
 import gc
+import os
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -62,7 +63,11 @@ def run_service(
         str, typer.Option(metavar="HOST:PORT", help="Listening address. Port 0 picks a free port.")
     ] = "127.0.0.1:29510",
     run_id: Annotated[
-        str | None, typer.Option(help="Refuse new members and launchers of any other run.")
+        str | None,
+        typer.Option(
+            help="Refuse the members and launchers of other runs. Required on a non-loopback "
+            "address. Default: EPOCHFENCE_RUN_ID, or the scheduler's job id."
+        ),
     ] = None,
     http: options.HttpOption = None,
     certificate_file: options.HttpCertificateOption = None,
@@ -81,7 +86,7 @@ def run_service(
     from epochfence.protocol.records import parse_address
     from epochfence.transport.credentials import find_run_id
     from epochfence.transport.handshake import load_token
-    from epochfence.transport.sockets import create_listener, is_loopback_alias
+    from epochfence.transport.sockets import create_listener, is_loopback, is_loopback_alias
 
     if groups is None and not is_standby:
         raise ConfigurationError("--groups is required without --standby")
@@ -94,12 +99,18 @@ def run_service(
     http_address = None if http is None else parse_address(http)
     tls_context = load_tls_context(certificate_file, key_file, has_http=http is not None)
     configure_logging(log_format.value)
-    # Without --run-id, a standby inherits its service's, and a service is of a run without an id.
-    run_id = find_run_id(run_id, {}) or (None if is_standby else "")
+    # Without --run-id, a standby inherits its service's, even in another allocation.
+    run_id = (find_run_id(run_id, {}) or None) if is_standby else find_run_id(run_id, os.environ)
     # This machine reaches such a name on loopback, and its peers on another interface.
     host = "0.0.0.0" if is_loopback_alias(address.host, token) else address.host
     # The groups' retry delays and TCP handshakes overlap with the imports and the log's check.
     with create_listener(host, [address.port], token) as listener:
+        if run_id == "" and not is_loopback(listener.getsockname()[0]):
+            raise ConfigurationError(
+                f"listening on the non-loopback address {address} requires a run id, or this "
+                "service could take over another run's job; pass one unique --run-id to the "
+                "service and all launchers of this run, or set EPOCHFENCE_RUN_ID for them"
+            )
         import uvloop
 
         from epochfence.quorum.server import QuorumServer
