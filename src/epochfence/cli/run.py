@@ -128,7 +128,11 @@ def run_members(
         ),
     ] = None,
     drain_timeout: Annotated[
-        float, typer.Option(metavar="SECONDS", help="Time from SIGTERM or SIGINT to the kill.")
+        float,
+        typer.Option(
+            metavar="SECONDS",
+            help="Time from a signal to the kill. Repeats while a checkpoint advances.",
+        ),
     ] = LauncherSettings.drain_timeout,
     prefix: Annotated[
         PrefixMode | None,

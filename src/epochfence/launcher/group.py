@@ -8,6 +8,7 @@ import time
 from collections.abc import Mapping
 from contextlib import AsyncExitStack, closing, suppress
 from enum import Enum, auto
+from pathlib import Path
 
 from epochfence.errors import ConfigurationError, RefusedError
 from epochfence.group.dialer import LocalHostFinder
@@ -506,22 +507,24 @@ class GroupSupervisor:
                 and watcher.requested_at > complete_at + INCOMPLETE_GROUP_SECONDS
             ):
                 self._log_event(logging.INFO, "draining, since a rank left before the group formed")
-                await self.drain_ranks()
+                await self.drain_ranks(self._settings.drain_timeout)
             await asyncio.wait(running, timeout=CHECK_SECONDS, return_when=asyncio.FIRST_COMPLETED)
 
     async def _has_open_replica(self) -> bool:
         """If a wrapper hides the program file, the lock on the data directory shows it."""
         if any(each.is_open for each in self._read_programs()):
             return True
+        return await asyncio.to_thread(any, map(is_directory_locked, self.list_rank_directories()))
+
+    def list_rank_directories(self) -> list[Path]:
         root = self._settings.data_directory or get_default_directory(self._watcher.quorum)
-        paths = [get_rank_directory(root, self.group, rank) for rank in self._assignment.ranks]
-        return await asyncio.to_thread(any, map(is_directory_locked, paths))
+        return [get_rank_directory(root, self.group, rank) for rank in self._assignment.ranks]
 
     def _signal_ranks(self, signal_number: int) -> None:
         for process in self._processes.values():
             process.send_signal(signal_number)
 
-    async def drain_ranks(self) -> None:
+    async def drain_ranks(self, timeout: float | None) -> None:
         """Make the ranks exit at a step boundary, and restart them no more.
 
         The service drains the group. A scheduler may already have signalled the members, and a
@@ -541,7 +544,7 @@ class GroupSupervisor:
         if is_reachable:
             with suppress(RefusedError):
                 command = Drain(self.group, force=True, launcher_id=self._launcher_id)
-                answer = await self._watcher.send_command(command, self._settings.drain_timeout)
+                answer = await self._watcher.send_command(command, timeout)
         result = answer if isinstance(answer, CommandResult) else CommandResult(False, "")
         if result.is_successful:
             return

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from epochfence.errors import ConfigurationError, StorageError
 from epochfence.group.dialer import create_connect_error
+from epochfence.launcher.drain_deadline import wait_for_drain_deadline
 from epochfence.launcher.environment import (
     LOOPBACK_HOST,
     create_job_environment,
@@ -644,15 +645,24 @@ class Launcher:
 
     async def _stop_groups(self) -> None:
         """Drain the running groups until the timeout or a second signal, then kill them."""
-        deadline = time.monotonic() + self._settings.drain_timeout
+        settings, watcher = self._settings, self._watcher
+        directories = [
+            path
+            for group in self._groups
+            if group.is_running
+            for path in group.list_rank_directories()
+        ]
+        deadline = asyncio.create_task(
+            wait_for_drain_deadline(settings.drain_timeout, directories, lambda: watcher.saved_step)
+        )
         drains = [
-            asyncio.create_task(group.drain_ranks())
+            asyncio.create_task(group.drain_ranks(timeout=None))
             for group, task in self._groups.items()
             if not task.done()
         ]
         while len(self._signals) < 2 and any(group.is_running for group in self._groups):
-            if time.monotonic() > deadline:
+            if deadline.done():
                 logger.warning("killing the members that did not exit within --drain-timeout")
                 break
             await asyncio.sleep(CHECK_SECONDS)
-        await _cancel_tasks([*drains, *self._groups.values()])
+        await _cancel_tasks([deadline, *drains, *self._groups.values()])

@@ -111,7 +111,7 @@ class StatusWatcher:
         if self._connection is not None:
             self._connection.send_message(Subscribe(self._groups, self._programs))
 
-    async def send_command(self, command: ToService, timeout: float) -> FromService | None:
+    async def send_command(self, command: ToService, timeout: float | None) -> FromService | None:
         """Return the answer of the service that was last located. Raises RefusedError."""
         if address := self.locator.address:
             try:

@@ -89,6 +89,7 @@ class CheckpointWriter:
             raise self._create_eviction_error()
 
     def _sync_range(self, start: int, stop: int) -> None:
+        os.utime(self._descriptor)  # A draining launcher sees progress after the last write too.
         if stop == self._entry.end_offset:
             files.sync_data(self._descriptor)
         else:
