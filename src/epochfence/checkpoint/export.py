@@ -52,6 +52,7 @@ from epochfence.state.metrics import separate_metrics
 from epochfence.state.saved_copy import Staging
 from epochfence.storage import files
 from epochfence.system.directory_lock import LOCK_FILE_NAME, DirectoryLock, DirectoryLockedError
+from epochfence.system.paths import parse_local_path
 from epochfence.transport.client import connect_service
 from epochfence.transport.credentials import Token, get_credentials
 
@@ -333,7 +334,7 @@ def export_from_service(
             raise RefusedError(f"the service runs job {info.job_id}, not job {job_id}")
         return Path(output)
 
-    _check_output(Path(output))
+    _check_output(parse_local_path(output, "output"))
     return _export_leased(
         addresses,
         token,
@@ -368,7 +369,10 @@ def export_periodically(
             f"interval_seconds is {interval_seconds} and keep_count is {keep_count}, "
             "expected both to be positive"
         )
-    output_directory, stopped = Path(output_directory), stopped or threading.Event()
+    output_directory, stopped = (
+        parse_local_path(output_directory, "output_directory"),
+        stopped or threading.Event(),
+    )
     files.create_directory(output_directory)
     created: list[Path] = []
 
@@ -503,10 +507,12 @@ def export_from_disks(
     If that step has no checkpoint, `apply_update` replays the log. With `allow_older`, the last
     complete checkpoint is exported when the step cannot be rebuilt.
     """
-    output = Path(output)
+    output = parse_local_path(output, "output")
     _check_output(output)
     with ExitStack() as stack:
-        job = open_stopped_job([Path(directory) for directory in directories], stack)
+        job = open_stopped_job(
+            [parse_local_path(path, "directories") for path in directories], stack
+        )
         head, older = job.value.snapshot, job.list_older_checkpoints()
         options: list[tuple[StoppedJob, Snapshot, ApplyUpdate | None]] = [(job, head, None)]
         if apply_update:

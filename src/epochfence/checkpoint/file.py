@@ -29,6 +29,7 @@ from epochfence.state.manifest import (
 )
 from epochfence.state.memory import Array, allocate_buffer
 from epochfence.storage import files
+from epochfence.system.paths import parse_local_path
 
 logger = logging.getLogger(__name__)
 FORMAT_VERSION = "2"
@@ -267,7 +268,7 @@ def _decode_metadata(metadata: dict[str, str]) -> tuple[tuple[TensorSpec, ...], 
 
 @contextmanager
 def _translate_read_errors(path: Path | str, rank: int) -> Iterator[Path]:
-    rank_path = get_rank_path(Path(path), rank)
+    rank_path = get_rank_path(parse_local_path(path, "path"), rank)
     try:
         yield rank_path
     except FileNotFoundError as error:
@@ -386,7 +387,7 @@ def copy_tensors(
     path: Path | str, rank: int, views: Mapping[str, Array], state: Mapping[str, Array]
 ) -> None:
     """Copy `views`, which `read_export(path, rank)` returned, into `state` if all of them fit."""
-    rank_path = get_rank_path(Path(path), rank)
+    rank_path = get_rank_path(parse_local_path(path, "path"), rank)
     exported = {name: f"{view.dtype}{list(view.shape)}" for name, view in views.items()}
     expected = {spec.name: f"{spec.dtype}{list(spec.shape)}" for spec in Layout(state).specs}
     for name in sorted(exported.keys() | expected.keys()):

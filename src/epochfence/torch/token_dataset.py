@@ -13,6 +13,7 @@ from torch.utils.data import Dataset
 
 from epochfence.errors import ConfigurationError
 from epochfence.state.encodings import Dtype
+from epochfence.system.paths import parse_local_path
 
 
 def _describe_file(path: Path, dtype: Dtype, header_bytes: int) -> tuple[Dtype, int, int]:
@@ -48,7 +49,10 @@ class TokenDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         header_bytes: int = 0,
     ) -> None:
         # The order of a directory listing differs between machines.
-        self._paths = sorted(map(Path, [paths] if isinstance(paths, str | os.PathLike) else paths))
+        self._paths = sorted(
+            parse_local_path(path, "paths")
+            for path in ([paths] if isinstance(paths, str | os.PathLike) else paths)
+        )
         self._files = [_describe_file(path, np.dtype(dtype), header_bytes) for path in self._paths]
         self._starts = [0, *accumulate(count for _, _, count in self._files)]
         self._sequence_length = sequence_length

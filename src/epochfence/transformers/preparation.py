@@ -7,7 +7,6 @@ import os
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from functools import wraps
-from pathlib import Path
 from typing import Any
 
 from accelerate import PartialState
@@ -15,6 +14,7 @@ from transformers import TrainingArguments
 
 from epochfence.frameworks.preparation import get_preparation_lock
 from epochfence.member.settings import load_settings
+from epochfence.system.paths import parse_local_path
 
 
 def _lock_preparation(owner: Any) -> AbstractContextManager[None]:
@@ -24,7 +24,9 @@ def _lock_preparation(owner: Any) -> AbstractContextManager[None]:
     if os.environ.get("EPOCHFENCE_QUORUM") and os.environ.get("EPOCHFENCE_GROUP"):
         return get_preparation_lock(load_settings().data_directory.parents[1]).hold_lock()
     if is_arguments:  # The settings will be keywords of the Trainer.
-        return get_preparation_lock(Path(owner.output_dir).absolute()).hold_lock()
+        return get_preparation_lock(
+            parse_local_path(owner.output_dir, "output_dir").absolute()
+        ).hold_lock()
     return nullcontext()
 
 
