@@ -2,13 +2,16 @@
 
 import importlib
 import sys
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from functools import wraps
+from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from epochfence.cli.errors import exit_on_error
 from epochfence.monitoring.streams import reserve_standard_descriptors
+from epochfence.system.paths import parse_local_path
 
 COMMAND_FUNCTIONS = {
     "run": "run_members",
@@ -50,6 +53,20 @@ def parse_global_options(
     """Membership and recovery for large synchronous training jobs."""
 
 
+def _add_path_validation(function: Callable[..., None]) -> Callable[..., None]:
+    """Wrap `function` to raise ConfigurationError if a `Path` argument is a URL."""
+
+    @wraps(function)
+    def run_command(**arguments: object) -> None:
+        for name, argument in arguments.items():
+            for value in argument if isinstance(argument, list | tuple) else [argument]:
+                if isinstance(value, Path):
+                    parse_local_path(value, name)
+        function(**arguments)
+
+    return run_command
+
+
 def create_app(command_names: Iterable[str] = COMMAND_FUNCTIONS) -> typer.Typer:
     app = typer.Typer(
         add_completion=False,
@@ -61,6 +78,7 @@ def create_app(command_names: Iterable[str] = COMMAND_FUNCTIONS) -> typer.Typer:
     app.callback()(parse_global_options)
     for name in command_names:
         function = getattr(importlib.import_module(f"{__name__}.{name}"), COMMAND_FUNCTIONS[name])
+        function = _add_path_validation(function)
         app.command(name, context_settings={"allow_interspersed_args": name != "run"})(function)
     return app
 

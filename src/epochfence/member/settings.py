@@ -16,6 +16,7 @@ from epochfence.protocol.member_settings import (
 from epochfence.protocol.records import MAX_GROUP_COUNT, parse_addresses
 from epochfence.protocol.schedule import BatchPosition, parse_batch_position
 from epochfence.state.quantization import QUANTIZED_ENCODINGS
+from epochfence.system.paths import parse_local_path
 from epochfence.transport.credentials import find_run_id
 from epochfence.transport.handshake import load_token
 
@@ -117,7 +118,7 @@ def load_settings(**keywords: Unpack[SettingKeywords]) -> MemberSettings:
             f"rank={rank} and group_size={group_size} violate rank < group_size <= {MAX_GROUP_SIZE}"
         )
     default_root = get_default_directory(quorum)
-    root = read_setting("data_dir", Path) or default_root
+    root = read_setting("data_dir", lambda text: parse_local_path(text, "data_dir")) or default_root
     return MemberSettings(
         quorum,
         group,
@@ -129,7 +130,7 @@ def load_settings(**keywords: Unpack[SettingKeywords]) -> MemberSettings:
         read_setting("port_range", parse_port_range) or range(1),
         read_setting("heal_rate_limit", _parse_positive),
         read_setting("stall_timeout", _parse_positive),
-        read_setting("history_dir", Path),
+        read_setting("history_dir", lambda text: parse_local_path(text, "history_dir")),
         read_setting("launcher_id", str),
         read_setting("batch_position", parse_batch_position),
         read_setting("initial_state_group", _parse_index),

@@ -23,6 +23,7 @@ from epochfence.frameworks.output import OutputWriter, read_record
 from epochfence.frameworks.records import NO_JOB_ID
 from epochfence.frameworks.work_directory import WORK_DIRECTORY_NAME, lock_path
 from epochfence.member.replica import MAX_STEP
+from epochfence.system.paths import parse_local_path
 from epochfence.transformers.checkpoints import CheckpointDirectory
 from epochfence.transformers.log_history import LogHistory
 
@@ -132,7 +133,9 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
             "ignore_keys_for_eval": ignore_keys_for_eval,
             "start_time": start_time,
         }
-        self._history = LogHistory(Path(args.output_dir), self._options.settings.group)
+        self._history = LogHistory(
+            parse_local_path(args.output_dir, "output_dir"), self._options.settings.group
+        )
         self._initial_progress = self._get_progress()
         self._initial_entries = list(self.state.log_history)
         self._started_epoch = 0
@@ -464,7 +467,10 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         if _internal_call:  # The directory is a temporary one.
             super().save_model(output_dir, _internal_call)
             return
-        directory, save = Path(output_dir or self.args.output_dir), super().save_model
+        directory, save = (
+            parse_local_path(output_dir or self.args.output_dir, "output_dir"),
+            super().save_model,
+        )
         self._write_output(lambda w: w.write_files(directory, "model", save))
 
     def _lock_output(self) -> Any:

@@ -25,6 +25,7 @@ from epochfence.errors import (
     RefusedError,
     WrongPortError,
 )
+from epochfence.system.paths import parse_local_path
 from epochfence.transport.credentials import (
     ENCRYPTION_VARIABLE,
     LABEL,
@@ -240,7 +241,7 @@ def _read_token(token: str | None, token_file: str | Path | None) -> str:
             raise ConfigurationError("the token consists of whitespace only")
         return (token or "").strip()
     try:
-        token = Path(token_file).read_text(encoding="utf-8-sig").strip()
+        token = parse_local_path(token_file, "token_file").read_text(encoding="utf-8-sig").strip()
     except (OSError, UnicodeDecodeError) as error:
         raise ConfigurationError(f"cannot read token file {token_file}: {error}") from error
     if not token:
