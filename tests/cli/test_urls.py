@@ -19,7 +19,7 @@ URL = "s3://bucket/job"
         "run --history-dir={} -- absent-program",
         "serve --data-dir={}",
         "export --output=output --data-dir=data --data-dir={}",
-        "convert {} --output=output",
+        "convert {} --output=output --config=config.json",
         "credential --token-file={}",
     ],
 )
@@ -30,7 +30,7 @@ def test_command_refuses_a_url(command):
 
 def test_command_refuses_a_url_in_a_variable(monkeypatch):
     monkeypatch.setenv("EPOCHFENCE_DATA_DIR", URL)
-    with pytest.raises(ConfigurationError, match="data_dir.*='s3:/+bucket/job' is a URL"):
+    with pytest.raises(ConfigurationError, match="--data-dir='s3:/+bucket/job' is a URL"):
         create_app()(["run", "--", "absent-program"])
 
 

@@ -8,6 +8,8 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
+from typer.models import OptionInfo
+from typer.utils import get_params_from_function
 
 from epochfence.cli.errors import exit_on_error
 from epochfence.monitoring.streams import reserve_standard_descriptors
@@ -53,15 +55,23 @@ def parse_global_options(
     """Membership and recovery for large synchronous training jobs."""
 
 
+def _get_display_name(name: str, declaration: object) -> str:
+    """Return the flag of an option, or the upper-case name of a positional argument."""
+    if not isinstance(declaration, OptionInfo):
+        return name.upper()
+    return next(iter(declaration.param_decls or ()), f"--{name.replace('_', '-')}")
+
+
 def _add_path_validation(function: Callable[..., None]) -> Callable[..., None]:
     """Wrap `function` to raise ConfigurationError if a `Path` argument is a URL."""
+    parameters = get_params_from_function(function)
 
     @wraps(function)
     def run_command(**arguments: object) -> None:
         for name, argument in arguments.items():
             for value in argument if isinstance(argument, list | tuple) else [argument]:
                 if isinstance(value, Path):
-                    parse_local_path(value, name)
+                    parse_local_path(value, _get_display_name(name, parameters[name].default))
         function(**arguments)
 
     return run_command
