@@ -1,5 +1,6 @@
 """A member whose last rank in group 1 crashes once, and finds its saved copy in a given state."""
 
+import glob
 import json
 import logging
 import os
@@ -71,7 +72,9 @@ def train(fault=None, steps=100_000, initial_fault=None):
     is_victim = (group, rank) == (1, group_size - 1)
     if restart_count:
         # In a job this small, each disk holds a whole checkpoint, which would be a base too.
-        for directory in Path().glob(f"**/group-{group}/rank-{rank}/checkpoints"):
+        # Unlike Path.glob, glob.glob skips a directory that a sibling rank deletes meanwhile.
+        pattern = f"**/group-{group}/rank-{rank}/checkpoints"
+        for directory in glob.glob(pattern, recursive=True, include_hidden=True):
             shutil.rmtree(directory)
     damage_saved_copy(fault if is_victim and restart_count else initial_fault, rank)
     # With the job's initial state, a restarted member could replay from step 0.
