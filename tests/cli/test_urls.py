@@ -4,9 +4,9 @@ from pathlib import Path
 
 import pytest
 
+from epochfence.checkpoint.file import read_export
 from epochfence.cli import create_app
 from epochfence.errors import ConfigurationError
-from epochfence.healing.export.file import read_export
 from epochfence.system.paths import parse_local_path
 
 URL = "s3://bucket/job"
@@ -24,13 +24,13 @@ URL = "s3://bucket/job"
     ],
 )
 def test_command_refuses_a_url(command):
-    with pytest.raises(ConfigurationError, match="='s3:/+bucket/job' is a URL"):
+    with pytest.raises(ConfigurationError, match=r"='s3:/+bucket/job' is a URL"):
         create_app()(command.format(URL).split())
 
 
 def test_command_refuses_a_url_in_a_variable(monkeypatch):
     monkeypatch.setenv("EPOCHFENCE_DATA_DIR", URL)
-    with pytest.raises(ConfigurationError, match="--data-dir='s3:/+bucket/job' is a URL"):
+    with pytest.raises(ConfigurationError, match=r"--data-dir='s3:/+bucket/job' is a URL"):
         create_app()(["run", "--", "absent-program"])
 
 
