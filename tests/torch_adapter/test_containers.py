@@ -1,5 +1,8 @@
 """Optimizers that step other optimizers."""
 
+import subprocess
+import sys
+
 import pytest
 import torch
 from torch import optim
@@ -59,3 +62,31 @@ def test_change_of_the_containers_own_options_is_refused():
     member.optimizer.param_groups[0]["lr"] = 0.5
     with pytest.raises(ConfigurationError, match="change the members instead"):
         member.run_step(run_backward)
+
+
+LATE_IMPORT_PROGRAM = """
+import torch
+
+class Container(torch.optim.Optimizer):
+    def __init__(self, parameters):
+        self.optimizers = [torch.optim.SGD(parameters)]
+        super().__init__(parameters, {})
+
+model = torch.nn.Linear(1, 1)
+container = Container(list(model.parameters()))
+container.register_step_pre_hook(lambda *_: None)
+
+from epochfence.torch.containers import refuse_omitted_containers
+from epochfence.torch.optimizers import Optimizers
+
+refuse_omitted_containers(Optimizers(container))
+print("accepted the container", flush=True)
+refuse_omitted_containers(Optimizers(container.optimizers))
+"""
+
+
+def test_members_are_refused_if_the_hook_precedes_the_import():
+    command = [sys.executable, "-c", LATE_IMPORT_PROGRAM]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=180, check=False)
+    assert "accepted the container" in result.stdout
+    assert "a Container and a hook were created before epochfence.torch" in result.stderr

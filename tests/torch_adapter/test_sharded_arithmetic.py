@@ -10,8 +10,8 @@ from torch_adapter.test_differential import Program
 from epochfence.testing.cluster import Cluster
 
 
-def run_group(directory, kind):
-    command = [sys.executable, arithmetic_worker.__file__, str(directory), kind]
+def run_group(directory, kind, worker=arithmetic_worker):
+    command = [sys.executable, worker.__file__, str(directory), kind]
     with Cluster(directory, group_count=1, group_size=2, command=command) as cluster:
         cluster.start_all()
         members = cluster.get_members(0)

@@ -1,6 +1,6 @@
 """An optimizer that only steps other optimizers, such as torchtitan's OptimizersContainer."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack
 from functools import wraps
 from typing import Any
@@ -8,6 +8,7 @@ from weakref import WeakValueDictionary
 
 from torch import nn
 from torch.optim import Optimizer
+from torch.utils.hooks import RemovableHandle
 
 from epochfence.errors import ConfigurationError
 from epochfence.torch.determinism import isolate_update, limit_threads
@@ -34,8 +35,33 @@ for _name in ("register_step_pre_hook", "register_step_post_hook"):
     setattr(Optimizer, _name, _record_registrations(getattr(Optimizer, _name)))
 
 
+def _iter_instantiated_classes(base: type[Optimizer]) -> Iterator[type[Optimizer]]:
+    """`Optimizer.__init__` wraps the `step` of its class. None of torch's own is a container."""
+    for subclass in base.__subclasses__():
+        is_instantiated = getattr(vars(subclass).get("step"), "hooked", False)
+        if is_instantiated and not subclass.__module__.startswith("torch.optim."):
+            yield subclass
+        yield from _iter_instantiated_classes(subclass)
+
+
+_UNOBSERVED_CLASSES = [*_iter_instantiated_classes(Optimizer)] if RemovableHandle.next_id else []
+"""An instance of these may have got a step hook before this module recorded registrations."""
+
+
+def _refuse_unobserved_optimizers(optimizers: Optimizers) -> None:
+    passed = (*optimizers.containers, *optimizers.members)
+    for optimizer_class in _UNOBSERVED_CLASSES:
+        if not any(isinstance(each, optimizer_class) for each in passed):
+            raise ConfigurationError(
+                f"a {optimizer_class.__name__} and a hook were created before epochfence.torch was "
+                "imported, so it may be a container whose step hooks would never run; pass it as "
+                "optimizer=, or import epochfence.torch before creating any optimizer"
+            )
+
+
 def refuse_omitted_containers(optimizers: Optimizers) -> None:
     """Raise if a member's container has step hooks, but was not passed to the Replica."""
+    _refuse_unobserved_optimizers(optimizers)
     for reference in _hooked_optimizers.valuerefs():
         container = reference()
         if container is None or container in optimizers.containers:
