@@ -1,10 +1,8 @@
 """The known issues of the Accelerate integration."""
 
 import atexit
-import os
 import sys
 from contextlib import suppress
-from pathlib import Path
 from sys import exit as exit_process
 
 import pytest
@@ -24,22 +22,6 @@ def count_steps(script):
 @pytest.mark.xfail(strict=True, reason="a script's variables are not saved")
 def test_unregistered_counter_survives_a_kill(tmp_path):
     assert ScriptJob(tmp_path, count_steps).run_groups(kill_steps=(4,)) == [10]
-
-
-def write_on_main_process(script):
-    training = Training(script)
-    for _ in training.iter_epochs(1):
-        training.run_epoch()
-    if training.accelerator.is_main_process:
-        if script.group == 0:
-            os._exit(0)  # Like a lost machine, the process is not restarted.
-        Path("report").touch()
-
-
-@pytest.mark.xfail(strict=True, reason="no other group runs the main process's code")
-def test_output_of_the_main_process_survives_its_loss(tmp_path):
-    ScriptJob(tmp_path, write_on_main_process, 2).run_groups()
-    assert (tmp_path / "report").exists()
 
 
 def exit_in_loop(script, statement):

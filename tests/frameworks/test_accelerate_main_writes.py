@@ -2,15 +2,27 @@
 
 import os
 import signal
+import tempfile
 from pathlib import Path
 
+import numpy as np
 import pytest
 import torch
 from frameworks.script_job import ScriptJob, wait_for_file
 from frameworks.test_accelerate_scripts import Training, wait_for_start
 from safetensors.torch import load_file, save_file
 
-FILE_FORMATS = {"torch": (torch.save, torch.load), "safetensors": (save_file, load_file)}
+
+def save_array(state, path):
+    with open(path, "wb") as file:
+        np.save(file, state["weight"].numpy())
+
+
+FILE_FORMATS = {
+    "torch": (torch.save, torch.load),
+    "safetensors": (save_file, load_file),
+    "numpy": (save_array, lambda path: {"weight": np.load(path)}),
+}
 
 
 def save_after_pause(script, file_format):
@@ -40,3 +52,61 @@ def test_late_write_does_not_replace_the_file_of_a_later_step(tmp_path, file_for
     ScriptJob(tmp_path, save_after_pause, 3, min_replicas=2).run_groups(file_format=file_format)
     _, load_state = FILE_FORMATS[file_format]
     assert load_state(tmp_path / "latest")["weight"].item() == 4
+
+
+def write_report_across_pause(script):
+    """Group 0 is paused with the open file of step 2, until group 1 has written step 4."""
+    training = Training(script, step_count=2)
+    Path(f"pid-{script.group}").write_text(str(os.getpid()))
+    wait_for_start(script)
+    for _ in training.iter_epochs(3):
+        training.run_epoch()
+        if Path("continued").exists():
+            continue
+        position = script.group, training.weight
+        training.accelerator.wait_for_everyone()
+        if training.accelerator.is_main_process:
+            with Path("report").open("w") as file:
+                if position == (0, 2):
+                    os.kill(os.getpid(), signal.SIGSTOP)
+                file.write(str(position[1]))
+            if position == (0, 2):
+                Path("continued").touch()
+            if position == (1, 4):
+                os.kill(int(Path("pid-0").read_text()), signal.SIGCONT)
+                wait_for_file("continued")
+
+
+def test_late_write_to_an_open_file_does_not_reach_that_of_a_later_step(tmp_path):
+    ScriptJob(tmp_path, write_report_across_pause, 3, min_replicas=2).run_groups()
+    assert (tmp_path / "report").read_text() == "4.0"
+
+
+def save_on_all_groups(script):
+    training = Training(script)
+    for _ in training.iter_epochs(1):
+        training.run_epoch()
+    if training.accelerator.is_main_process:
+        os._exit(0)  # Like a lost machine, the process is not restarted.
+    training.accelerator.save(training.weight, "report")
+
+
+def test_output_of_all_groups_survives_the_loss_of_the_main_process(tmp_path):
+    ScriptJob(tmp_path, save_on_all_groups, 2).run_groups()
+    assert torch.load(tmp_path / "report") == 10
+
+
+def save_into_temporary_file(script):
+    training, weights = Training(script, step_count=2), []
+    with tempfile.NamedTemporaryFile(dir=".", buffering=0) as file:
+        for _ in training.iter_epochs(3):
+            training.run_epoch()
+            if training.accelerator.is_main_process:
+                torch.save(training.weight, file.name)
+                file.seek(0)
+                weights.append(torch.load(file.file))
+    return weights
+
+
+def test_open_temporary_file_gets_what_is_saved_to_its_name(tmp_path):
+    assert ScriptJob(tmp_path, save_into_temporary_file).run_groups() == [[2, 4, 6]]

@@ -17,7 +17,7 @@ from torch.optim import Optimizer
 
 from epochfence.accelerate.collectives import guard_collective_functions
 from epochfence.accelerate.epochs import BodyPhase, EpochDriver
-from epochfence.accelerate.logged_values import select_saved_values
+from epochfence.accelerate.logged_values import RepeatedLogFilter
 from epochfence.accelerate.main_writes import MainProcessWrites
 from epochfence.accelerate.partial_epoch import PartialEpochGuard
 from epochfence.accelerate.wrappers import PreparedLoader, TrainingIteration
@@ -49,7 +49,9 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
     def __init__(
         self, *arguments: Any, epochfence: Mapping[str, Any] | None = None, **keywords: Any
     ) -> None:
-        self._options = JobOptions(epochfence or {})
+        options = dict(epochfence or {})
+        self._log_filter = RepeatedLogFilter(options.pop("batch_independent_metrics", ()))
+        self._options = JobOptions(options)
         self._driver: EpochDriver | None = None
         self._training_loader: PreparedLoader | None = None
         self._gradient_norm = torch.tensor(math.nan)
@@ -277,6 +279,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
                     self._has_evaluated, self._evaluation_key = True, key
                     loader.training_iteration = None
                     if self._driver:
+                        self._driver.record_evaluation_batch()
                         modes = self._list_modes() if torch.is_grad_enabled() else None
                         self._open_iterations[key] = modes
                     yield batch
@@ -430,7 +433,11 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
             loop, epoch_step_count, len(optimizers), self.num_processes, guard
         )
         self._main_writes = MainProcessWrites(
-            self._may_publish_main_write, self._write_output, self._options.settings.group
+            self._may_publish_main_write,
+            lambda: loop.step is not None,
+            self._write_output,
+            self._options.settings.group,
+            self._options.settings.data_directory,
         )
         guard_collective_functions(self._check_collective_function)
         self._micro_batch_count: int = micro_batch_count
@@ -555,7 +562,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
                 # A value of the batch may be 0 or 1 by chance, as an accuracy often is.
                 rates = [group["lr"] for group in groups if group.get("lr") not in (None, 0, 1)]
                 saved = [driver.loop.replica.metrics.get("loss"), *rates]
-                if not (values := select_saved_values(values, saved)):
+                if not (values := self._log_filter.select_values(values, saved)):
                     return
         super().log(values, *arguments, **keywords)
 

@@ -87,7 +87,8 @@ class EpochDriver:
         """The job is in another epoch than the script, so even an epilogue has no effect."""
         self._index_before_jump: int | None = None
         self.has_dry_run_values = False
-        """Whether the inner loop's body has a batch that belongs to no saved step."""
+        """Whether the latest batch of the script's epoch belongs to no saved step."""
+        self._is_in_inner_loop = False
         self._position: ScriptPosition = (loop.completed_index, 0, 0)
         self._barrier = ScriptBarrier(loop.replica, self._get_position)
 
@@ -171,7 +172,7 @@ class EpochDriver:
                 if (epoch := self._get_next_epoch()) is None:
                     return
                 self._epoch, self._is_epoch_complete = epoch, False
-                self._is_last_batch = self._has_reported_end = False
+                self._is_last_batch = self._has_reported_end = self.has_dry_run_values = False
                 with observe_exit_calls(self._record_exit):
                     yield epoch
                 if not self._is_epoch_complete and self.loop.step is not None:
@@ -215,10 +216,11 @@ class EpochDriver:
 
     def iter_batches(self, dataset_epoch: int | None) -> Iterator[Any]:
         self.loop.begin_epoch(self._epoch if dataset_epoch is None else dataset_epoch)
+        self._is_in_inner_loop = True
         try:
             yield from self._iter_epoch_batches()
         finally:
-            self.has_dry_run_values = False
+            self._is_in_inner_loop = False
             is_inside_epoch = self.loop.completed_index % self._epoch_step_count != 0
             self._partial_epoch_guard.record_state(is_inside_epoch=is_inside_epoch)
 
@@ -241,7 +243,7 @@ class EpochDriver:
                 self._is_epoch_complete = self._has_reported_end = False
                 self.has_dry_run_values = self.phase is BodyPhase.DRY_RUN
                 yield batch
-                self.has_dry_run_values = self._is_exit_clean = False
+                self._is_exit_clean = False
                 if self.phase is BodyPhase.UNDONE:
                     break
             if self.is_computing:
@@ -250,6 +252,10 @@ class EpochDriver:
                     "batch; to accumulate, pass gradient_accumulation_steps to the Accelerator"
                 )
         self._complete_epoch()
+
+    def record_evaluation_batch(self) -> None:
+        """What a script logs after its inner loop and an evaluation is that evaluation's result."""
+        self.has_dry_run_values &= self._is_in_inner_loop
 
     def _complete_epoch(self) -> None:
         self._is_epoch_complete = True
