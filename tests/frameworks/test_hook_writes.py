@@ -1,6 +1,8 @@
 """Files that the hooks at the start of an epoch or a step write by themselves."""
 
 import os
+import subprocess
+import threading
 from contextlib import suppress
 from types import SimpleNamespace
 
@@ -12,7 +14,9 @@ from frameworks.script_job import ScriptJob
 from frameworks.test_lightning_scripts import Module, fit_module
 from frameworks.test_trainer_scripts import Model, create_trainer
 from lightning.pytorch.loggers import CSVLogger
-from safetensors.torch import save_file
+from safetensors.torch import load_file, save_file
+from torch.utils.data import DataLoader
+from tqdm import tqdm
 
 from epochfence import ConfigurationError
 from epochfence.frameworks.hook_writes import StartHookGuard
@@ -150,7 +154,80 @@ def copy_and_append(model, _, path):
         file.write(str(len(output)))
 
 
-@pytest.mark.parametrize("hook", [freeze_and_write, copy_and_append])
-def test_hook_that_replaces_no_file_with_weights_is_unaffected(tmp_path, hook):
-    call_hook(hook, tmp_path / "file", is_repeated=True)
+def append_without_weights(model, _, path):
+    with path.open("a") as file:
+        file.write(str(model.weight.numel()))
+
+
+def evaluate_with_workers(model, _, path):
+    for batch in tqdm(DataLoader(torch.ones(1, 1), num_workers=1)):
+        model(batch)
+    append_without_weights(model, _, path)
+
+
+@pytest.mark.parametrize(
+    ("hook", "is_repeated"),
+    [
+        (freeze_and_write, True),
+        (append_without_weights, True),
+        (copy_and_append, False),
+        (evaluate_with_workers, False),
+    ],
+)
+def test_hook_that_replaces_no_file_with_weights_is_unaffected(tmp_path, hook, is_repeated):
+    call_hook(hook, tmp_path / "file", is_repeated=is_repeated)
     assert (tmp_path / "file").read_text() == "1"
+
+
+def test_repeated_hook_that_reads_the_weights_appends_nothing(tmp_path):
+    for is_repeated in (False, True):
+        call_hook(copy_and_append, tmp_path / "file", is_repeated=is_repeated)
+    assert (tmp_path / "file").read_text() == "1"
+
+
+def test_log_that_a_repeated_hook_opens_gets_later_lines(tmp_path):
+    def open_log(model, _, path):
+        files.append(path.open("a"))
+        files[0].write(str(model.weight.item()))
+
+    files = []
+    (path := tmp_path / "file").write_text("original ")
+    call_hook(open_log, path, is_repeated=True)
+    with files[0] as file:
+        file.write("later")
+    assert path.read_text() == "original later"
+
+
+def save_in_thread(model, _, path):
+    threading.Thread(target=torch.save, args=(model.state_dict(), path)).start()
+
+
+def write_in_process(model, _, path):
+    subprocess.run(["tee", path], input=str(model.weight.item()), text=True, check=True)
+
+
+@pytest.mark.parametrize("hook", [save_in_thread, write_in_process])
+def test_write_by_another_thread_or_process_is_refused(tmp_path, hook):
+    with pytest.raises(ConfigurationError, match="reads the weights and starts a"):
+        call_hook(hook, tmp_path / "file", is_repeated=False)
+    assert not (tmp_path / "file").exists()
+
+
+def write_in_training_step(script):
+    class WritingModule(Module):
+        def observe_batch(self, batch):
+            np.save(f"{self.global_step}.npy", self.weight.item())
+            save_file(self.state_dict(), f"{self.global_step}.safetensors")
+            with open("weights.txt", "a") as file:
+                print(self.global_step, int(self.weight.item()), file=file)
+
+    fit_module(script, WritingModule(), max_epochs=1)
+
+
+def test_repeated_training_step_changes_no_file(tmp_path):
+    ScriptJob(tmp_path, write_in_training_step).run_groups(kill_steps=(4,))
+    for step_index in range(10):
+        assert np.load(tmp_path / f"{step_index}.npy") == step_index
+        assert load_file(tmp_path / f"{step_index}.safetensors")["weight"] == step_index
+    lines = set((tmp_path / "weights.txt").read_text().splitlines())
+    assert lines == {f"{step_index} {step_index}" for step_index in range(10)}

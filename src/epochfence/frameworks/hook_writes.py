@@ -2,17 +2,19 @@
 
 The hooks at the start of an epoch or a step are repeated after a fault, with their original
 counters but with later weights. If such a call has read the weights, its `torch.save` to a path is
-skipped, like the framework's own writes. No other write can be skipped without breaking the code
-that follows it, so it is refused, already in the original call.
+skipped, like the framework's own writes, and so is what it appends to a file. No other write can be
+skipped without breaking the code that follows it, so it is refused, already in the original call.
+So is the start of a thread or a process, which may write after the call.
 """
 
 import os
 import sys
+import threading
 from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, wraps
 from typing import Any
 
 import torch
@@ -22,8 +24,11 @@ from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_leaves
 
 from epochfence.errors import ConfigurationError, create_unsaved_change_error
+from epochfence.frameworks.deferred_files import defer_writes
 
 _FRAMEWORK_PACKAGES = ("lightning.", "transformers.")
+_HELPER_THREAD_PACKAGES = ("tqdm.", "multiprocessing.", "torch.utils.data.", "torch._")
+"""Their threads serve a progress bar, a loader or the compiler, and write no output."""
 _METADATA_FUNCTIONS = frozenset(
     {"__set__", "__hash__", "__len__", "requires_grad_", "register_hook", "is_floating_point"}
     | {"numel", "nelement", "size", "dim", "element_size"}
@@ -37,13 +42,13 @@ class _HookCall:
     is_start_hook: bool = True
     """False for a forward pass, which may also fill a cache of files."""
     has_read_weights: bool = False
-    written_path: object = None
-    """The last file that the call has replaced by other means than `torch.save`."""
+    side_effect: str | None = None
+    """Describes the call's last action that a repeated call could not skip."""
 
     def check_writes(self) -> None:
-        if self.is_start_hook and self.has_read_weights and self.written_path is not None:
+        if self.is_start_hook and self.has_read_weights and self.side_effect is not None:
             raise create_unsaved_change_error(
-                f"{self.name} reads the weights and writes {self.written_path}, but a fault "
+                f"{self.name} reads the weights and {self.side_effect}, but a fault "
                 "repeats that hook with the weights of a later step; pass the path to torch.save, "
                 "save_checkpoint or save_model, or write in a hook at the end of a step or an "
                 "epoch; if a repeated write is harmless, set the option idempotent_start_hooks=True"
@@ -53,6 +58,15 @@ class _HookCall:
         if not (self.is_repeated and isinstance(target, str | os.PathLike)):
             return False
         return self.has_read_weights if self.is_start_hook else os.path.exists(target)
+
+    def should_defer(self, path: str, mode: str) -> bool:
+        if _current_call.get() is not self:
+            return False
+        return "a" in mode if self.is_start_hook else os.path.exists(path)
+
+    def record_side_effect(self, description: str) -> None:
+        self.side_effect = description
+        self.check_writes()
 
     def record_read(self) -> None:
         self.has_read_weights = True
@@ -100,8 +114,12 @@ def _record_write(path: Any) -> None:
     path = os.fsdecode(path)
     is_device = os.path.exists(path) and not (os.path.isfile(path) or os.path.isdir(path))
     if not (is_device or path.endswith((".pyc", ".lock"))):
-        call.written_path = path
-        call.check_writes()
+        call.record_side_effect(f"writes {path}")
+
+
+def _record_start(description: str) -> None:
+    if (call := _current_call.get()) and not torch.compiler.is_compiling():
+        call.record_side_effect(description)
 
 
 def _handle_audit_event(event: str, arguments: tuple[Any, ...]) -> None:
@@ -110,6 +128,8 @@ def _handle_audit_event(event: str, arguments: tuple[Any, ...]) -> None:
             _record_write(arguments[0])
     elif event == "os.rename":
         _record_write(arguments[1])
+    elif event in ("subprocess.Popen", "os.system"):
+        _record_start("starts a process")
 
 
 @cache
@@ -127,32 +147,60 @@ def _intercept_torch_save() -> None:
 
 
 @cache
-def _intercept_writes() -> None:
-    """An audit hook is permanent and slows `id()`, so only a program with start hooks gets it."""
-    sys.addaudithook(_handle_audit_event)
+def _intercept_safetensors() -> None:
     with suppress(ImportError):
         import safetensors.torch
 
         serialize_file = vars(safetensors.torch)["serialize_file"]
 
-        def record_and_serialize(tensors: Any, filename: Any, **keywords: Any) -> Any:
+        def serialize_unless_repeated(tensors: Any, filename: Any, **keywords: Any) -> Any:
+            call = _current_call.get()
+            if call and not call.is_start_hook and call.skips_save(filename):
+                return None
             _record_write(filename)
             return serialize_file(tensors, filename, **keywords)
 
-        vars(safetensors.torch)["serialize_file"] = record_and_serialize
+        vars(safetensors.torch)["serialize_file"] = serialize_unless_repeated
 
 
-def skip_torch_saves(hook_name: str) -> AbstractContextManager[None]:
-    """Wraps a repeated forward pass, so that its `torch.save` replaces no existing file."""
+@cache
+def _install_audit_hook() -> None:
+    """An audit hook is permanent and slows `id()`, so only a program with start hooks gets it."""
+    sys.addaudithook(_handle_audit_event)
+    start_thread = threading.Thread.start  # Python 3.11 has no audit event for it.
+
+    @wraps(start_thread)
+    def record_and_start(thread: threading.Thread) -> None:
+        owner = getattr(thread, "_target", None) or type(thread)
+        if not str(getattr(owner, "__module__", "")).startswith(_HELPER_THREAD_PACKAGES):
+            _record_start("starts a thread")
+        start_thread(thread)
+
+    threading.Thread.start = record_and_start  # type: ignore[method-assign, assignment]
+
+
+@contextmanager
+def _intercept_writes(call: _HookCall) -> Iterator[None]:
     _intercept_torch_save()
-    return _set_current_call(_HookCall(hook_name, is_repeated=True, is_start_hook=False))
+    _intercept_safetensors()
+    deferral: AbstractContextManager[None] = nullcontext()
+    if call.is_repeated:
+        deferral = defer_writes(
+            call.should_defer, lambda: call.has_read_weights or not call.is_start_hook
+        )
+    with deferral, _set_current_call(call):
+        yield
+
+
+def skip_repeated_writes(hook_name: str) -> AbstractContextManager[None]:
+    """Wraps a repeated forward pass, so that it changes no existing file."""
+    return _intercept_writes(_HookCall(hook_name, is_repeated=True, is_start_hook=False))
 
 
 @contextmanager
 def _guard_call(call: _HookCall, optimizers: Iterable[Optimizer]) -> Iterator[None]:
-    _intercept_torch_save()
-    _intercept_writes()
-    with ExitStack() as handles, _set_current_call(call), _WeightReadDetector():
+    _install_audit_hook()
+    with ExitStack() as handles, _intercept_writes(call), _WeightReadDetector():
         for optimizer in optimizers:
             handles.enter_context(optimizer.register_state_dict_pre_hook(_record_optimizer_read))
         yield

@@ -436,11 +436,14 @@ class FrameworkLoop:
     def _restore_outputs(self) -> None:
         """Complete interrupted writes after a start, and undo those of abandoned steps."""
         # Some histories are distinguishable only once a step of the new term is saved.
+        directories = self._directories.take_new_directories()
         if self._restored_history != (history := (self.replica.job_id, self.get_terms())):
             self._restored_history = history
+            directories = sorted({*directories, *self._directories.list_directories()})
+        if directories:
             writer = self._create_unconfirmed_writer()
             with self.extend_deadline():
-                for directory in (directories := self._directories.list_directories()):
+                for directory in directories:
                     writer.restore_paths(directory)
                 for directory in directories:
                     withdraw_abandoned_outputs(writer, directory)
@@ -582,3 +585,4 @@ def write_output(
         with loop.use_saved_model() as is_saved:
             if is_saved:
                 write(loop.create_writer())
+                loop.confirm_step()  # It withdraws the abandoned outputs of a new directory.

@@ -36,11 +36,18 @@ class OutputDirectories:
         self._locks: dict[Path, ExitStack] = {}
         """In the order of their last use."""
         self._is_training = True
+        self._new_directories: list[Path] = []
+        """The index lacked them, so they may have outputs of a run that this job has abandoned."""
 
     def list_directories(self) -> list[Path]:
         """Return those of all processes that have used this data directory."""
         names = (entry.read_bytes() for entry in self._index.glob("*"))
         return sorted(Path(os.fsdecode(name)) for name in names if name)
+
+    def take_new_directories(self) -> list[Path]:
+        """Return those that this process has added to the index since the previous call."""
+        directories, self._new_directories = self._new_directories, []
+        return directories
 
     def add_directory(self, directory: Path, lineage_id: str) -> None:
         if directory in self._locks:
@@ -53,9 +60,12 @@ class OutputDirectories:
             lock = get_work_path(directory / lineage_id, f"{uuid4().hex}.job")
             fcntl.flock(resources.enter_context(lock.open("w")), fcntl.LOCK_EX)
             resources.callback(lock.unlink, missing_ok=True)
+        entry = self._index / _hash_path(directory)
+        if not os.path.exists(entry):
+            self._new_directories.append(directory)
         with suppress(OSError):  # A group continues to train when its data directory fails.
             self._index.mkdir(parents=True, exist_ok=True)
-            (self._index / _hash_path(directory)).write_bytes(os.fsencode(directory))
+            entry.write_bytes(os.fsencode(directory))
             sync_directory(self._index)
 
     def release_locks(self) -> None:

@@ -17,9 +17,13 @@ from torch import Tensor
 from torch.utils._pytree import tree_unflatten
 from torch.utils.data import DataLoader
 
-from epochfence.errors import ConfigurationError
-from epochfence.frameworks.hook_writes import StartHookGuard, skip_torch_saves, suspend_hook_guard
+from epochfence.frameworks.hook_writes import (
+    StartHookGuard,
+    skip_repeated_writes,
+    suspend_hook_guard,
+)
 from epochfence.frameworks.loop import write_output
+from epochfence.frameworks.metric_names import validate_metric_names
 from epochfence.frameworks.options import JobOptions
 from epochfence.frameworks.output import OutputWriter
 from epochfence.lightning import checkpoints
@@ -83,11 +87,7 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         the hooks at the start of an epoch or a batch both read the weights and write files.
         """
         super().__init__("cpu")
-        names = batch_independent_metrics
-        is_collection = isinstance(names, Collection) and not isinstance(names, str)
-        if not (is_collection and all(isinstance(name, str) for name in names)):
-            raise ConfigurationError(f"{batch_independent_metrics=} is not a list of names")
-        self._batch_independent_metrics = frozenset(names)
+        self._batch_independent_metrics = validate_metric_names(batch_independent_metrics)
         self._hook_guard = StartHookGuard(idempotent_start_hooks)
         self._options = JobOptions(options)
         self._sources: list[DataLoader[Any]] = []
@@ -205,7 +205,7 @@ class EpochfenceStrategy(SingleDeviceStrategy):
     def training_step(self, *arguments: Any, **keywords: Any) -> Any:
         assert self._driver is not None
         is_discarded = self._driver.is_batch_discarded
-        with skip_torch_saves("training_step") if is_discarded else nullcontext():
+        with skip_repeated_writes("training_step") if is_discarded else nullcontext():
             return super().training_step(*arguments, **keywords)
 
     def backward(self, closure_loss: Tensor, optimizer: Any, *args: Any, **kwargs: Any) -> Tensor:
