@@ -1,9 +1,10 @@
-"""Module attributes are no state. A resume keeps those that the program derives or declares."""
+"""Module attributes are no state. A resume is refused unless the program derives them."""
 
 import pytest
 import torch
-from jobs.known_issues import check_promise, mark_known_issue
 from torch_adapter.test_differential import Program
+
+from epochfence.errors import ProgramRefusedError
 
 
 class ScaledProgram(Program):
@@ -45,20 +46,39 @@ class ChangedVariable(ScaledProgram):
         self.model.temperature = self.temperature = self.temperature * 0.9
 
 
+class ScheduledByOwnCounter(ScaledProgram):
+    count = 0
+
+    def begin_step(self, index):
+        self.count += 1
+        self.optimizer.param_groups[0]["lr"] = self.count / 100
+
+
+def run_job(directory, create_program, final_step):
+    program = create_program()
+    return program.run_job(directory, final_step, state={"values": program.values})
+
+
+@pytest.mark.parametrize("create_program", [DerivedFromStep, DerivedFromSmallState])
+def test_resumed_program_equals_the_plain_loop(tmp_path, create_program):
+    run_job(tmp_path, create_program, 1)
+    actual, expected = run_job(tmp_path, create_program, 2), create_program().run_plain(2)
+    assert all(actual[name].equal(value) for name, value in expected.items())
+
+
 @pytest.mark.parametrize(
-    "create_program",
+    ("create_program", "subject"),
     [
-        DerivedFromStep,
-        DerivedFromSmallState,
-        *(
-            pytest.param(each, marks=mark_known_issue("no update has the change"))
-            for each in (ChangedAttribute, ChangedNonPersistentBuffer, ChangedVariable)
-        ),
+        (ChangedAttribute, "gradient"),
+        (ChangedNonPersistentBuffer, "gradient"),
+        (ChangedVariable, "gradient"),
+        (ScheduledByOwnCounter, r"param_groups\[0\]\['lr'\]"),
     ],
 )
-def test_resumed_program_equals_the_plain_loop(tmp_path, create_program):
-    for final_step in (1, 2):
-        program = create_program()
-        actual = program.run_job(tmp_path, final_step, state={"values": program.values})
-    expected = create_program().run_plain(2)
-    check_promise(all(actual[name].equal(value) for name, value in expected.items()))
+def test_resume_with_undeclared_state_is_refused(tmp_path, create_program, subject):
+    run_job(tmp_path, create_program, 1)
+    with pytest.raises(ProgramRefusedError, match=f"undeclared state.*{subject}"):
+        run_job(tmp_path, create_program, 2)
+    # The refusal has saved no step, so the job still ends on the correct step 1.
+    actual, expected = run_job(tmp_path, create_program, 1), create_program().run_plain(1)
+    assert all(actual[name].equal(value) for name, value in expected.items())

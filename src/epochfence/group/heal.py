@@ -164,17 +164,18 @@ class HealDriver:
 
     @property
     def _is_ready(self) -> bool:
-        if self._warmup or self._is_warmup_due or self._check.phase is CheckPhase.REFUSED:
+        check = self._check
+        if check.needs_initial_state or check.phase is CheckPhase.REFUSED:
             return False
-        return not (self._check.is_running and self._may_warm_up)
+        return not (self._warmup or self._is_warmup_due or (check.is_running and self._may_warm_up))
 
     def _prepare_heal(self, opening: OpenTransfer, target: StepValue) -> bool:
         """Return False while the warm-up check still needs the initial state."""
         context = self._context
         can_calibrate = all(reply.can_calibrate for reply in self._rollback.get_replies())
-        is_checked = can_calibrate and target.step < context.final_step and not context.stall_reason
-        warmup = self._warmup_request if is_checked else None
-        return self._check.prepare_heal(warmup, opening.sources)
+        is_checked = can_calibrate and 0 < target.step < context.final_step
+        warmup = None if context.stall_reason else self._warmup_request
+        return self._check.prepare_heal(is_checked, warmup, opening.sources)
 
     @property
     def _has_installed_state(self) -> bool:
@@ -190,7 +191,7 @@ class HealDriver:
         """Return False unless all ranks hold the target, which they then compute on."""
         target, warmup = self._target, self._target_warmup
         assert target is not None and warmup is not None
-        if self.get_checksums() != target.checksums or self._check.phase is CheckPhase.CALIBRATING:
+        if self.get_checksums() != target.checksums:
             return False
         self._warmup = self._context.create_gather()
         warmup = self._check.begin_warmup(target, warmup, opening.sources)

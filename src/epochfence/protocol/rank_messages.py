@@ -197,10 +197,11 @@ class LogStack(Message, frozen=True):
 
 
 class PlanCalibration(Message, frozen=True):
-    """Fetches the sample of step 1 from the member `source`. Answered with CalibrationPlanned."""
+    """Finds another process's sample of step 1. Answered with CalibrationPlanned."""
 
     request_id: int
-    source: Address
+    source: Address | None
+    """This member of a running job is asked first. Otherwise the rank reads its own record."""
 
 
 class CompareWarmup(Message, frozen=True):
@@ -343,7 +344,9 @@ class RankPosition(Message, frozen=True):
 class CalibrationPlanned(Message, frozen=True):
     request_id: int
     warmup: Warmup | None
-    """The inputs of step 1. It is None if the rank has another program or initial state."""
+    """The inputs of step 1. It is None without a sample of this rank's initial state."""
+    is_from_member: bool = False
+    """A member with the same program has sent the sample, so its later steps are comparable."""
 
 
 class WarmupCompared(Message, frozen=True):

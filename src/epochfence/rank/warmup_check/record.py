@@ -13,7 +13,8 @@ FORMAT_VERSION = 1
 
 
 class CheckRecord(msgspec.Struct, frozen=True):
-    program_digest: str
+    program_digest: str = ""
+    """This program has computed `first_sample`, or was refused."""
     first_sample: ResultSample | None = None
     """The sample of step 1, which lets later learners calibrate."""
     refusal: str = ""
@@ -21,14 +22,13 @@ class CheckRecord(msgspec.Struct, frozen=True):
     format: int = FORMAT_VERSION
 
 
-def read_record(path: Path, program_digest: str) -> CheckRecord:
-    """Return an empty record unless `path` has a valid one of this program."""
+def read_record(path: Path) -> CheckRecord:
+    """Return an empty record unless `path` has a valid one."""
     try:
         record = msgspec.json.decode(path.read_bytes(), type=CheckRecord)
     except (OSError, ValueError, msgspec.DecodeError):
-        return CheckRecord(program_digest)
-    is_valid = (record.format, record.program_digest) == (FORMAT_VERSION, program_digest)
-    return record if is_valid else CheckRecord(program_digest)
+        return CheckRecord()
+    return record if record.format == FORMAT_VERSION else CheckRecord()
 
 
 def write_record(path: Path, record: CheckRecord) -> None:

@@ -6,8 +6,6 @@ from collections import deque
 from collections.abc import Callable, Mapping
 from functools import partial
 
-from msgspec.structs import replace
-
 from epochfence.errors import ProgramRefusedError
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol.member_settings import MemberSettings
@@ -41,10 +39,11 @@ class WarmupCheckWorker:
         self._is_enabled, self._rank, self._token = settings.warmup_check, settings.rank, token
         self._get_head, self._run_in_pool, self._send_reply = get_head, run_in_pool, send_reply
         self._path = settings.data_directory / FILE_NAME
-        self._record = CheckRecord("")
+        self._record, self._program_digest = CheckRecord(), ""
         if self._is_enabled:
-            self._record = read_record(self._path, compute_program_digest(environment))
-        if self._record.refusal:
+            self._record = read_record(self._path)
+            self._program_digest = compute_program_digest(environment)
+        if self._record.refusal and self._record.program_digest == self._program_digest:
             raise ProgramRefusedError(f"{self._record.refusal} (recorded in {self._path})")
         self._tensor_names: list[str] | None = None
         """The tensors that are sampled. The first computation selects them."""
@@ -53,6 +52,8 @@ class WarmupCheckWorker:
         self._history = deque[tuple[ranks.Compute, str, RawSample]](maxlen=MAX_SAMPLE_COUNT)
         """The finished computations, each with the checksum of the state that it read."""
         self._reference: ResultSample | None = None
+        """Another process's sample of step 1."""
+        self._calibrations: list[ResultSample] = []
         self._ignored_assignments = frozenset[str]()
         self._cancelled = threading.Event()
         self.accept_socket = exchange.SampleServer(self._answer_request).accept_socket
@@ -89,13 +90,14 @@ class WarmupCheckWorker:
             self._finish_calibration(command, sample)
 
     def _set_first_sample(self, sample: ResultSample | None) -> None:
-        if sample != self._record.first_sample:
-            self._record = replace(self._record, first_sample=sample)
+        if (record := CheckRecord(self._program_digest, sample)) != self._record:
+            self._record = record
             self._run_in_pool(lambda: write_record(self._path, self._record))
 
     def _answer_request(self, request: exchange.SampleRequest) -> exchange.SampleResponse:
         record, inputs, head = self._record, request.inputs, self._get_head()
-        if record.first_sample is None or request.program_digest != record.program_digest:
+        is_same_program = request.program_digest == record.program_digest == self._program_digest
+        if record.first_sample is None or not is_same_program:
             return exchange.SampleResponse()
         if inputs is None:
             return exchange.SampleResponse(record.first_sample)
@@ -109,21 +111,22 @@ class WarmupCheckWorker:
     def _fetch_sample(
         self, source: Address, inputs: ComputationInputs | None
     ) -> ResultSample | None:
-        request = exchange.SampleRequest(self._record.program_digest, inputs)
+        request = exchange.SampleRequest(self._program_digest, inputs)
         return exchange.fetch_sample(source, self._token, request, self._cancelled)
 
     def plan_calibration(self, command: ranks.PlanCalibration, initial_checksum: str) -> None:
         def fetch_reference() -> None:
-            reference = self._reference = self._fetch_sample(command.source, None)
+            fetched = self._fetch_sample(command.source, None) if command.source else None
+            reference = self._reference = fetched or self._record.first_sample
             warmup = None
             if reference is None:
-                _log_skipped_check("the member has no sample of this program and environment")
+                _log_skipped_check("neither a member nor this rank's disk has a sample of step 1")
             elif (inputs := reference.inputs).state_checksum != initial_checksum:
                 _log_skipped_check("the initial state of this process is not the job's step 0")
             else:
                 counts = inputs.contributor_count, inputs.consumed_batch_count
                 warmup = Warmup(*counts, inputs.batch_index)
-            self._send_reply(ranks.CalibrationPlanned(command.request_id, warmup))
+            self._send_reply(ranks.CalibrationPlanned(command.request_id, warmup, bool(fetched)))
 
         _start_thread(fetch_reference)
 
@@ -131,27 +134,46 @@ class WarmupCheckWorker:
         reference = self._reference
         assert reference is not None
         own = sample.encode_sample(reference.inputs)
-        self._ignored_assignments = samples.find_unreproduced_assignments(own, reference)
-        if not (is_reproduced := own.tensors == reference.tensors):
+        differences: tuple[str, ...] | None = ()
+        if self._calibrations:
+            comparisons = [self._describe_differences(own, each) for each in self._calibrations]
+            differences = comparisons[-1] if all(comparisons) else ()
+        elif own.tensors == reference.tensors:
+            self._ignored_assignments = samples.find_unreproduced_assignments(own, reference)
+            self._set_first_sample(own)
+        else:
             _log_skipped_check("two new processes have computed different gradients in step 1")
-        self._set_first_sample(reference if is_reproduced else None)
-        self._send_reply(ranks.WarmupCompared(command.request_id, () if is_reproduced else None))
+            differences = None
+            # A member's sample may differ only by its group, which leaves this rank's own valid.
+            if reference == self._record.first_sample:
+                self._set_first_sample(None)
+        self._calibrations.append(own)
+        self._send_reply(ranks.WarmupCompared(command.request_id, differences))
+
+    def _describe_differences(self, own: ResultSample, other: ResultSample) -> tuple[str, ...]:
+        return samples.describe_differences(own, other, self._ignored_assignments)
 
     def compare_warmup(self, command: ranks.CompareWarmup) -> None:
-        computation, _, sample = self._history[-1]
-        own = sample.encode_sample(_describe_inputs(computation, command.state_checksum))
-        _start_thread(partial(self._compare_sample, command, own))
+        previous, own = (
+            sample.encode_sample(_describe_inputs(computation, command.state_checksum))
+            for computation, _, sample in (self._history[-2], self._history[-1])
+        )
+        if previous.inputs == own.inputs and self._describe_differences(own, previous):
+            _log_skipped_check(f"this process does not reproduce its own step {own.inputs.step}")
+            self._send_reply(ranks.WarmupCompared(command.request_id, None))
+        else:
+            _start_thread(partial(self._compare_sample, command, own))
 
     def _compare_sample(self, command: ranks.CompareWarmup, own: ResultSample) -> None:
         differences = None
         if reference := self._fetch_sample(command.source, own.inputs):
-            differences = samples.describe_differences(own, reference, self._ignored_assignments)
+            differences = self._describe_differences(own, reference)
             outcome = f"differs in {', '.join(differences)}" if differences else "matches"
             logger.info("warm-up check: step %d %s", own.inputs.step, outcome)
         self._send_reply(ranks.WarmupCompared(command.request_id, differences))
 
     def record_refusal(self, reason: str) -> None:
-        self._record = replace(self._record, refusal=reason)
+        self._record = CheckRecord(self._program_digest, self._record.first_sample, reason)
         write_record(self._path, self._record)
 
 
