@@ -64,6 +64,33 @@ def test_change_of_the_containers_own_options_is_refused():
         member.run_step(run_backward)
 
 
+class ScheduledProgram(Program):
+    def configure_objects(self):
+        container = self.optimizer = Container(self.model)
+        container.param_groups = [each.param_groups[0] for each in container.optimizers]
+        self.scheduler = optim.lr_scheduler.StepLR(container, 2, 0.5)
+
+
+def test_scheduler_of_a_container_equals_a_plain_loop_through_aborts_and_heals():
+    def create_scheduled_objects():
+        program = ScheduledProgram()
+        return program.model, program.optimizer, program.scheduler
+
+    assert_plain_equivalence(create_scheduled_objects, run_backward)
+
+
+def test_scheduler_of_a_container_resumes(tmp_path):
+    ScheduledProgram().run_job(tmp_path, 3)
+    actual = ScheduledProgram().run_job(tmp_path, 6)
+    torch.testing.assert_close(actual, ScheduledProgram().run_plain(6))
+
+
+def test_scheduler_of_the_containers_own_options_is_refused():
+    model, container, _ = create_objects()
+    with pytest.raises(ConfigurationError, match="create one scheduler per member"):
+        LocalMember((model, container, optim.lr_scheduler.StepLR(container, 2)))
+
+
 LATE_IMPORT_PROGRAM = """
 import torch
 

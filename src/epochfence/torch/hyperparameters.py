@@ -194,7 +194,7 @@ class Hyperparameters:
     ) -> None:
         _validate_objects(objects)
         self._optimizers, self._objects = optimizers, dict(objects)
-        self.schedulers = Schedulers(scheduler, optimizers.members, self._objects.values())
+        self.schedulers = Schedulers(scheduler, optimizers, self._objects.values())
         group_count = len(optimizers.param_groups)
         self._constructed_paths = list(read_scalars(optimizers, self.schedulers.members))
         self.proposals = Proposals(group)

@@ -2,22 +2,30 @@
 
 import copy
 import inspect
-from collections.abc import Collection, Sequence
+from collections.abc import Collection
 from typing import Any
 
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import ChainedScheduler, LambdaLR, LRScheduler, SequentialLR
 
 from epochfence.errors import ConfigurationError
+from epochfence.torch.optimizers import Optimizers
 from epochfence.torch.scheduler_arguments import list_schedulers
 
 
-def _validate_scheduler(scheduler: object, optimizers: Sequence[Optimizer]) -> None:
+def _validate_scheduler(scheduler: object, optimizers: Optimizers) -> None:
     name = type(scheduler).__name__
     for method in ("step", "state_dict", "load_state_dict"):
         if not callable(getattr(scheduler, method, None)):
             raise ConfigurationError(f"scheduler is a {name}, which has no method {method}")
-    if getattr(scheduler, "optimizer", optimizers[0]) not in optimizers:
+    owner = getattr(scheduler, "optimizer", optimizers.members[0])
+    if owner in optimizers.containers:
+        if not set(map(id, owner.param_groups)) <= set(map(id, optimizers.param_groups)):
+            raise ConfigurationError(
+                f"scheduler {name} changes param_groups of the container {type(owner).__name__}, "
+                "which are not those of its members; create one scheduler per member"
+            )
+    elif owner not in optimizers.members:
         raise ConfigurationError(f"scheduler {name} belongs to another optimizer")
 
 
@@ -31,14 +39,14 @@ def needs_argument(scheduler: Any) -> bool:
 
 class Schedulers:
     def __init__(
-        self, scheduler: object, optimizers: Sequence[Optimizer], objects: Collection[object]
+        self, scheduler: object, optimizers: Optimizers, objects: Collection[object]
     ) -> None:
         """`objects` are saved in another way, and the loop may step those that are schedulers."""
         members = scheduler if isinstance(scheduler, list | tuple) else [scheduler]
         self.members: list[Any] = [member for member in members if member is not None]
         for member in self.members:
             _validate_scheduler(member, optimizers)
-        self._optimizers = optimizers
+        self._optimizers = optimizers.members
         self.automatic = [member for member in self.members if not needs_argument(member)]
         """The loop steps the others, which read a metric."""
         self.saved = [*self.members, *(each for each in objects if isinstance(each, LRScheduler))]
