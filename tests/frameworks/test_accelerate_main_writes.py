@@ -1,4 +1,4 @@
-"""Files that only Accelerate's main process writes, without a method of the Accelerator."""
+"""The files of an Accelerate script, such as those that only its main process writes."""
 
 import os
 import signal
@@ -11,6 +11,8 @@ import torch
 from frameworks.script_job import ScriptJob, wait_for_file
 from frameworks.test_accelerate_scripts import Training, wait_for_start
 from safetensors.torch import load_file, save_file
+
+from epochfence import ConfigurationError
 
 
 def save_array(state, path):
@@ -110,3 +112,19 @@ def save_into_temporary_file(script):
 
 def test_open_temporary_file_gets_what_is_saved_to_its_name(tmp_path):
     assert ScriptJob(tmp_path, save_into_temporary_file).run_groups() == [[2, 4, 6]]
+
+
+def save_to_url(script):
+    training, messages = Training(script), []
+    for name, arguments in {"save": [1], "save_model": [training.model], "save_state": []}.items():
+        with pytest.raises(ConfigurationError) as error:
+            getattr(training.accelerator, name)(*arguments, "s3://bucket/job")
+        messages.append(str(error.value).partition(",")[0])
+    return messages
+
+
+def test_url_as_an_output_path_is_refused(tmp_path):
+    (messages,) = ScriptJob(tmp_path, save_to_url).run_groups()
+    names = ("f", "save_directory", "output_dir")
+    assert messages == [f"{name}='s3://bucket/job' is a URL" for name in names]
+    assert not (tmp_path / "s3:").exists()

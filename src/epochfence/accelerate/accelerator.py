@@ -27,6 +27,7 @@ from epochfence.frameworks.options import JobOptions
 from epochfence.frameworks.output import OutputWriter
 from epochfence.frameworks.work_directory import WORK_DIRECTORY_NAME
 from epochfence.member.replica import MAX_STEP
+from epochfence.system.paths import parse_local_path
 
 if TYPE_CHECKING:
     _BaseAccelerator: Any
@@ -577,19 +578,19 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
 
     def save(self, obj: Any, f: Any, safe_serialization: bool = False) -> None:
         save = partial(super().save, obj, safe_serialization=safe_serialization)
-        if isinstance(f, str | Path) and WORK_DIRECTORY_NAME not in Path(f).parts:
+        if isinstance(f, str | Path) and WORK_DIRECTORY_NAME not in parse_local_path(f, "f").parts:
             path = Path(f).resolve() if Path(f).is_symlink() else Path(f)
             self._write_output(lambda writer: writer.write_path(path, save))
         else:
             save(f)
 
     def save_model(self, model: Any, save_directory: Any, *arguments: Any, **keywords: Any) -> None:
-        save_model = super().save_model
+        save_model, path = super().save_model, parse_local_path(save_directory, "save_directory")
 
         def write_model(directory: str) -> None:
             save_model(model, directory, *arguments, **keywords)
 
-        self._write_output(lambda w: w.write_files(Path(save_directory), "model", write_model))
+        self._write_output(lambda w: w.write_files(path, "model", write_model))
 
     def save_state(self, output_dir: Any, *arguments: Any, **keywords: Any) -> Path:
         save_state = super().save_state
@@ -597,7 +598,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         def write_state(directory: str) -> None:
             save_state(directory, *arguments, **keywords)
 
-        path = Path(output_dir)
+        path = parse_local_path(output_dir, "output_dir")
         if path.is_dir() and not os.access(path.absolute().parent, os.W_OK):  # As for a volume.
             self._write_output(lambda writer: writer.write_files(path, "state", write_state))
         else:
