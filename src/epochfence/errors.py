@@ -1,5 +1,6 @@
 """Exceptions of the public interface."""
 
+UNDECLARED_STATE_PREFIX = "the program has undeclared state"
 UNSAVED_CHANGE_PREFIX = "unsaved change: "
 
 

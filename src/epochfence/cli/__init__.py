@@ -17,6 +17,7 @@ from epochfence.system.paths import parse_local_path
 
 COMMAND_FUNCTIONS = {
     "run": "run_members",
+    "verify": "verify_program",
     "serve": "run_service",
     "status": "show_status",
     "incidents": "show_incidents",
@@ -89,7 +90,8 @@ def create_app(command_names: Iterable[str] = COMMAND_FUNCTIONS) -> typer.Typer:
     for name in command_names:
         function = getattr(importlib.import_module(f"{__name__}.{name}"), COMMAND_FUNCTIONS[name])
         function = _add_path_validation(function)
-        app.command(name, context_settings={"allow_interspersed_args": name != "run"})(function)
+        takes_command = name in ("run", "verify")
+        app.command(name, context_settings={"allow_interspersed_args": not takes_command})(function)
     return app
 
 

@@ -8,6 +8,7 @@ process and so also covers a resume. In a running job, it then computes a member
 
 from enum import Enum, auto
 
+from epochfence.errors import UNDECLARED_STATE_PREFIX
 from epochfence.group.context import Gather, GroupContext
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol.records import Address, Directory, StepValue
@@ -176,7 +177,7 @@ class WarmupCheck:
     ) -> None:
         context, self.phase = self._context, CheckPhase.REFUSED
         reason = (
-            f"the program has undeclared state: on the same state and batch, the new process of "
+            f"{UNDECLARED_STATE_PREFIX}: on the same state and batch, the new process of "
             f"group {context.group} {observation} "
             f"({', '.join(differences[:MAX_LISTED_DIFFERENCES])}). A step depends on a value that "
             "a restart loses, such as a counter, a random generator, a module attribute or a "

@@ -14,6 +14,8 @@ class ExitCode(IntEnum):
     STORAGE = 5
     TIMEOUT = 7
     MEMBERS_FAILED = 8
+    UNDECLARED_STATE = 9
+    NONDETERMINISTIC = 10
 
 
 class CommandError(EpochfenceError):

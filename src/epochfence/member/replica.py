@@ -19,6 +19,7 @@ from epochfence.member.program import ProgramRecorder
 from epochfence.member.runtime import MemberRuntime
 from epochfence.member.settings import SettingKeywords, load_settings
 from epochfence.member.signals import handle_sigterm
+from epochfence.member.step_tracer import create_step_tracer
 from epochfence.monitoring.logs import configure_member_logging
 from epochfence.protocol.rank_messages import Compute, Finish, SetFinalStep
 from epochfence.protocol.records import (
@@ -115,6 +116,7 @@ class Replica:
             raise ConfigurationError(f"update_only names {unknown[0]}, which is not a key of state")
         self.settings = load_settings(**settings)
         self._program = ProgramRecorder(self.settings)
+        self._tracer = create_step_tracer(self.settings, state)
         compression = self.settings.gradient_compression
         self._state, self._on_saved = state, on_saved
         self._inputs = MemberInputs(self.settings, state.values())
@@ -162,6 +164,8 @@ class Replica:
         self._finished_step, self._unsubmitted, self._refused_gradients = NO_STEP, None, None
         self._has_joined, self._opening_pid, self._confirmed_step = False, os.getpid(), NO_STEP
         self._has_requested_drain = self._has_requested_stop = self._has_trained = False
+        if self._tracer:
+            self._tracer.load_initial_state()
         with ExitStack() as resources:
             resources.callback(configure_member_logging(self._get_log_fields))
             standbys = map(parse_address, previous.standbys)
@@ -299,6 +303,8 @@ class Replica:
     def _announce_saved_step(self, saved: SavedStep) -> None:
         if history := self._get_runtime().client.history:
             history.write_saved_step(saved)
+        if self._tracer:
+            self._tracer.record_step(saved, self.extend_deadline(RELEASE_TIMEOUT_SECONDS))
         if self._on_saved:
             metrics = self._applied_metrics if saved.index else StepMetrics({})
             sums = metrics.compute_sums(len(saved.batch_indexes))
@@ -413,6 +419,8 @@ class Replica:
             self._confirmed_step = command.step
         elif command.is_warmup:
             self._confirmed_step = command.step - 1
+        elif self._tracer and command.step == 1:
+            self._tracer.record_initial_step()
         return command
 
     def _get_state_step(self, executor: RankExecutor) -> int:

@@ -4,7 +4,7 @@ import math
 import os
 from collections.abc import Callable
 from pathlib import Path
-from typing import TypedDict, TypeVar, Unpack
+from typing import TypedDict, TypeVar, Unpack, cast
 
 from epochfence.errors import ConfigurationError
 from epochfence.protocol.inputs import INPUT_NAME_PATTERN
@@ -15,6 +15,7 @@ from epochfence.protocol.member_settings import (
 )
 from epochfence.protocol.records import MAX_GROUP_COUNT, parse_addresses
 from epochfence.protocol.schedule import BatchPosition, parse_batch_position
+from epochfence.protocol.verification import DEPLOYMENT_SETTINGS, PLAN_VARIABLE
 from epochfence.state.quantization import QUANTIZED_ENCODINGS
 from epochfence.system.paths import parse_local_path
 from epochfence.transport.credentials import find_run_id
@@ -93,6 +94,8 @@ def load_settings(**keywords: Unpack[SettingKeywords]) -> MemberSettings:
             f"unknown setting {min(unknown)!r}; the settings are "
             + ", ".join(sorted(SettingKeywords.__optional_keys__))
         )
+    if os.environ.get(PLAN_VARIABLE):
+        keywords.update(cast(SettingKeywords, dict.fromkeys(DEPLOYMENT_SETTINGS)))
 
     def read_setting(name: str, parse: Callable[[str], ValueT]) -> ValueT | None:
         value, source = keywords.get(name), name

@@ -188,6 +188,12 @@ def _validate_objects(objects: Mapping[str, Any]) -> None:
             )
 
 
+def _split_encoding(encoding: bytes) -> tuple[Any, Any, list[Any]]:
+    """Return the encoded groups and schedule, and the mask, objects, metrics and program values."""
+    _, groups, schedule, *optional = json.loads(encoding)
+    return groups, schedule, [*map(decode_value, optional), *(None, {}, {}, {})[len(optional) :]]
+
+
 class Hyperparameters:
     def __init__(
         self, optimizers: Optimizers, scheduler: object, objects: Mapping[str, Any], group: int
@@ -201,6 +207,8 @@ class Hyperparameters:
         self._proposal_bytes = BASE_PROPOSAL_BYTES + GROUP_PROPOSAL_BYTES * group_count
         self._array = np.zeros(BASE_CAPACITY_BYTES + GROUP_CAPACITY_BYTES * group_count, np.uint8)
         self.arrays = {"hyperparameters": self._array}
+        self.job_specific_names: set[str] = set()
+        """`epochfence verify` ignores these objects, which hold values such as the job id."""
         self.requires_grad_mask: str | None = None
         self.metrics: dict[str, float] = {}
         self.program_values: dict[str, Any] = {}
@@ -484,11 +492,24 @@ class Hyperparameters:
         self._loaded_encoding = encoding
         self._record_live_state()
 
+    def _read_encoding(self) -> bytes:
+        length = int.from_bytes(self._array[:_LENGTH_BYTES].tobytes(), "little")
+        return self._array[_LENGTH_BYTES:][:length].tobytes()
+
     def load_state(self) -> None:
         """Load the array if a rollback or a heal has changed it."""
-        length = int.from_bytes(self._array[:_LENGTH_BYTES].tobytes(), "little")
-        if (encoding := self._array[_LENGTH_BYTES:][:length].tobytes()) != self._loaded_encoding:
+        if (encoding := self._read_encoding()) != self._loaded_encoding:
             self._load_encoding(encoding)
+
+    def describe_saved_entries(self) -> dict[str, str]:
+        """Return the array's entries that two jobs of a program share. Metrics may be durations."""
+        groups, schedule, (mask, objects, *_) = _split_encoding(self._read_encoding())
+        return {
+            "param_groups": format_json(groups),
+            "the scheduler": format_json(schedule),
+            "requires_grad": str(mask),
+            **{f"state[{n!r}]": t for n, t in objects.items() if n not in self.job_specific_names},
+        }
 
     def _load_objects(self) -> None:
         for name, value in self._objects.items():
@@ -497,8 +518,7 @@ class Hyperparameters:
         self._live_objects = self.format_objects()
 
     def _load_encoding(self, encoding: bytes) -> None:
-        _, groups, self._saved_schedule, *optional = json.loads(encoding)
-        values: list[Any] = [*map(decode_value, optional), *(None, {}, {}, {})[len(optional) :]]
+        groups, self._saved_schedule, values = _split_encoding(encoding)
         self.requires_grad_mask, self._saved_objects, self.metrics, self.program_values = values
         self._proposed_values = {}
         self.schedulers.load_state(decode_value(self._saved_schedule))

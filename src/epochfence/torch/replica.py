@@ -164,6 +164,9 @@ class Replica:
         )
         # The other tensors are flags and buffers, which must not hide an outlying gradient.
         self._core._has_unweighted_gradients = False
+        if tracer := self._core._tracer:
+            describe_entries = hyperparameters.describe_saved_entries
+            tracer.expanded_tensors = dict.fromkeys(hyperparameters.arrays, describe_entries)
         self._stream = GradientStream(self._core, model, training.gradients)
         layout = ModelLayout(model)
         self.declare_inputs = self._core.declare_inputs

@@ -1,0 +1,1 @@
+"""`epochfence verify`: compares an uninterrupted job with one that is killed and resumed."""
