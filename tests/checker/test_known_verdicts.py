@@ -59,22 +59,27 @@ def test_transfer_that_is_open_at_a_service_crash_needs_an_end(
     assert ("no record ends transfer endless" in str(violations)) == is_violation
 
 
-@mark_known_issue("without a fault log, a restart counts as a power loss")
+def check_declaration_is_required(directory, text):
+    report = check_history(directory)
+    assert report.verdict == "inconclusive"
+    assert any(text in gap.text and "--interrupted" in gap.text for gap in report.missing_evidence)
+    assert check_history(directory, is_interrupted=True).verdict == "passed"
+
+
 def test_missing_last_records_of_a_restarted_member_do_not_pass(history, tmp_path):
     del history.files["chaos"]
     for hello in history.find_objects(lambda item: item.get("type") == "Hello"):
         hello["launcher_id"] = "launcher"
     truncate_files(history, history.get_events(SERVICE, -1)[0]["time"])
     truncate_killed_group(history)
-    check_promise(check_history(history.write_files(tmp_path)).verdict != "passed")
+    check_declaration_is_required(history.write_files(tmp_path), "no file of rank")
 
 
-@mark_known_issue("no record marks the end of a file")
 def test_files_that_are_all_truncated_do_not_pass(history, tmp_path):
     del history.files["chaos"]
     history.workload_text = None
     truncate_files(history, get_event(history, SERVICE, "log", "CommitRecord")["time"])
-    check_promise(check_history(history.write_files(tmp_path)).verdict != "passed")
+    check_declaration_is_required(history.write_files(tmp_path), "may be truncated")
 
 
 def test_two_jobs_in_one_directory_are_refused(tmp_path):

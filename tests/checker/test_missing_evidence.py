@@ -88,11 +88,16 @@ def test_launched_job_needs_no_fault_log_for_a_single_crash(history, tmp_path):
     del history.files["chaos"]
     for hello in history.find_objects(lambda item: item.get("type") == "Hello"):
         hello["launcher_id"] = "launcher"
-    (gap,) = check_history(history.write_files(tmp_path / "two-crashes")).missing_evidence
+    (gap,) = check_history(
+        history.write_files(tmp_path / "two-crashes"), is_interrupted=True
+    ).missing_evidence
     assert gap.promises == ("P6",) and "after group-2" in gap.text
 
     del history.files[history.get_names(SERVICE)[-1]]
     for events in history.files.values():
         events[:] = [event for event in events if event["time"] < restarted_at]
     assert len(history.get_names(LEARNER)) == 2
-    assert check_history(history.write_files(tmp_path / "one-crash")).verdict == "passed"
+    assert (
+        check_history(history.write_files(tmp_path / "one-crash"), is_interrupted=True).verdict
+        == "passed"
+    )

@@ -102,5 +102,5 @@ def test_export_loads_and_warns_of_its_unrecorded_pending_batches(directory, cap
 
 
 def test_history_passes_the_checker(directory):
-    report = check_history(directory / "history")
+    report = check_history(directory / "history", is_interrupted=True)
     assert not report.list_failures() and report.steps[-1].step == LAST_STEP

@@ -16,7 +16,7 @@ def test_launcher_waits_for_the_repeated_resize_command(workspace):
     workspace.start_command(*run, "--group=0", "--group=1", "--group=2", *create_program_command())
     wait_for_steps(quorum, 0, 1, 2)
     # With this minimum, the request cannot be recorded before the added group has healed.
-    options = (f"--quorum={quorum}", "--groups=4", "--min-replicas=4")
+    options = (f"--quorum={quorum}", "--groups=4", "--min-replicas=4", "--service-command-updated")
     resize = workspace.start_command("resize", *options)
     wait_for_result(lambda: fetch_status(parse_addresses(quorum)).operation, "the request")
     resize.process.send_signal(signal.SIGSTOP)
@@ -39,7 +39,7 @@ def test_waiting_resize_does_not_apply_to_the_next_job_at_its_address(workspace)
         return launcher, quorum
 
     first, quorum = start_job("first", "--group=0", "--group=1", "--group=2")
-    options = (f"--quorum={quorum}", "--groups=4", "--min-replicas=4")
+    options = (f"--quorum={quorum}", "--groups=4", "--min-replicas=4", "--service-command-updated")
     resize = workspace.start_command("resize", *options)
     wait_for_result(lambda: fetch_status(parse_addresses(quorum)).operation, "the request")
     resize.process.send_signal(signal.SIGSTOP)

@@ -124,7 +124,7 @@ def test_stopped_job_resumes_on_more_and_then_on_fewer_machines(workspace, addre
     stop_launchers(*launchers)
     launchers = start_machines(workspace, address, 4, range(4))
     wait_for_steps(address, 0, 1)
-    resize_job(workspace, address, 4)
+    resize_job(workspace, address, 4, "--service-command-updated")
     assert wait_for_steps(address, 0, 1, 2, 3).min_replicas == 3
     stop_launchers(*launchers)
     start_machines(workspace, address, 3, range(3))
@@ -139,7 +139,7 @@ def test_new_machine_joins_after_the_resize_and_exits_when_released(workspace, a
     wait_for_steps(address, 0, 1, 2)
     join = ("run", f"--quorum={address}", "--group=3", "--data-dir=disk-3", *PROGRAM)
     assert "run `epochfence resize` first" in workspace.run_command(*join, exit_code=2).stderr
-    resize_job(workspace, address, 4)
+    resize_job(workspace, address, 4, "--service-command-updated")
     added = workspace.start_command(*join)
     wait_for_steps(address, 0, 1, 2, 3)
     resize_job(workspace, address, 3)

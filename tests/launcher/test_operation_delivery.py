@@ -34,7 +34,13 @@ def test_resize_is_repeated_to_the_successor_of_a_frozen_service(workspace):
     workspace.start_command("run", *options, *create_program_command())
     wait_for_steps(quorum, 0, 1, 2)
     wait_for_result(lambda: fetch_status(parse_addresses(quorum)).standbys, "the standby")
-    workspace.start_command("resize", "--groups=4", "--min-replicas=4", f"--quorum={standby}")
+    workspace.start_command(
+        "resize",
+        "--groups=4",
+        "--min-replicas=4",
+        "--service-command-updated",
+        f"--quorum={standby}",
+    )
     service.wait_for_matches("the operator requests")
     service.process.send_signal(signal.SIGSTOP)
     wait_for_result(lambda: fetch_status(parse_addresses(standby)).operation, "the repeated resize")

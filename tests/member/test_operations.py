@@ -181,7 +181,7 @@ def test_shrink_is_confirmed_only_after_the_copies(start_job, monkeypatch):
 
 def test_added_group_outlasts_a_service_that_has_forgotten_the_growth(start_job):
     job, _ = start_job(group_count=3)
-    job.execute_command(Resize(4, 3))
+    job.execute_command(Resize(4, 3, is_service_command_updated=True))
     job.pause(*job.get_members(0, 1, 2))
     job.restart(job.services[0], wipe=True)
     job.start(*job.get_members(3))

@@ -358,9 +358,11 @@ class ScenarioRunner:
     def _run_drain(self, group):
         self.job.operator.drain_group(int(group), force=False)
 
-    def _run_resize(self, service, group_count, min_replicas):
+    def _run_resize(self, service, group_count, min_replicas, declaration="declared"):
+        """Passes --service-command-updated, unless the last argument is `undeclared`."""
         command = service_messages.Resize(int(group_count), int(min_replicas))
-        self.job.operations.send_command(command, SERVICE_NAMES.index(service))
+        index, has_declaration = SERVICE_NAMES.index(service), declaration != "undeclared"
+        self.job.operations.send_command(command, index, has_declaration=has_declaration)
 
     def _run_roll_back(self, service, step, skipped_batches="0:0"):
         """`roll-back A 0 4:9` also skips the batches 4 to 8."""

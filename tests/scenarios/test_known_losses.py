@@ -3,7 +3,6 @@
 from jobs.known_issues import check_promise, parametrize_trigger
 from scenarios.runner import ScenarioRunner
 from scenarios.scripted_job import (
-    EMPTY_REPORT,
     ScriptedJob,
     create_report,
     create_value,
@@ -38,16 +37,6 @@ def test_restored_machine_snapshot_loses_no_step(has_old_memory):
     job.connect_group(1, create_report(old_epoch, has_current_disk=has_old_memory))
     job.connect_group(2, create_report(old_epoch, has_current_disk=True))
     check_recovery_waits(job)
-
-
-@parametrize_trigger("group_count", 7, 3, "the original groups look like those of a new job")
-def test_lost_original_groups_of_a_grown_job_start_no_new_job(group_count):
-    """The job has grown from 3 groups to 7, of which groups 3 to 6 have not reported yet."""
-    job = ScriptedJob(group_count, group_count // 2 + 1)
-    for group in range(3):
-        job.connect_group(group, EMPTY_REPORT)
-    job.run_for(60)
-    check_promise(job.get_status().job_id is None, job.get_status().job_id)
 
 
 def check_no_step_is_saved(runner, service_index):

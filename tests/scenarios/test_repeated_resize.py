@@ -111,7 +111,8 @@ def test_launcher_that_is_added_after_a_takeover_starts_its_group(
     monkeypatch.setattr(client, "ServiceConnection", partial(VirtualConnection, clock))
     quorum = f"{FROZEN_ADDRESS},{SUCCESSOR_ADDRESS}"
     with pytest.raises(TimeoutError, match="no saved step confirmed"):  # Group 3 has no member.
-        requests.execute_operation(quorum, None, "job", Resize(4, 4), timeout=20)
+        command = Resize(4, 4, is_service_command_updated=True)
+        requests.execute_operation(quorum, None, "job", command, timeout=20)
     assert "waiting for group 3" in clock.successor.get_status().operation
     check_promise("--group=3 is outside 0..2" not in str(launcher.error), launcher.error)
     assert [assignment.group for assignment in launcher.assignments] == [3]

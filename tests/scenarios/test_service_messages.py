@@ -337,7 +337,7 @@ def test_operator_can_drop_a_step_zero_whose_data_is_lost():
 
 def test_drain_of_an_absent_added_group_names_its_absence():
     job = recover_job(3, 2)
-    job.send_message(OTHER_CONNECTION, messages.Resize(6, 4))
+    job.send_message(OTHER_CONNECTION, messages.Resize(6, 4, is_service_command_updated=True))
     assert job.get_status().group_limit == 6
     for group, text in ((4, "group 4 is not connected"), (6, "group 6 is outside 0..5")):
         job.send_message(OTHER_CONNECTION + 1, messages.Drain(group))

@@ -57,6 +57,14 @@ def resize_job(
             "exceeds --groups.",
         ),
     ] = None,
+    is_service_command_updated: Annotated[
+        bool,
+        typer.Option(
+            "--service-command-updated",
+            help="Declare that the service's next start has the new --groups, so that a growth "
+            "needs no restart of it.",
+        ),
+    ] = False,
     timeout: Annotated[
         float, typer.Option(metavar="SECONDS", help="How long to wait for the completion.")
     ] = 600.0,
@@ -80,9 +88,8 @@ def resize_job(
     if (min_replicas := min_replicas or default) > groups:
         raise ConfigurationError(f"--min-replicas={min_replicas} exceeds the {groups} groups")
     deadline = time.monotonic() + timeout
-    result = execute_operation(
-        quorum, token_file, status.job_id, Resize(groups, min_replicas), timeout
-    )
+    command = Resize(groups, min_replicas, is_service_command_updated)
+    result = execute_operation(quorum, token_file, status.job_id, command, timeout)
     is_repeated = (groups, min_replicas) == (status.group_count, status.min_replicas)
     if groups < status.group_count or is_repeated or status.is_surplus_needed:
         _wait_for_copies(quorum, token_file, status.job_id or "", deadline)

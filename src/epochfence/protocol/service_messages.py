@@ -599,6 +599,8 @@ class Resize(Message, frozen=True):
 
     group_count: int
     min_replicas: int
+    is_service_command_updated: bool = False
+    """The operator declares that the service's next start has at least this `group_count`."""
 
     def __str__(self) -> str:
         return f"resize to {self.group_count} groups with min_replicas={self.min_replicas}"

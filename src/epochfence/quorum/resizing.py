@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from epochfence.protocol.records import STRIPE_COPY_COUNT, JobRecord
+from epochfence.protocol.records import JobRecord
 from epochfence.protocol.service_messages import Resize
 from epochfence.quorum.quorums import find_missing_old_quorum, find_participants
 from epochfence.quorum.state import Group, JobState, format_groups
@@ -23,14 +23,15 @@ def resize_job(job: JobRecord, command: Resize, epoch_number: int) -> JobRecord:
 
 def find_growth_error(state: JobState, command: Resize) -> str | None:
     """A service creates a job if the groups of its own options are empty, whatever others hold."""
-    option, required_count = state.options.group_count, min(STRIPE_COPY_COUNT, command.group_count)
-    is_growth = command.group_count > state.settings.group_count
-    # The groups of one launcher see each other's directories.
-    if not is_growth or option >= required_count or state.recovery.is_exclusive:
+    option, count = state.options.group_count, command.group_count
+    if count <= max(option, state.settings.group_count) or command.is_service_command_updated:
         return None
+    if state.recovery.is_exclusive:
+        return None  # The groups of one launcher see each other's directories.
     return (
-        f"restart the service with --groups {command.group_count} first: with --groups {option}, "
-        f"it would start a new job after losing its own disk and {format_groups(range(option))}"
+        f"restart the service with --groups {count} first, or put that into the command of its "
+        f"next start and pass --service-command-updated: with --groups {option}, it would start "
+        f"a new job after losing its own disk and {format_groups(range(option))}"
     )
 
 

@@ -37,9 +37,8 @@ def start_resize(testbed: Testbed, fault: schema.Resize) -> Callable[[], bool]:
     """Added groups start once the service admits them. Removed ones must exit by themselves."""
     added = testbed.get_nodes(range(testbed.group_count, fault.groups))
     removed = testbed.get_nodes(range(fault.groups, testbed.group_count))
-    has_succeeded = _start_command(
-        testbed, "resize", f"--groups={fault.groups}", f"--min-replicas={fault.min_replicas}"
-    )
+    size = (f"--groups={fault.groups}", f"--min-replicas={fault.min_replicas}")
+    has_succeeded = _start_command(testbed, "resize", *size, "--service-command-updated")
     testbed.wait_for_status(lambda status: has_succeeded() or status.operation, "the resize")
     testbed.group_count, testbed.min_replicas = fault.groups, fault.min_replicas
     testbed.start(*added)

@@ -10,7 +10,7 @@ from tempfile import TemporaryDirectory
 from epochfence.errors import ConfigurationError
 from epochfence.testing.checker import timing
 from epochfence.testing.checker.batches import check_batches
-from epochfence.testing.checker.completeness import check_completeness
+from epochfence.testing.checker.completeness import check_completeness, check_history_end
 from epochfence.testing.checker.disturbances import check_removals, check_unrecorded_exits
 from epochfence.testing.checker.durability import check_checkpoints, check_retentions
 from epochfence.testing.checker.epochs import check_epochs
@@ -33,9 +33,12 @@ def _create_pool(process_count: int) -> Executor:
     return ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn"))
 
 
-def check_history(directory: str | Path, *, max_process_count: int = 1) -> CheckReport:
+def check_history(
+    directory: str | Path, *, max_process_count: int = 1, is_interrupted: bool = False
+) -> CheckReport:
     """Check the history of a job whose processes have stopped.
 
+    `is_interrupted` declares that a kill or a power loss explains missing last records.
     With `max_process_count` above 1, `multiprocessing` imports the main module in its workers.
     Raises ConfigurationError if the history is unreadable, or has no process file or several jobs.
     """
@@ -59,6 +62,7 @@ def check_history(directory: str | Path, *, max_process_count: int = 1) -> Check
                 f"history {directory} has steps of the jobs {sorted(evidence.saving_job_ids)}; "
                 "check each in its own directory. If you ran one job, it restarted from step 0"
             )
+        evidence.is_declared_interrupted = is_interrupted
         return _check_evidence(evidence, directory, pool)
 
 
@@ -90,6 +94,7 @@ def _check_evidence(evidence: Evidence, directory: Path, pool: Executor) -> Chec
     evidence.counts.update(view.counts, epochs=len(evidence.epochs))
     if len(views) > 1:
         evidence.counts.update(rollbacks=len(views) - 1, abandoned_steps=len(timeline) - len(steps))
+    check_history_end(view)
     check_used_states(evidence)
     check_retentions(evidence)
     check_epochs(evidence)

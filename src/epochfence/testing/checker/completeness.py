@@ -6,12 +6,13 @@ import signal
 from epochfence.testing.checker.evidence import Epoch, Evidence
 from epochfence.testing.checker.faults import SERVICE
 from epochfence.testing.checker.files import HistoryFile
-from epochfence.testing.checker.report import Promise
+from epochfence.testing.checker.report import PROMISE_TITLES, Promise
 
 WRITEBACK_SECONDS = 60.0
 """The age of the oldest record that a power loss can take. Linux writes back after about 35 s."""
 DELIVERY_SECONDS = 0.1
 """A record can take effect in another process this long after its writer has lost power."""
+INTERRUPTION_ADVICE = "pass --interrupted if the files are complete copies of a job that was killed"
 
 
 def _has_lost_power(evidence: Evidence, group: int, time: float) -> bool:
@@ -21,9 +22,13 @@ def _has_lost_power(evidence: Evidence, group: int, time: float) -> bool:
 
 def _has_lost_tail(evidence: Evidence, file: HistoryFile, time: float) -> bool:
     """Return whether `file` shows a power loss that can have taken a record of `time`."""
-    is_restarted = file.replaced_at < math.inf and not evidence.faults.is_present
+    if evidence.faults.is_present:
+        is_interrupted = file.is_torn
+    else:
+        is_restarted = file.replaced_at < math.inf
+        is_interrupted = evidence.is_declared_interrupted and (file.is_torn or is_restarted)
     return (
-        (file.is_torn or is_restarted)
+        is_interrupted
         and file.exit_code in (None, -signal.SIGKILL)
         and file.started_at <= time <= min(file.ended_at + WRITEBACK_SECONDS, file.replaced_at)
     )
@@ -58,7 +63,17 @@ def report_missing_record(
         evidence.add_violation("P1", text)
     else:
         text = f"no file of rank {rank} of group {group} covers all steps of epoch {epoch.number}"
-        evidence.add_gap(("P1", "P2", "P3", "P7", "P8"), text)
+        advice = "" if evidence.faults.is_present else f"; {INTERRUPTION_ADVICE}"
+        evidence.add_gap(("P1", "P2", "P3", "P7", "P8"), text + advice)
+
+
+def check_history_end(evidence: Evidence) -> None:
+    """Without a fault log, only the end of a run shows that the files are not all truncated."""
+    if evidence.faults.is_present or evidence.is_declared_interrupted or not evidence.commits:
+        return
+    if (step := max(evidence.commits)) not in evidence.final_steps:
+        text = f"no run ends at the last recorded step {step}, so the files may be truncated"
+        evidence.add_gap(tuple(PROMISE_TITLES), f"{text}; {INTERRUPTION_ADVICE}")
 
 
 def check_completeness(evidence: Evidence, *, has_workload: bool) -> None:

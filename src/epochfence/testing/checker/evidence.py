@@ -170,6 +170,8 @@ class Evidence:
         self.faults = FaultLog([])
         self.torn_fault_log_count = 0
         self.has_launcher = False
+        self.is_declared_interrupted = False
+        """The user declares that a kill or a power loss, and no truncation, has ended the files."""
         self.hosts: set[str] = set()
         self.ended_at = 0.0
         # Steps.

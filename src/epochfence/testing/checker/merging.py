@@ -22,6 +22,7 @@ _COMBINERS: dict[str, Combiner] = {
     "ended_at": max,
     "faults": _keep_first,
     "has_launcher": max,
+    "is_declared_interrupted": max,
     "named_checkpoints": min,
     "spill_directory": _keep_first,
     "torn_fault_log_count": add,

@@ -4,6 +4,8 @@ import dataclasses
 from functools import partial
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from epochfence.protocol.records import STRIPE_COPY_COUNT
 from epochfence.protocol.service_messages import CommandResult, Resize, RollBackJob
 from epochfence.quorum.settings import QuorumSettings, get_majority
@@ -20,10 +22,18 @@ class OperationClient(Process):
     """Sends a command to each new term until one answers, or until the client is killed."""
 
     def __init__(
-        self, job: "Job", command: Resize | RollBackJob, service_index: int | None
+        self,
+        job: "Job",
+        command: Resize | RollBackJob,
+        service_index: int | None,
+        *,
+        has_declaration: bool,
     ) -> None:
         super().__init__(job.world, "operator", "operation")
         self._job, self.service_index, self.command = job, service_index, command
+        self._message = command
+        if has_declaration and isinstance(command, Resize):
+            self._message = replace(command, is_service_command_updated=True)
         self.result: CommandResult | None = None
         self._send_command()
 
@@ -36,7 +46,7 @@ class OperationClient(Process):
         service.accept_connection(endpoints[1])
         endpoints[0].on_message = partial(self._handle_result, endpoints[0])
         endpoints[0].on_close = self._schedule_retry
-        endpoints[0].send_message(self.command)
+        endpoints[0].send_message(self._message)
 
     def _schedule_retry(self) -> None:
         self.schedule_action(RETRY_SECONDS, self._send_command)
@@ -67,14 +77,20 @@ class Operations:
         return [c.command for c in self.clients if c.result and c.result.is_successful]
 
     def send_command(
-        self, command: Resize | RollBackJob, service_index: int | None = None
+        self,
+        command: Resize | RollBackJob,
+        service_index: int | None = None,
+        *,
+        has_declaration: bool = True,
     ) -> OperationClient:
+        """With `has_declaration`, a resize is sent with `is_service_command_updated`."""
         self._job.world.log_event("COMMAND", repr(command))
         self._job.invariants.requested_commands.add(command)
         if isinstance(command, Resize):
             self._job.add_groups(command.group_count)
-        self.clients.append(OperationClient(self._job, command, service_index))
-        return self.clients[-1]
+        client = OperationClient(self._job, command, service_index, has_declaration=has_declaration)
+        self.clients.append(client)
+        return client
 
     def cancel_commands(self) -> None:
         for client in self.clients:
@@ -86,12 +102,15 @@ class Operations:
         return Resize(group_count, self._random.choice(minimums))
 
     def prepare_growth(self, command: Resize) -> bool:
-        """Restart the services whose --groups would refuse `command`. Return whether any did."""
+        """Update the --groups of later service starts, and return whether any service restarted.
+
+        Services with few groups restart at once. The others rely on the resize's declaration.
+        """
         job, required_count = self._job, min(STRIPE_COPY_COUNT, command.group_count)
         if command.group_count <= job.size.group_count:
             return False
-        self._min_group_option = max(self._min_group_option, required_count)
-        job.add_groups(required_count)
+        self._min_group_option = max(self._min_group_option, command.group_count)
+        job.add_groups(command.group_count)
         outdated = [s for s in job.iter_services() if s.options.group_count < required_count]
         for service in outdated:
             service.kill()
