@@ -76,17 +76,35 @@ def test_step_zero_does_not_mix_the_ranks_of_two_initial_states(create_job):
     check_one_initial_state(job)
 
 
-def test_groups_return_to_their_own_states_if_all_hold_parts_of_a_lost_one(create_job):
+def lose_group_zero_during_its_copy(create_job):
+    """Return a job whose groups 1 and 2 hold parts of group 0's state, and wait for that group."""
     job = start_seeded_job(create_job, group_count=3, group_size=2)
     status = job.wait_until(lambda status: len(status.transfers) == 2)
-    learners = {transfer.group for transfer in status.transfers}
-    for group in learners:
+    assert {transfer.group for transfer in status.transfers} == {1, 2}
+    for group in (1, 2):
         job.wait_for_event("installed", group=group, rank=0)
     job.wait_for_copy(0.55)
-    job.kill(*job.get_members(*set(job.all_groups) - learners))
-    job.wait_for_success(job.get_members(*learners))
+    job.kill(*job.get_members(0))
+    status = job.wait_until(lambda status: "no two known states" in (status.stall_reason or ""))
+    assert status.stall_reason.startswith("step 0 waits for the initial state of group 0")
+    assert status.saved_step is None
+    return job
+
+
+def test_state_of_group_zero_becomes_step_zero_after_its_loss_during_the_copy(create_job):
+    job = lose_group_zero_during_its_copy(create_job)
+    job.start(*job.get_members(0))
+    job.wait_for_success()
+    assert {event.seed for event in job.get_events("finished")} == {0}
+
+
+def test_groups_return_to_their_own_states_if_all_hold_parts_of_a_lost_one(create_job):
+    job = lose_group_zero_during_its_copy(create_job)
+    assert "checkpoint of group 0" in send_command(job.addresses, job.token, Recover()).risk
+    assert send_command(job.addresses, job.token, Recover(True)).is_successful
+    job.wait_for_success(job.get_members(1, 2))
     (seed,) = {event.seed for event in job.get_events("finished")}
-    assert seed in learners
+    assert seed in (1, 2)
 
 
 class LateBlockingTrainer(Trainer):

@@ -3,6 +3,7 @@
 from epochfence.protocol.service_messages import CommandResult, Recover
 from epochfence.quorum import adoption, recovery, status
 from epochfence.quorum.ancestry import find_lost_commit
+from epochfence.quorum.initial_state import is_waiting_for_group_zero
 from epochfence.quorum.quorums import find_missing_old_quorum
 from epochfence.quorum.removal import require_epoch_change
 from epochfence.quorum.state import JobState, format_groups
@@ -82,10 +83,22 @@ def _start_new_job(state: JobState) -> CommandResult:
     return CommandResult(True, text)
 
 
+def _start_without_group_zero(state: JobState, command: Recover, reason: str) -> CommandResult:
+    risk = "Step 0 becomes another group's initial state, without any checkpoint of group 0."
+    if not command.force or command.accepted_risk not in (None, risk):
+        return CommandResult(False, reason, risk=risk)
+    state.recovery.allow_any_initial_state()
+    state.add_notice(f"the operator forces the start. {risk}")
+    state.request_advance()
+    return CommandResult(True, "starting without the initial state of group 0", risk=risk)
+
+
 def handle_recover(state: JobState, command: Recover) -> CommandResult:
     if command.new_job:
         return _start_new_job(state)
     stall = status.find_stall(state)
+    if stall and stall[0] == "below_minimum" and is_waiting_for_group_zero(state):
+        return _start_without_group_zero(state, command, stall[1])
     has_lost_update = state.is_recovered and _has_lost_update(state)
     lowers_minimum = _can_lower_minimum(state)
     is_data_missing = stall is not None and stall[0] == "missing_data" and not has_lost_update

@@ -34,11 +34,32 @@ def _partition_groups(
     return parts
 
 
-def _find_designated_groups(state: JobState) -> list[Group]:
+def _find_declared_sources(state: JobState) -> list[Group]:
     """Return the groups that `initial_state_group` names, or else those that loaded an export."""
     if named := _partition_groups(state, state.groups, lambda d: d.initial_state_group):
         return [group for group in state.groups if group.id in named]
     return [g for g in state.groups if state.declarations.get_declaration(g.id).export]
+
+
+def _is_group_zero_required(state: JobState) -> bool:
+    """As in DistributedDataParallel, only group 0 may have loaded a checkpoint."""
+    if _is_wait_waived(state) or _find_declared_sources(state):
+        return False
+    states = _partition_groups(state, state.groups, lambda d: d.initial_checksums or None)
+    return bool(states) and all(len(ids) == 1 for ids in states.values())
+
+
+def _find_designated_groups(state: JobState) -> list[Group]:
+    return state.groups[:1] if _is_group_zero_required(state) else _find_declared_sources(state)
+
+
+def is_waiting_for_group_zero(state: JobState) -> bool:
+    return bool(find_awaited_groups(state) == [0] and _is_group_zero_required(state))
+
+
+def _is_wait_waived(state: JobState) -> bool:
+    recovery = state.recovery
+    return recovery.is_forced or recovery.allows_new_job or recovery.allows_any_initial_state
 
 
 def _find_ambiguity(state: JobState) -> str | None:
@@ -83,8 +104,7 @@ def find_awaited_groups(state: JobState) -> list[int]:
 
 
 def _is_state_unknown(state: JobState, group: Group) -> bool:
-    is_waived = state.recovery.is_forced or state.recovery.allows_new_job
-    is_first_choice = state.epoch is None and state.adopted is None and not is_waived
+    is_first_choice = state.epoch is None and state.adopted is None and not _is_wait_waived(state)
     declaration = state.declarations.get_declaration(group.id)
     return is_first_choice and not declaration.initial_checksums and not group.departure.has_started
 

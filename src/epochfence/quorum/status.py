@@ -24,7 +24,7 @@ from epochfence.protocol.status import (
 from epochfence.quorum import adoption, membership
 from epochfence.quorum.checkpoints import get_head_holders, lacks_base_checkpoint
 from epochfence.quorum.compression import suggest_compression
-from epochfence.quorum.initial_state import find_awaited_groups
+from epochfence.quorum.initial_state import find_awaited_groups, is_waiting_for_group_zero
 from epochfence.quorum.links import HEAL_TIMEOUT_SECONDS
 from epochfence.quorum.quarantine import describe_blocking_batch
 from epochfence.quorum.quorums import FORCE_COMMAND, find_missing_confirmation
@@ -101,7 +101,13 @@ def _describe_shortage(
     state: JobState, healthy: set[int], reconnecting: set[int]
 ) -> tuple[StallKind, str]:
     if awaited := find_awaited_groups(state):
-        return "below_minimum", f"step 0 waits for the initial state of {format_groups(awaited)}"
+        reason = f"step 0 waits for the initial state of {format_groups(awaited)}"
+        if is_waiting_for_group_zero(state):
+            reason += (
+                ", since no two known states are equal; start that group, name another with "
+                f"initial_state_group=, or run {FORCE_COMMAND}"
+            )
+        return "below_minimum", reason
     learners = [g for g in state.configured_groups if g.is_learner and g.id not in healthy]
     learners = [group for group in learners if state.is_responsive(group) and not group.is_hung]
     learners = [group for group in learners if group.id not in reconnecting]

@@ -47,6 +47,8 @@ class Recovery:
         self.evidence = RecoveryEvidence()
         self.allows_new_job = False
         """The operator lets a new job start without the absent groups."""
+        self.allows_any_initial_state = False
+        """The operator lets step 0 be chosen without group 0."""
         self.is_automatic = False
         """A standby took this term without an operator."""
         self._has_standby = False
@@ -84,10 +86,14 @@ class Recovery:
         self.allows_new_job = True
         self.evidence.request_review()
 
+    def allow_any_initial_state(self) -> None:
+        self.allows_any_initial_state = True
+
     def inherit_from(self, previous: "Recovery") -> None:
         self.evidence.inherit_from(previous.evidence)
         self._inherited_reports = previous._inherited_reports | previous.reports
         self.allows_new_job, self._has_standby = previous.allows_new_job, previous._has_standby
+        self.allows_any_initial_state = previous.allows_any_initial_state
         self.cold_start_deadline = previous.cold_start_deadline
         self.is_automatic = previous.is_automatic and not previous.is_complete
 

@@ -45,6 +45,10 @@ class Job:
         """The calls of `submit_partial_gradients` in one computation."""
         self.final_step = random.choice((ENDLESS_STEP,) * 4 + (random.randint(1, 40),))
         self.has_distinct_states = random.random() < 0.5
+        self.group_zero_states: set[str] = set()
+        """The initial states of all its processes."""
+        self.has_waived_group_zero = False
+        """The operator has let step 0 be chosen without group 0."""
         world.max_delay_seconds = random.choice((0.001, 0.01, 0.05))
 
         self.disks = [[Disk() for _ in range(self.group_size)] for _ in range(group_count)]
@@ -120,7 +124,10 @@ class Job:
         if old:
             old.is_machine_off = False
         seed = self.world.random.getrandbits(32) if self.has_distinct_states else 0
-        member = MemberProcess(self, group, rank, compute_digest("initial", rank, seed))
+        initial_state = compute_digest("initial", rank, seed)
+        if group == 0:
+            self.group_zero_states.add(initial_state)
+        member = MemberProcess(self, group, rank, initial_state)
         self.members[group][rank] = self.members_by_address[member.address] = member
 
     def power_off_group(self, group: int) -> None:

@@ -10,6 +10,7 @@ from epochfence.protocol.schedule import get_remaining_pool, list_quarantined_ba
 from epochfence.protocol.service_messages import Resize
 from epochfence.testing.simulator import operation_checks
 from epochfence.testing.simulator.faults import FaultInjector
+from epochfence.testing.simulator.initial_state import check_initial_state_source
 from epochfence.testing.simulator.invariants import InvariantError, require
 from epochfence.testing.simulator.job import ENDLESS_STEP, Job
 from epochfence.testing.simulator.replacement import check_file_restore, check_replacement
@@ -184,6 +185,7 @@ def check_liveness(job: Job, groups: list[int], injector: FaultInjector | None =
     if job.operations.clients:
         operation_checks.wait_for_operations(job, groups)
     wait_for_steps(job, groups, 2)
+    check_initial_state_source(job)
     if job.final_step != ENDLESS_STEP:
         while invariants.saved_step < job.final_step:
             wait_for_steps(job, groups, 1)

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from epochfence.testing.simulator import recoverability
+from epochfence.testing.simulator.initial_state import resolve_initial_state_stall
 from epochfence.testing.simulator.invariants import InvariantError
 from epochfence.testing.simulator.job import Job
 from epochfence.testing.simulator.service import ServiceProcess
@@ -38,7 +39,8 @@ def supervise_until(
         if world.now > diagnosis_at:
             diagnosis_at += DIAGNOSIS_SECONDS
             for service in job.iter_services():
-                job.operator.resolve_stall(service)
+                if not resolve_initial_state_stall(job, service, groups):
+                    job.operator.resolve_stall(service)
         if "hung" in job.bad_batches.values():  # Every other hang ends by itself.
             job.operator.kill_hung_groups()
         job.operator.restart_processes(groups)
