@@ -1,6 +1,6 @@
 # One of two groups' checkpoint is replaced with random weights
 
-Model testers listed this documented limit, which is open. Group 1 alone loads a checkpoint, and group 0's
+Model testers listed this documented limit. Group 1 alone loads a checkpoint, and group 0's
 random weights become step 0.
 
 The library gets two unequal states, exactly as from an unseeded program, which must keep working. So any rule
@@ -12,8 +12,12 @@ Equal states of torch's generator would suggest a seeded program, whose two stat
 `transformers.Trainer` seeds it in its constructor, after an unseeded model was created, so that would refuse its usual script.
 Observing `load_state_dict` needs a patch of `nn.Module` before the Replica exists, and misses `from_pretrained` and `copy_`.
 
-Expected failure: `tests/member/test_ambiguous_initial_state.py`.
+**Decision.** If all known states differ, group 0's becomes step 0 and the job waits for it, as in DDP. A program that loads its checkpoint
+in another group names it with `initial_state_group`.
 
-**Failed attempt (2ec1070).** If all known states differed, the job waited for group 0's, as DDP does. Simulator seed 213 and
-`test_groups_return_to_their_own_states_if_all_hold_parts_of_a_lost_one` then stalled, since they require a start without
-group 0. The rule was withdrawn. It needs reviewed replacements of both checks that require the stall and its end.
+**Failed attempt (2ec1070).** That rule was first withdrawn, since simulator seeds 213 and 10007100985 and one member test stalled. All
+three destroy group 0 before step 0 and then required a start from another group's distinct state, which is the wrong result itself.
+They now require the stall, its reason and its end. The first version also had two defects: `recover --force` did not end the stall, and
+a group 0 that was leaving waived the wait, which the simulator's new check of step 0's origin found in seed 201.
+
+Tests: `tests/member/test_ambiguous_initial_state.py`, `tests/member/test_sources.py` and `simulator/initial_state.py`.
