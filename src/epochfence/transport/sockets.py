@@ -19,6 +19,7 @@ from epochfence.transport.credentials import Token, get_credentials
 from epochfence.transport.encryption import SecureSocket
 from epochfence.transport.handshake import HANDSHAKE_TIMEOUT_SECONDS, Channel
 from epochfence.transport.local_user import check_server_user, is_trusted_peer
+from epochfence.transport.names import resolve_host
 from epochfence.transport.stream import receive_exactly
 
 LISTEN_BACKLOG = 16384
@@ -100,9 +101,7 @@ def enable_keepalive(connection: socket.socket) -> socket.socket:
 
 def resolve_addresses(address: Address) -> list[Address]:
     """Return `address` with each IP address of its host, IPv4 first."""
-    entries = socket.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)
-    hosts = [str(entry[4][0]) for entry in sorted(entries, key=lambda entry: entry[0])]
-    return [Address(host, address.port) for host in dict.fromkeys(hosts)]
+    return [Address(host, address.port) for host in resolve_host(address.host)]
 
 
 def resolve_address(address: Address) -> Address:
