@@ -68,7 +68,8 @@ class ExactSquareRoots(TorchFunctionMode):
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs = kwargs or {}
-        if args and func in _REPLACEMENTS_BY_FUNCTION:
+        # torch.compile cannot trace numpy, and its generated kernels use the CPU's instruction.
+        if args and not torch.compiler.is_compiling() and func in _REPLACEMENTS_BY_FUNCTION:
             with np.errstate(invalid="ignore"):
                 return _REPLACEMENTS_BY_FUNCTION[func](*args, **kwargs)
         return func(*args, **kwargs)
