@@ -180,6 +180,7 @@ def run_members(
 
     from epochfence.launcher.environment import find_stored_group_count
     from epochfence.launcher.job import Launcher
+    from epochfence.launcher.process import create_event_loop
     from epochfence.member.settings import MAX_GROUP_SIZE, parse_port_range
     from epochfence.monitoring.access import load_tls_context
     from epochfence.monitoring.logs import LOG_FORMAT_VARIABLE, configure_logging
@@ -309,4 +310,5 @@ def run_members(
         export_interval_steps=export_every,
         is_export_weights_only=export_weights_only,
     )
-    raise SystemExit(int(asyncio.run(Launcher(settings).run_job())))
+    with asyncio.Runner(loop_factory=create_event_loop) as runner:
+        raise SystemExit(int(runner.run(Launcher(settings).run_job())))

@@ -11,6 +11,7 @@ import sys
 import threading
 import time
 from collections.abc import AsyncIterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, asynccontextmanager, suppress
 from pathlib import Path
 
@@ -22,6 +23,7 @@ REAPER_COMMAND = (sys.executable, "-I", "-S", str(Path(__file__).with_name("reap
 EPOCHFENCE_COMMAND = (sys.executable, "-P", "-m", "epochfence")
 CLEANUP_TIMEOUT_SECONDS = 10.0
 POLL_SECONDS = 0.005
+EXECUTOR_THREAD_COUNT = 16
 _blocked_copiers: list[threading.Thread] = []
 """Their processes have ended, but the reader of the standard output has not caught up."""
 
@@ -56,6 +58,19 @@ def describe_exit(exit_code: int) -> str:
     return f"was killed by signal {-exit_code} ({signal.strsignal(-exit_code)})"
 
 
+def create_event_loop() -> asyncio.AbstractEventLoop:
+    """The threads of `asyncio.to_thread` start now, so that a later thread limit fails no call."""
+    executor, barrier = ThreadPoolExecutor(EXECUTOR_THREAD_COUNT), threading.Event()
+    try:
+        for _ in range(EXECUTOR_THREAD_COUNT):
+            executor.submit(barrier.wait)
+    finally:
+        barrier.set()
+    loop = asyncio.new_event_loop()
+    loop.set_default_executor(executor)
+    return loop
+
+
 def has_pending_output() -> bool:
     return any(copier.is_alive() for copier in _blocked_copiers)
 
@@ -83,27 +98,34 @@ async def _wait_for_cleanup(
         raise cancellation
 
 
-@asynccontextmanager
-async def start_process(
-    command: Sequence[str],
-    environment: Mapping[str, str],
-    handle_stdout: LineHandler,
-    handle_stderr: LineHandler,
-) -> AsyncIterator[ChildProcess]:
-    """Leaving the context kills the process and its descendants, and flushes their output."""
-    control, reaper_control = socket.socketpair()
-    (stdout_reader, stdout_writer), (stderr_reader, stderr_writer) = os.pipe(), os.pipe()
-    # Progress bars on stderr end their lines with a carriage return.
-    streams = (stdout_reader, handle_stdout, b"\n"), (stderr_reader, handle_stderr, b"\n\r")
-    copiers = [threading.Thread(target=copy_lines, args=stream, daemon=True) for stream in streams]
-    for copier in copiers:
+def _start_copier(
+    writers: ExitStack, handle_lines: LineHandler, line_ends: bytes
+) -> tuple[threading.Thread, int, int]:
+    """Return a thread that copies a new pipe, and its descriptors. `writers` closes the second."""
+    reader, writer = os.pipe()
+    writers.callback(os.close, writer)
+    copier = threading.Thread(
+        target=copy_lines, args=(reader, handle_lines, line_ends), daemon=True
+    )
+    try:
         copier.start()
-    with (
-        reaper_control,
-        open(stdout_writer, "wb") as stdout,
-        open(stderr_writer, "wb") as stderr,
-        ExitStack() as stack,
-    ):
+    except RuntimeError:
+        os.close(reader)
+        raise
+    return copier, reader, writer
+
+
+def _start_reaper(
+    handle_stdout: LineHandler, handle_stderr: LineHandler
+) -> tuple[subprocess.Popen[bytes], socket.socket, list[threading.Thread], int]:
+    """Return the reaper, its control socket, the output copiers and the reader of its stdout."""
+    with ExitStack() as stack, ExitStack() as cleanup:
+        control, reaper_control = socket.socketpair()
+        cleanup.enter_context(control)
+        stack.enter_context(reaper_control)
+        stdout_copier, stdout_reader, stdout = _start_copier(stack, handle_stdout, b"\n")
+        # Progress bars on stderr end their lines with a carriage return.
+        stderr_copier, _, stderr = _start_copier(stack, handle_stderr, b"\n\r")
         # The reaper inherits the mask, so a signal cannot end it before it has its handlers.
         mask = signal.pthread_sigmask(signal.SIG_BLOCK, JOB_SIGNALS)
         stack.callback(signal.pthread_sigmask, signal.SIG_SETMASK, mask)
@@ -114,6 +136,22 @@ async def start_process(
             stderr=stderr,
             start_new_session=True,
         )
+        cleanup.pop_all()
+    return reaper, control, [stdout_copier, stderr_copier], stdout_reader
+
+
+@asynccontextmanager
+async def start_process(
+    command: Sequence[str],
+    environment: Mapping[str, str],
+    handle_stdout: LineHandler,
+    handle_stderr: LineHandler,
+) -> AsyncIterator[ChildProcess]:
+    """Leaving the context kills the process and its descendants, and flushes their output."""
+    try:
+        reaper, control, copiers, stdout_reader = _start_reaper(handle_stdout, handle_stderr)
+    except (OSError, RuntimeError) as error:  # As at a limit on threads, files or memory.
+        raise ConfigurationError(f"cannot start {command[0]!r}: {error}") from error
     writer = None
     try:
         reader, writer = await asyncio.open_connection(sock=control)

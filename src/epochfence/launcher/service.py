@@ -85,8 +85,11 @@ class ServiceSupervisor:
         failures = FailureHistory()
         while True:
             started_at = time.monotonic()
-            exit_code = await self._run_service()
-            cause = f"the {self._name} {describe_exit(exit_code)}"
+            try:
+                exit_code = await self._run_service()
+                cause = f"the {self._name} {describe_exit(exit_code)}"
+            except ConfigurationError as error:  # As at a limit on threads or processes.
+                exit_code, cause = ExitCode.FAILURE, f"for the {self._name}, {error}"
             if not self.listening.is_set() and exit_code != -signal.SIGKILL:
                 raise CommandError(f"{cause} before it listened", max(exit_code, ExitCode.FAILURE))
             backoff = failures.record_failure(cause, time.monotonic() - started_at)
@@ -133,10 +136,13 @@ async def supervise_exports(
     failures = FailureHistory()
     while True:
         started_at = time.monotonic()
-        exit_code = await _run_export(settings, arguments)
+        try:
+            exit_code = await _run_export(settings, arguments)
+            cause = f"the exporter {describe_exit(exit_code)}"
+        except ConfigurationError as error:  # As at a limit on threads or processes.
+            exit_code, cause = ExitCode.FAILURE, f"for the exporter, {error}"
         if exit_code == ExitCode.CONFIGURATION:
             raise CommandError(f"cannot export to --export-dir={directory}", exit_code)
-        cause = f"the exporter {describe_exit(exit_code)}"
         backoff = failures.record_failure(cause, time.monotonic() - started_at)
         logger.warning("%s; restarting in %g s", cause, backoff)
         await asyncio.sleep(backoff)
