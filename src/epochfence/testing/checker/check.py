@@ -8,6 +8,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from epochfence.errors import ConfigurationError
+from epochfence.system.paths import parse_local_path
 from epochfence.testing.checker import timing
 from epochfence.testing.checker.batches import check_batches
 from epochfence.testing.checker.completeness import check_completeness, check_history_end
@@ -42,7 +43,7 @@ def check_history(
     With `max_process_count` above 1, `multiprocessing` imports the main module in its workers.
     Raises ConfigurationError if the history is unreadable, or has no process file or several jobs.
     """
-    directory = Path(directory)
+    directory = parse_local_path(directory, "directory")
     files = find_history_files(directory)
     byte_count = sum(file.path.stat().st_size for file in files)
     with (
