@@ -30,6 +30,14 @@ def apply_first_stage_update(state, gradients, step_index):
     apply_update(state, gradients, step_index)
 
 
+def get_stage_name(stages, stage_index):
+    if os.path.exists("name-commands"):
+        return f"until-{stages[stage_index][-1]}"
+    if len(stages) == 1 or os.path.exists("omit-names"):
+        return None
+    return "stage-0" if os.path.exists("share-name") else f"stage-{stage_index}"
+
+
 def train_stages(stages):
     state = {"weights": np.zeros(16, np.float32)}
     record_event("started", stages=stages)
@@ -38,10 +46,12 @@ def train_stages(stages):
         wait_for_flag_removal(f"hold-open-{final_steps[-1] if final_steps else None}")
         wait_for_flag_removal(f"hold-rank-{os.environ['EPOCHFENCE_RANK']}-open")
         is_changed = final_steps is not stages[0] and os.path.exists("change-update")
+        is_changed |= os.path.exists("change-all-updates")
         update = apply_scaled_update if is_changed else apply_update
         if final_steps is stages[0] and os.path.exists("raise-in-replay"):
             update = apply_first_stage_update
-        with Replica(state, update, on_saved=record_saved_step) as replica:
+        stage = get_stage_name(stages, stage_index)
+        with Replica(state, update, on_saved=record_saved_step, stage=stage) as replica:
             record_event("opened", final_steps=final_steps)
             for final_step in final_steps:
                 wait_for_flag_removal(f"hold-loop-{final_step}")
@@ -54,6 +64,8 @@ def train_stages(stages):
                         replica.request_stop()
                     time.sleep(0.02)
                     replica.submit_gradients({"weights": np.ones(16, np.float32)})
+                if has_flag(f"stop-after-loop-{final_step}"):
+                    replica.request_stop()
                 if has_flag("raise-after-loop"):
                     raise OSError("cannot save the model")
                 if has_flag("exit-after-loop"):

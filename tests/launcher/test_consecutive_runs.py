@@ -447,7 +447,6 @@ def test_second_replica_with_another_update_is_resumed(workspace, flag):
     assert [event.index for event in ends] == [get_saved_step(workspace)] * 6
 
 
-@mark_known_issue("the first Replica has steps left, but the second one's update saved the others")
 def test_resume_within_the_first_stage_after_a_rollback_from_the_second(workspace):
     workspace.set_flag("change-update")
     options = ("run", "--data-dir=data", "--max-restarts=0", "--retained-checkpoints=64")
@@ -461,11 +460,10 @@ def test_resume_within_the_first_stage_after_a_rollback_from_the_second(workspac
     remove_flag(workspace, "hold-gradient-8-0")
     launcher = workspace.start_command(*options, *create_command([10], [20]))
     exit_code = launcher.wait_for_exit()
-    check_promise("ReplayMismatchError" not in launcher.stderr)
+    assert "ReplayMismatchError" not in launcher.stderr
     assert exit_code == 0
 
 
-@mark_known_issue("only a final step shows that a Replica's stage has ended")
 def test_stopped_stage_does_not_train_in_the_next_run_after_a_restart(workspace):
     launcher = workspace.start_command("run", "--data-dir=data", *create_command(ENDLESS, ENDLESS))
     workspace.set_flag("stop-0")
@@ -478,7 +476,7 @@ def test_stopped_stage_does_not_train_in_the_next_run_after_a_restart(workspace)
     pid = workspace.get_events("started")[-1].pid
     wait_for_events(workspace, "saved", 3, pid=pid)
     kill_job(launcher)
-    check_promise(len(workspace.get_events("opened", pid=pid)) == 2)
+    assert len(workspace.get_events("opened", pid=pid)) == 2
 
 
 def list_computed_steps(workspace, stage):
@@ -492,6 +490,7 @@ def set_group_flags(workspace, name):
 
 @pytest.mark.parametrize("second_break", [6, 7])
 def test_interrupted_first_stage_is_resumed(workspace, second_break):
+    workspace.set_flag("share-name")
     for stage, step in enumerate((6, second_break)):
         set_group_flags(workspace, f"break-stage-{stage}-at-{step}")
     workspace.run_command(*RUN, *create_command([10], [12]))
@@ -502,6 +501,7 @@ def test_interrupted_first_stage_is_resumed(workspace, second_break):
 
 
 def test_completed_stage_can_be_extended_after_the_job_has_finished(workspace):
+    workspace.set_flag("share-name")
     workspace.run_command(*RUN, *create_command([3], [5]))
     workspace.run_command(*RUN, *create_command([3, 8], [10]))
     assert list_computed_steps(workspace, 0) == [1, 2, 3, 6, 7, 8]
@@ -510,10 +510,11 @@ def test_completed_stage_can_be_extended_after_the_job_has_finished(workspace):
 def test_break_of_one_group_does_not_end_the_stage_of_the_others(workspace):
     workspace.set_flag("break-stage-0-at-6-0")
     launcher = workspace.start_command(*RUN, *create_command(ENDLESS, ENDLESS))
-    workspace.wait_for_event("computing", group=0, stage=1)
-    wait_for_steps(launcher.wait_for_address(), 0, 1, 2)
+    wait_for_events(workspace, "opened", 2, group=0)
+    wait_for_steps(launcher.wait_for_address(), 1, 2)
     os.kill(workspace.wait_for_event("started", group=1).pid, signal.SIGKILL)
     assert workspace.wait_for_event("computing", group=1, restart_count=1).stage == 0
+    wait_for_steps(launcher.wait_for_address(), 1, 2)
 
 
 def count_acknowledgements(workspace, step):
@@ -529,8 +530,10 @@ def check_exit(command):
 
 
 @pytest.mark.parametrize("flag", ["same-update", "change-update", "raise-in-replay"])
-def test_repeated_stage_saves_a_claimed_step_only_if_it_reproduces_it(workspace, flag):
+@pytest.mark.parametrize("naming", ["share-name", "own-names"])
+def test_repeated_stage_saves_a_claimed_step_only_if_it_reproduces_it(workspace, flag, naming):
     workspace.set_flag(flag)
+    workspace.set_flag(naming)
     workspace.set_flag("hold-gradient-6-0")
     options = ("--listen=127.0.0.1:0", "--data-dir=service", "--groups=2")
     service = workspace.start_command("serve", *options)
@@ -547,7 +550,8 @@ def test_repeated_stage_saves_a_claimed_step_only_if_it_reproduces_it(workspace,
     launchers = [start_machine(workspace, quorum, group, [5], [10]) for group in range(2)]
     assert [launcher.wait_for_exit() for launcher in launchers] == [0, 0]
     ends = workspace.get_events("loop_ended", final_step=5)[2:]
-    assert [event.index for event in ends] == [6 if flag == "same-update" else 5] * 2
+    is_saved = (flag, naming) == ("same-update", "share-name")
+    assert [event.index for event in ends] == [6 if is_saved else 5] * 2
     assert len(workspace.get_events("loop_ended", index=10, restart_count=0)) == 2
 
 

@@ -19,7 +19,7 @@ from epochfence import RefusedError, Replica
 
 is_first_start = os.environ["EPOCHFENCE_RESTART_COUNT"] == "0"
 for final_steps in [[3, 5]] if is_first_start else json.loads(sys.argv[1]):
-    with Replica({"weights": np.zeros(4)}, lambda *_: None) as replica:
+    with Replica({"weights": np.zeros(4)}, lambda *_: None, stage="training") as replica:
         for final_step in final_steps:
             with contextlib.suppress(*[RefusedError] * ("catch-refusal" in sys.argv)):
                 for step in replica.iter_steps(final_step):

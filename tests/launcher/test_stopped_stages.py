@@ -4,7 +4,6 @@ import os
 import signal
 
 import pytest
-from jobs.known_issues import check_promise, mark_known_issue
 from jobs.support import wait_for_result
 from launcher.test_consecutive_runs import remove_flag, set_group_flags, wait_for_status
 from launcher.test_job_end import get_saved_step
@@ -40,7 +39,7 @@ def list_loop_ends(workspace, final_step):
     [
         ("stop", 12),
         ("break-stage-1-at-12", 12),
-        pytest.param("break-stage-1-at-6", 6, marks=mark_known_issue("both runs end on step 5")),
+        ("break-stage-1-at-6", 6),
     ],
 )
 def test_last_replica_of_a_restarted_program_ends_on_the_stop(workspace, flag, step):
@@ -49,7 +48,7 @@ def test_last_replica_of_a_restarted_program_ends_on_the_stop(workspace, flag, s
         lambda: launcher.process.poll() is not None or "run 2 starts" in launcher.stderr,
         "the launcher's exit or a third run",
     )
-    check_promise(launcher.process.returncode == 0, launcher.stderr)
+    assert launcher.process.returncode == 0, launcher.stderr
     assert list_loop_ends(workspace, ENDLESS[0]) == [get_saved_step(workspace)] * 3
 
 

@@ -11,7 +11,7 @@ from epochfence import Replica
 def test_replica_that_has_trained_awaits_no_run():
     state, run_numbers = {"weights": np.zeros(4)}, []
     for final_steps in ([2], [2, 3, 4]):
-        with Replica(state, lambda *_: None) as replica:
+        with Replica(state, lambda *_: None, stage="training") as replica:
             for final_step in final_steps:
                 steps = replica.iter_steps(final_step)
                 run_numbers.append(replica._program.read_state().awaited_run_number)

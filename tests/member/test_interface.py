@@ -91,20 +91,20 @@ def test_new_iteration_continues_after_a_break(state, is_submitted, final_step):
 
 def test_break_leaves_a_saved_state_that_a_new_replica_resumes(state):
     saved_steps = []
-    with Replica(state, add_gradient, on_saved=saved_steps.append) as replica:
+    with Replica(state, add_gradient, on_saved=saved_steps.append, stage="first") as replica:
         for step in replica.iter_steps(10):
             replica.submit_gradients(GRADIENTS)
             if step.index == 3:
                 break
     assert saved_steps[-1].index == state["weights"][0] == 3
     new_state = {"weights": np.zeros(4, np.float32)}
-    with Replica(new_state, add_gradient) as replica:
+    with Replica(new_state, add_gradient, stage="first") as replica:
         assert run_steps(replica, 5) == [4, 5]
     assert new_state["weights"][0] == 5
 
 
 def test_closed_replica_can_be_opened_again(state):
-    replica = Replica(state, add_gradient)
+    replica = Replica(state, add_gradient, stage="training")
     with replica:
         for step in replica.iter_steps(10):
             if step.index == 3:

@@ -10,6 +10,7 @@ def repeat_first_command(monkeypatch, group_count):
     runner = ProgramRunner(0, monkeypatch)
     runner.run_script(f"""
         job group_count={group_count} min_replicas=2 final_step=5
+        name-stages {groups} training
         start A,{groups}
         wait-finished {groups} 5
         hold {groups} A Acknowledge

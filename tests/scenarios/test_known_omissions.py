@@ -157,26 +157,3 @@ def test_first_group_of_the_next_run_waits_on_an_empty_disk(monkeypatch):
         sleep 50
     """)
     check_promise(not runner.job.members[2][0].has_exited_cleanly)
-
-
-@mark_known_issue("only the later command's apply_update can rebuild that step")
-def test_repeated_command_with_another_update_ends_on_the_claimed_step(monkeypatch):
-    runner = ProgramRunner(0, monkeypatch)
-    runner.run_script("""
-        job group_count=2 min_replicas=2 final_step=5
-        start A,0,1
-        wait-finished 0,1 5
-        start-run 0,1 30
-        wait A saved_step=10
-        hold 0,1 A Acknowledge
-        wait-held 0,1
-        kill A,0,1
-        release 0,1
-        start A
-        start-run 0,1 5
-        change-update 0,1
-        sleep 30
-    """)
-    finished_step = runner.job.members[0][0].finished_step
-    assert finished_step >= 10
-    check_promise(finished_step == 11, finished_step)

@@ -122,6 +122,7 @@ SCRIPTS = {
     """,
     "repeated-stage-does-not-save-a-claimed-step": """
         job group_count=2 min_replicas=2 final_step=5
+        name-stages 0,1 a
         start A,0,1
         wait-finished 0,1 5
         start-run 0,1 30
@@ -335,11 +336,12 @@ class ProgramRunner(ScenarioRunner):
     def __init__(self, seed, monkeypatch):
         super().__init__(seed)
         self._iteration_length, self._evaluation_seconds = None, {}
+        self._stages = {}
         monkeypatch.setattr("epochfence.testing.simulator.member.select_program", self._get_program)
 
     def _get_program(self, seed, group):
         seconds = float(self._evaluation_seconds.get(str(group), 0))
-        return ProgramSettings(self._iteration_length, seconds)
+        return ProgramSettings(self._iteration_length, seconds, self._stages.get(group, ()))
 
     def _run_program(self, iteration_length, *evaluations):
         """`program 5 0:40`: calls of 5 steps, after each of which group 0 works for 40 s."""
@@ -352,10 +354,23 @@ class ProgramRunner(ScenarioRunner):
             self.job.members[int(group)][0].has_exited_cleanly = False
         self._run_start(groups)
 
+    def _run_name_stages(self, groups, stages):
+        """`name-stages 0,1 a,b`: the groups' next processes are in stage b, which follows a."""
+        for group in groups.split(","):
+            self._stages[int(group)] = tuple(filter(None, stages.split(",")))
+
     def _run_change_update(self, groups):
         """The current processes get another result for each step that they apply in an epoch."""
         for member in self._get_processes(groups):
             member.on_apply = lambda member: member.flip_state_bit()
+
+    def _run_close(self, groups):
+        for member in self._get_processes(groups):
+            member.send_reply(Leave(can_step=False))
+
+    def _run_wait_exited(self, groups):
+        members = [self.job.members[int(group)][0] for group in groups.split(",")]
+        self._wait_until(lambda: [m.name for m in members if not m.has_exited_cleanly])
 
     def _run_close_after_drain(self, groups):
         for member in self._get_processes(groups):

@@ -119,7 +119,7 @@ def test_restart_reports_only_saved_values_that_the_loop_does_not_assign(caplog,
     for final_step, weight_decay in [(2, 0.25), (4, 0.5)]:
         model, optimizer = create_objects()
         optimizer.param_groups[0]["weight_decay"] = weight_decay
-        with Replica(model, optimizer) as replica:
+        with Replica(model, optimizer, stage="training") as replica:
             for _ in replica.iter_steps(final_step):
                 optimizer.param_groups[0]["lr"] = 0.01
                 replica.submit_gradients()

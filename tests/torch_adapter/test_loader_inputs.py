@@ -46,7 +46,7 @@ def train_model(
     settings, steps, objects=None, *, output=None, seed=0, length=100, batch_size=26, **options
 ):
     model, optimizer = objects or create_objects()
-    with Replica(model, optimizer, seed=seed, **settings) as replica:
+    with Replica(model, optimizer, seed=seed, stage="training", **settings) as replica:
         replica.create_loader(range(steps), steps)  # It differs in each run, but is not trained on.
         loader = replica.create_loader(range(length), batch_size, **options)
         for _ in replica.iter_batches(loader, steps):
@@ -72,7 +72,7 @@ def test_loader_from_before_the_with_statement_counts_in_a_loop_over_iter_steps(
     train_model(settings, 2)
     model, optimizer = create_objects()
     saved = []
-    replica = Replica(model, optimizer, on_saved=saved.append, **settings)
+    replica = Replica(model, optimizer, on_saved=saved.append, stage="training", **settings)
     loader = replica.create_loader(range(100), 11)
 
     def run_loop():
@@ -106,7 +106,7 @@ def test_next_phase_may_have_another_dataset_but_not_only_another_batch_size(set
     datasets = [range(100), range(50)]
     for final_step in (4, 6):
         model, optimizer = create_objects()
-        with Replica(model, optimizer, **settings) as replica:
+        with Replica(model, optimizer, stage="training", **settings) as replica:
             for dataset, steps in zip(datasets, (2, final_step), strict=True):
                 loader = replica.create_loader(dataset, 26, allow_partial_pass=True)
                 for _ in replica.iter_batches(loader, steps):

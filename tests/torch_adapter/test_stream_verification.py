@@ -73,7 +73,7 @@ class MutableStream(Stream):
 
 def create_replica(**settings):
     model = torch.nn.Linear(1, 1)
-    return Replica(model, torch.optim.SGD(model.parameters()), **settings)
+    return Replica(model, torch.optim.SGD(model.parameters()), stage="training", **settings)
 
 
 def train_stages(stream, *final_steps, factor=-1, **settings):

@@ -33,6 +33,7 @@ class JobOptions:
         settings = SettingKeywords.__optional_keys__
         known = {
             "seed",
+            "stage",
             "on_saved",
             "on_rollback",
             "environment",

@@ -98,8 +98,12 @@ class GroupContext:
         """The ranks that have not got the Finish of `finished_step` yet."""
         self.final_step = NO_STEP
         self.finished_step = NO_STEP
+        self._is_finish_outdated = False
+        """This is `Finish.has_other_update` of `finished_step`."""
         self.stop = Stop()
         self.has_computed = self.knows_saved_step = False
+        self.stage_end_step: int | None = None
+        """Once the job or a rank has left the earliest rank's stage, this limits `final_step`."""
         self.has_other_update = False
         """Its `apply_update`, or that of too many groups, has not reproduced a later stage."""
         self.compute_times = ComputeTimes()
@@ -122,10 +126,17 @@ class GroupContext:
         last_step = min(commit.stage_start_step, commit.value.step) if commit else NO_STEP
         return 0 <= self.final_step <= last_step
 
-    def finish_at(self, step: int) -> None:
+    def record_replay_mismatch(self) -> None:
+        """An ended stage then ends on any snapshot, even one before `stage_end_step`."""
+        self.has_other_update = True
+        if self.stage_end_step is not None:
+            self.stage_end_step, self.final_step = 0, min(self.final_step, 0)
+
+    def finish_at(self, step: int, *, has_later_steps: bool = False) -> None:
         """End the ranks' iteration if their state, saved step `step`, is far enough."""
         if self.finished_step < self.final_step <= step:
             self.finished_step = step
+            self._is_finish_outdated = has_later_steps and self.has_other_update
             self.broadcast_finish()
 
     def broadcast_finish(self) -> None:
@@ -138,8 +149,10 @@ class GroupContext:
         receivers = tuple(rank for rank in pending if rank not in self.advanced_ranks)
         self._finish_receivers = tuple(rank for rank in pending if rank in self.advanced_ranks)
         if receivers and step != NO_STEP:
-            is_stopped = self.stop.step is not None and self.stop.step <= step
-            self.effects.append(SendToRanks(receivers, Finish(step, is_stopped)))
+            limits = (self.stop.step, self.stage_end_step)
+            is_stopped = any(limit is not None and limit <= step for limit in limits)
+            finish = Finish(step, is_stopped, self._is_finish_outdated)
+            self.effects.append(SendToRanks(receivers, finish))
 
     def record_computation(self, replies: list[Computed]) -> None:
         self.has_computed = True

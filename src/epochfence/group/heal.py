@@ -117,7 +117,8 @@ class HealDriver:
 
     def _restart_at_snapshot(self) -> None:
         """A snapshot below the target is saved, so the iteration may end on it."""
-        self._has_replay_mismatch = self._context.has_other_update = True
+        self._has_replay_mismatch = True
+        self._context.record_replay_mismatch()
         self._restart_heal()
 
     def _restart_heal(self) -> None:
@@ -145,6 +146,7 @@ class HealDriver:
                 id_number=opening.id_number,
                 is_job_running=opening.warmup is not None,
                 stage_start_step=self._stage_start_step,
+                has_stage_ended=context.stage_end_step is not None,
             )
             context.send_command(rank, command)
 
@@ -202,6 +204,8 @@ class HealDriver:
     @property
     def _skips_claimed_step(self) -> bool:
         context = self._context
+        if context.stage_end_step is not None:
+            return True
         return context.has_other_update and 0 <= context.final_step <= self._stage_start_step
 
     def advance(self) -> None:
@@ -231,7 +235,8 @@ class HealDriver:
             and is_at_target
             and self._target.step >= min_final_step
         ):
-            context.finish_at(self._target.step)
+            last_step = max(newest.step if newest else NO_STEP, self._min_final_step)
+            context.finish_at(self._target.step, has_later_steps=self._target.step < last_step)
         self._report_position(checksums)
 
     def _report_position(self, checksums: Checksums) -> None:

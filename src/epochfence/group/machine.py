@@ -86,6 +86,7 @@ class GroupMachine:
         self._checkpoints = GroupCheckpoints(self.context)
         self._probes: Gather[messages.LinksProbed] | None = None
         self._digests: dict[int, dict[str, str]] = {}
+        self._stage_end: messages.EndStage | None = None
 
     def take_effects(self) -> list[GroupEffect]:
         effects, self.context.effects = self.context.effects, []
@@ -167,10 +168,24 @@ class GroupMachine:
         self.context.joined_ranks = self.ranks.get_ranks()
         context = self.context
         context.advanced_ranks = self.ranks.find_advanced_ranks()
-        final_step, stop_step = self.ranks.get_final_step(), context.stop.step
-        context.final_step = final_step if stop_step is None else min(final_step, stop_step)
+        context.stage_end_step = self._get_stage_end_step()
+        limits = (self.ranks.get_final_step(), context.stop.step, context.stage_end_step)
+        context.final_step = min(step for step in limits if step is not None)
         if context.final_step > context.finished_step:
             context.finished_step = NO_STEP  # After a rollback, this iteration may end below it.
+
+    def _get_stage_end_step(self) -> int | None:
+        if self.ranks.has_mixed_stages:
+            return 0
+        if (end := self._stage_end) is None or (end.stage,) != self.ranks.get_stages()[-1:]:
+            return None
+        return 0 if self.context.has_other_update else end.step
+
+    def _end_stage(self, message: messages.EndStage) -> None:
+        self._stage_end = message
+        self._announce_final_step()
+        if message.step <= self.context.finished_step:  # The ranks may start another iteration.
+            self.context.broadcast_finish()
 
     def _announce_final_step(self) -> None:
         """A report that still waits for a sync has the previous final step."""
@@ -256,6 +271,8 @@ class GroupMachine:
                 self._checkpoints.handle_request(message)
             case messages.Retain() | messages.DescribeState() | messages.PrepareSource():
                 context.broadcast_command(message)
+            case messages.EndStage():
+                self._end_stage(message)
             case messages.SkipClaimedStep():
                 context.has_other_update = True
             case messages.Stop():
@@ -433,6 +450,10 @@ class GroupMachine:
             case ranks.SetFinalStep():
                 self._announce_final_step()
                 context.send_pending_finish()
+            case messages.Stop() if context.stage_end_step is not None and (
+                rank not in context.advanced_ranks
+            ):
+                return  # The request is that of an ended stage.
             case messages.Stop() if not context.stop.is_requested:
                 context.stop = replace(reply, run_number=context.stop.run_number)
                 context.send_message(reply)

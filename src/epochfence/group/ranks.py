@@ -48,7 +48,13 @@ class _Rank:
         self.idle_at, self.heartbeat_at = self.idle_at + seconds, now
         self.interrupted_seconds += seconds
 
+    @property
+    def stage(self) -> str:
+        return self.join.stages[-1] if self.join.stages else ""
+
     def is_in_earlier_replica(self, other: "_Rank") -> bool:
+        if self.stage != other.stage:
+            return self.stage in other.join.stages
         if self.join.closed_replica_count >= other.join.closed_replica_count:
             return False
         # A restarted program may skip finished stages, and then has its siblings' final step.
@@ -121,9 +127,22 @@ class RankTable:
         entry = self._ranks.get(rank)
         return entry is not None and any(map(entry.is_in_earlier_replica, self._ranks.values()))
 
+    def get_stages(self) -> tuple[str, ...]:
+        """Return `Join.stages` of a rank in the earliest stage."""
+        declared = sorted({entry.join.stages for entry in self._ranks.values()})
+        names = {name for stages in declared for name in stages[-1:]}
+        return next((stages for stages in declared if names.isdisjoint(stages[:-1])), ())
+
+    @property
+    def has_mixed_stages(self) -> bool:
+        return len({entry.stage for entry in self._ranks.values()}) > 1
+
     def find_advanced_ranks(self) -> frozenset[int]:
-        """Return the ranks with both a later Replica and a higher final step than another rank."""
+        """Return the ranks with a later stage than another, or a later Replica and final step."""
         entries = self._ranks.values()
+        if self.has_mixed_stages:
+            earliest = self.get_stages()[-1:]
+            return frozenset(e.join.rank for e in entries if e.join.stages[-1:] != earliest)
         stages = {(entry.join.closed_replica_count, entry.final_step) for entry in entries}
         return frozenset(
             entry.join.rank

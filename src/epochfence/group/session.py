@@ -237,6 +237,7 @@ class ServiceSession:
                 role.get_checksums() if isinstance(role, HealDriver) and not is_broken else ()
             ),
             finished_step=context.finished_step,
+            stages=self._ranks.get_stages(),
             has_copied_disk=(
                 self._identity.has_copied_disk
                 and context.progress.acknowledgement in (None, self._loaded_acknowledgement)

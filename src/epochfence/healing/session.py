@@ -232,7 +232,8 @@ class HealSession:
     def _is_replay_optional(self) -> bool:
         """A restarted program repeats earlier stages, which may have another `apply_update`."""
         command, final_step = self._command, self._learner.get_final_step()
-        return 0 <= final_step <= min(command.stage_start_step, command.snapshot.step)
+        last_step = min(command.stage_start_step, command.snapshot.step)
+        return command.has_stage_ended or 0 <= final_step <= last_step
 
     def _request_snapshot_target(self) -> bool:
         """Return False unless the iteration can end without a replay."""

@@ -2,11 +2,21 @@
 
 from msgspec.structs import replace
 
+from epochfence.errors import ConfigurationError
 from epochfence.protocol.member_settings import MemberSettings
 from epochfence.system.program_file import ProgramState, read_program_state, write_program_state
 
+MAX_STAGE_LENGTH = 64
 _local_states: dict[object, ProgramState] = {}
 """Replaces the launcher's file in a process that has none."""
+
+
+def validate_stage(stage: object) -> None:
+    is_name = isinstance(stage, str) and stage.isprintable() and 0 < len(stage) <= MAX_STAGE_LENGTH
+    if not (is_name or stage is None):
+        raise ConfigurationError(
+            f"stage={stage!r} is not a string of 1 to {MAX_STAGE_LENGTH} printable characters"
+        )
 
 
 class ProgramRecorder:
@@ -22,6 +32,24 @@ class ProgramRecorder:
         state = _local_states[self._key] = replace(self.read_state(), **changes)
         if self._path:
             write_program_state(self._path, state)
+
+    def record_stage(self, stage: str | None) -> tuple[str, ...]:
+        """Return the program's stages up to `stage`, that of the Replica that it is opening."""
+        state = self.read_state()
+        stages = state.stages
+        if (stages and not stage) or (state.closed_replica_count and not stages):
+            raise ConfigurationError(
+                "this program opens several Replicas, so each of them needs stage=NAME, including "
+                "the first; repeat a name to continue that stage, or use a new one to end it"
+            )
+        if stage in stages[:-1]:
+            raise ConfigurationError(
+                f"stage={stage!r} has ended, since this program has opened stage={stages[-1]!r} "
+                "after it; give each stage its own name"
+            )
+        if stage and stage not in stages:
+            self.update_state(stages=(stages := (*stages, stage)))
+        return stages
 
     def record_close_position(self, final_step: int) -> None:
         if (state := self.read_state()).finished_step == final_step:

@@ -15,7 +15,7 @@ from typing import Any, Self, SupportsFloat, Unpack
 from epochfence.errors import ConfigurationError, MemberReleased, RefusedError, StepRefusedError
 from epochfence.healing import describe_environment
 from epochfence.member.inputs import InputValue, MemberInputs
-from epochfence.member.program import ProgramRecorder
+from epochfence.member.program import ProgramRecorder, validate_stage
 from epochfence.member.runtime import MemberRuntime
 from epochfence.member.settings import SettingKeywords, load_settings
 from epochfence.member.signals import handle_sigterm
@@ -67,6 +67,9 @@ class Replica:
     `on_saved` runs inside a Replica call, while `state` equals the step that it is told of.
     `on_rollback` runs inside one too, before this member's first step after a rollback.
 
+    A program with several Replicas names each with `stage`. Once the job has entered a later stage,
+    this one yields no step, and its `request_stop` has no effect.
+
     With `compute_summand`, `gradients[GROUP_SUM_KEY]` is the sum over the group's ranks of
     `compute_summand(gradients)`, such as a squared norm. `environment` lists further versions and
     settings that a replay mismatch should compare.
@@ -91,6 +94,7 @@ class Replica:
         rounded_means: Iterable[str] = (),
         compressible: Iterable[str] | None = None,
         weighted: Iterable[str] | None = None,
+        stage: str | None = None,
         **settings: Unpack[SettingKeywords],
     ) -> None:
         if not isinstance(state, MutableMapping):
@@ -114,6 +118,8 @@ class Replica:
         update_only = frozenset(update_only)
         if unknown := sorted(map(repr, update_only - state.keys())):
             raise ConfigurationError(f"update_only names {unknown[0]}, which is not a key of state")
+        validate_stage(stage)
+        self._stage = stage
         self.settings = load_settings(**settings)
         self._program = ProgramRecorder(self.settings)
         self._tracer = create_step_tracer(self.settings, state)
@@ -161,6 +167,7 @@ class Replica:
         if (previous := self._program.read_state()).is_drained:
             self._program.update_state(is_drained=False)
             raise MemberReleased(f"group {self.settings.group} was drained in its previous Replica")
+        stages = self._program.record_stage(self._stage)
         self._finished_step, self._unsubmitted, self._refused_gradients = NO_STEP, None, None
         self._has_joined, self._opening_pid, self._confirmed_step = False, os.getpid(), NO_STEP
         self._has_requested_drain = self._has_requested_stop = self._has_trained = False
@@ -181,6 +188,7 @@ class Replica:
                 self._environment,
                 releases,
                 previous.closed_replica_count,
+                stages,
             )
             resources.callback(runtime.close)
             self._program.update_state(
@@ -416,6 +424,11 @@ class Replica:
         self._confirmed_step = NO_STEP  # A rollback may lower the step during this wait.
         command = self._executor.trainer.run_until_step(remove=remove)
         if isinstance(command, Finish):
+            if command.has_other_update and not self._stage:
+                raise RefusedError(
+                    f"apply_update cannot rebuild the job's steps after step {command.step}; "
+                    "resume with the command that saved them, or give each command a stage=NAME"
+                )
             self._confirmed_step = command.step
         elif command.is_warmup:
             self._confirmed_step = command.step - 1

@@ -36,6 +36,7 @@ class MemberRuntime:
         environment: dict[str, str],
         previous_releases: Mapping[int, Release],
         closed_replica_count: int,
+        stages: tuple[str, ...],
     ) -> None:
         raise_file_limit()
         self._settings = settings
@@ -82,6 +83,7 @@ class MemberRuntime:
                 self._record_heartbeat,
                 previous_releases,
                 closed_replica_count,
+                stages,
             )
             if self.client.history:
                 resources.callback(self.client.history.close)

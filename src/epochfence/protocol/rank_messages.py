@@ -156,6 +156,8 @@ class Heal(Message, frozen=True):
     id_number: int = 0
     is_job_running: bool = False
     stage_start_step: int = NO_STEP
+    has_stage_ended: bool = False
+    """The job has left the stage of this Replica, whatever its `final_step`."""
 
 
 class WriteStripe(Message, frozen=True):
@@ -188,6 +190,8 @@ class Finish(Message, frozen=True):
     step: int
     is_stopped: bool = False
     """A stop has lowered the final step, so later iterations are empty too."""
+    has_other_update: bool = False
+    """The job has later steps, which this Replica's `apply_update` cannot rebuild."""
 
 
 class LogStack(Message, frozen=True):
@@ -263,6 +267,8 @@ class Join(Message, frozen=True):
     """The highest group that has a job beside this rank's empty directory."""
     closed_replica_count: int = 0
     """The Replicas that its program has closed since its start."""
+    stages: tuple[str, ...] = ()
+    """Its program has opened these stages in this order. The last one is that of this Replica."""
 
 
 class RankHeartbeat(Message, frozen=True):

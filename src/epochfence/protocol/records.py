@@ -203,6 +203,8 @@ class CommitRecord(Message, frozen=True):
     """This step has a checkpoint with too few confirmed copies to replace `checkpoint`."""
     stage_start_step: int = NO_STEP
     """The step on which the programs' previous Replicas ended. A rollback does not lower it."""
+    stages: tuple[str, ...] = ()
+    """The job has entered these stages in this order, and all but the last one have ended."""
 
 
 class Acknowledgement(Record, frozen=True):

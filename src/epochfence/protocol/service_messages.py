@@ -119,6 +119,8 @@ class Report(Message, frozen=True):
     """The saved step on which its iteration has ended."""
     has_copied_disk: bool = False
     """The leader's files were copied or restored since the group's last acknowledgement."""
+    stages: tuple[str, ...] = ()
+    """This is `Join.stages` of the rank that is in the earliest stage."""
 
 
 class Vote(Message, frozen=True):
@@ -454,6 +456,13 @@ class SkipClaimedStep(Message, frozen=True):
     """Too few groups can reproduce that step, so an earlier stage's iteration ends below it."""
 
 
+class EndStage(Message, frozen=True):
+    """The job has left `stage`, so its iterations end on `step` or any later saved step."""
+
+    stage: str
+    step: int
+
+
 class Follow(Message, frozen=True):
     """The newest saved step, for a learner."""
 
@@ -661,5 +670,5 @@ FromService = (
     | AbortTransfers | WriteCheckpoint | Retain | DescribeState | Release | Status | LauncherStatus
     | ConfirmReport | CommandResult | SnapshotGrant | PrepareSource | ProbeLinks | LogWarning
     | Stop | PackedProposal | RestorePoints | CopyCheckpoint | PendingDrain
-    | SkipClaimedStep
+    | SkipClaimedStep | EndStage
 )  # fmt: skip

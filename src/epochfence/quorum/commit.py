@@ -110,6 +110,7 @@ def _commit_step(state: JobState, value: StepValue) -> None:
         checkpoint,
         run_number=state.run_end.number,
         stage_start_step=max(state.stage_start_step, state.run_end.closed_step),
+        stages=previous.stages if previous else state.groups[state.epoch.groups[0]].run.stages,
     )
     state.history.save_step(record, state.now)
     state.append_record(record)

@@ -32,6 +32,7 @@ from epochfence.quorum import (
     restore_points,
     runs,
     sessions,
+    stages,
     status,
     stopping,
     transfers,
@@ -178,6 +179,7 @@ class QuorumMachine:
             membership.review_adopted_step(state)
             runs.review_claimed_step(state)
             stopping.advance_stop(state)
+            stages.advance_stages(state)
             operations.advance_operation(state)
             boundary.resolve_hold(state)
             membership.advance_membership(state)

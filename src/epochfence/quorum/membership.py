@@ -54,6 +54,7 @@ def is_admissible(state: JobState, group: Group) -> bool:
         and group.position is not None
         and group.position.is_ready
         and state.has_step_left(group)
+        and (state.commit is None or group.stage == state.stage)
         and state.run_end.may_step(group.run.number)
         and not group.departure.is_drain
         and state.declarations.is_answered(group.id)
@@ -222,6 +223,12 @@ def _create_record(state: JobState, groups: list[Group], resize: Resize | None) 
     )
 
 
+def _select_one_stage(groups: list[Group]) -> list[Group]:
+    """Before step 0 the job has no stage, so the members' stage or else the earliest is chosen."""
+    first = min(groups, key=lambda g: (not g.is_member, len(g.run.stages)), default=None)
+    return [group for group in groups if first and (group.is_member or group.stage == first.stage)]
+
+
 def _propose_epoch(state: JobState) -> None:
     hold = state.change.hold
     if not (state.change.causes or (hold and hold.is_voluntary_change and hold.is_resolved)):
@@ -229,7 +236,7 @@ def _propose_epoch(state: JobState) -> None:
     resize = state.requested_resize if is_resize_ready(state) else None
     size = resize or state.settings
     members = [group for group in state.get_members() if group.id < size.group_count]
-    groups = members + get_ready_learners(state, size.group_count)
+    groups = _select_one_stage(members + get_ready_learners(state, size.group_count))
     if (
         len(groups) < size.min_replicas
         or state.head is None

@@ -185,7 +185,10 @@ def _start_rollback(state: JobState, operation: JobOperation, command: RollBackJ
     state.attempt.start_step()
     state.change.discard_step()
     commit = replace(
-        point.commit, run_number=state.run_end.number, stage_start_step=state.stage_start_step
+        point.commit,
+        run_number=state.run_end.number,
+        stage_start_step=state.stage_start_step,
+        stages=state.stages,
     )
     state.history.begin_rollback(point, command.skipped_batches, parent_job.id_offset)
     state.history.amend_commit(commit)

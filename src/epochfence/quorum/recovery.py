@@ -88,6 +88,7 @@ def find_newest_commit(state: JobState, epoch: EpochRecord) -> CommitRecord | No
         key=lambda c: (
             c.value.step,
             c.epoch,
+            len(c.stages),
             c.run_number,
             c.is_final,
             c.checkpoint.step,

@@ -101,6 +101,14 @@ def assign_runs(state: JobState) -> None:
             _assign_run(state, group, end.number)
 
 
+def defer_new_stages(state: JobState) -> None:
+    """Keep the stop of an earlier stage from ending a stage that the job has not entered yet."""
+    groups = [group for group in list_open_groups(state) if state.is_in_new_stage(group)]
+    if not any(group.run.has_requested_stop for group in groups):
+        for group in groups:
+            _assign_run(state, group, state.run_end.number + 1)
+
+
 def review_claimed_step(state: JobState) -> None:
     """End the iterations of earlier stages once too few groups can save the claimed step."""
     if state.min_final_step <= state.saved_step or state.commit is None:

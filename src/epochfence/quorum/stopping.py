@@ -88,7 +88,8 @@ def handle_leave(state: JobState, group: Group, message: Leave) -> None:
 def _find_stop_cause(state: JobState) -> str | None:
     end, min_replicas = state.run_end, state.settings.min_replicas
     for group in state.groups:
-        if group.run.has_requested_stop and group.run.number == end.number:
+        is_requested = group.run.has_requested_stop and group.run.number == end.number
+        if is_requested and not state.has_stage_ended(group):
             return f"group {group.id} requested it"
     if not (ended := end.stop.ended_groups):
         return None
@@ -192,6 +193,8 @@ def advance_stop(state: JobState) -> None:
     if not end.stop.is_requested and (cause := _find_stop_cause(state)):
         _request_stop(state, cause)
         end.set_later_run_admission(False)
+    if end.stop.is_requested:
+        runs.defer_new_stages(state)
     if end.is_stop_pending and _can_end_run(state):
         _end_run(state)
     _announce_stop(state)

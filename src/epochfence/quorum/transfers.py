@@ -217,6 +217,8 @@ def _needs_transfer(state: JobState, group: Group) -> bool:
         return False
     if group.run.has_reached_end or group.id >= state.group_limit:
         return False
+    if state.is_in_new_stage(group) and not 0 <= group.session.final_step <= state.saved_step:
+        return False  # Its `apply_update` may not fit the steps that the current stage still saves.
     if state.is_at_head(group):
         # A learner that the job may leave behind follows the commits. One whose admission is
         # imminent does not. Only a transfer tells a learner that its final step is saved.

@@ -87,10 +87,12 @@ class MemberClient:
         on_heartbeat: Callable[[Address | None], None] = lambda _: None,
         previous_releases: Mapping[int, Release] = MappingProxyType({}),
         closed_replica_count: int = 0,
+        stages: tuple[str, ...] = (),
     ) -> None:
         """Rank 0 needs `memory`. `on_heartbeat` gets the receiver of this member's heartbeats."""
         self._settings, self._executor, self._on_heartbeat = settings, executor, on_heartbeat
         self.process_id, self._closed_replica_count = secrets.randbits(62), closed_replica_count
+        self._stages = stages
         has_launcher = settings.launcher_id is not None
         has_job = executor.describe_rank().job_id is not None
         # A launcher knows whether its job has finished, and a new member has no job.
@@ -245,6 +247,7 @@ class MemberClient:
             self._declaration,
             stored_group=self._stored_group,
             closed_replica_count=self._closed_replica_count,
+            stages=self._stages,
         )
 
     async def _accept_client(self, client: socket.socket, channel: int) -> None:

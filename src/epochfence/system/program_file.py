@@ -41,6 +41,8 @@ class ProgramState(msgspec.Struct, frozen=True):
     standbys: tuple[str, ...] = ()
     released_process_ids: tuple[int, ...] = ()
     """Of rank 0: those of its last Replica's other ranks, if the group was released."""
+    stages: tuple[str, ...] = ()
+    """The program has opened Replicas with these stages since its start, in this order."""
     closed_replica_count: int = 0
     """Since the program's start."""
     close_position: tuple[int, int] | None = None

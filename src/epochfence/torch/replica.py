@@ -96,6 +96,7 @@ class Replica:
         on_saved: Callable[[SavedStep], object] | None = None,
         on_rollback: Callable[[JobRollback], object] | None = None,
         environment: Mapping[str, str] | None = None,
+        stage: str | None = None,
         **settings: Unpack[SettingKeywords],
     ) -> None:
         for name, callback in {"on_saved": on_saved, "on_rollback": on_rollback}.items():
@@ -160,6 +161,7 @@ class Replica:
                 "max_grad_norm": str(max_grad_norm),
                 **(environment or {}),
             },
+            stage=stage,
             **settings,
         )
         # The other tensors are flags and buffers, which must not hide an outlying gradient.

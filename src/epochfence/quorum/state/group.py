@@ -248,7 +248,7 @@ class Group:
     def record_report(self, report: Report, now: float) -> None:
         self.session.record_report(report, now)
         self.departure.handle_event(DepartureEvent.REPORT)
-        self.run.record_report()
+        self.run.record_report(report.stages)
         self.position = None  # A drain may have recorded one after the previous session ended.
 
     def close_session(self) -> None:
@@ -262,6 +262,11 @@ class Group:
 
     def reset_run(self) -> None:
         self.run = GroupRun()
+
+    @property
+    def stage(self) -> str:
+        """This is the stage of the group's Replica, or an empty string if it has no name."""
+        return self.run.stages[-1] if self.run.stages else ""
 
     def record_closed_stage(self, *, is_earlier: bool) -> None:
         self.has_closed_earlier_stage = is_earlier

@@ -241,16 +241,34 @@ class JobState:
     def stage_start_step(self) -> int:
         return self.commit.stage_start_step if self.commit else NO_STEP
 
+    @property
+    def stages(self) -> tuple[str, ...]:
+        return self.commit.stages if self.commit else ()
+
+    @property
+    def stage(self) -> str:
+        return stages[-1] if (stages := self.stages) else ""
+
+    def has_stage_ended(self, group: Group) -> bool:
+        return group.stage != self.stage and group.stage in self.stages
+
+    def is_in_new_stage(self, group: Group) -> bool:
+        return bool(self.commit and group.stage) and group.stage not in self.stages
+
     def is_in_earlier_stage(self, group: Group) -> bool:
         """Return whether Replicas before the job's current ones saved all steps of `group`.
 
         Its program may have another Replica, with another `apply_update`, for the later steps.
         """
+        if self.has_stage_ended(group):
+            return True
         final_step = group.session.final_step
         is_saved = 0 <= final_step <= min(self.stage_start_step, self.saved_step)
         return is_saved and final_step != self.run_end.stop.step  # A stop lowers the final step.
 
     def has_step_left(self, group: Group) -> bool:
+        if self.has_stage_ended(group):
+            return False
         session = group.session
         if session.final_step > self.saved_step:
             return True

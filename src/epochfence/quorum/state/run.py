@@ -100,6 +100,10 @@ class GroupRun:
     def __init__(self) -> None:
         self.number: int | None = None
         """None until its first report is evaluated."""
+        self.stages: tuple[str, ...] = ()
+        """This is `Report.stages` of the last report."""
+        self.announced_stage_end = math.inf
+        """This is the step of the last EndStage in the current session."""
         self.known_stop: Stop | None = None
         """What the leader knows. None until the current session's report is evaluated."""
         self.has_requested_stop = self.has_requested_drain = self.is_drained_by_signal = False
@@ -123,7 +127,11 @@ class GroupRun:
             self.is_drain_confirmed or self.is_drained_by_signal
         )
 
-    def record_report(self) -> None:
+    def record_stage_end(self, step: int) -> None:
+        self.announced_stage_end = step
+
+    def record_report(self, stages: tuple[str, ...]) -> None:
+        self.stages, self.announced_stage_end = stages, math.inf
         self.known_stop, self.has_reached_end = None, False
 
     def record_learner_iteration(self, step: int, now: float) -> None:

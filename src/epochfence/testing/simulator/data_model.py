@@ -46,6 +46,8 @@ class SimulatedGradient:
     batch_index: int
     state: str
     """The state that it was computed from, or WITHDRAWN_STATE."""
+    stage: str = ""
+    """The Replica that computed it had this stage."""
     is_released: bool = False
     """No all-reduce of it can end before its release."""
 

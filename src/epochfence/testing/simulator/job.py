@@ -12,6 +12,7 @@ from epochfence.testing.simulator.member import MemberProcess
 from epochfence.testing.simulator.operations import Operations
 from epochfence.testing.simulator.operator import Operator
 from epochfence.testing.simulator.service import ServiceProcess, get_service_address
+from epochfence.testing.simulator.stage_checks import StageChecks
 from epochfence.testing.simulator.world import World
 
 ENDLESS_STEP = 1 << 30
@@ -61,6 +62,7 @@ class Job:
         self.lists_standbys = random.random() < 0.5
         """Otherwise a process that starts knows only the first service's address."""
         self.invariants = Invariants(self.settings, self.disks)
+        self.stage_checks = StageChecks()
         self.has_launchers = world.seed % 13 < 6
         """A launcher outlives each leader that crashes, and verifies its disk."""
         self.has_exclusive_service = world.seed % 13 < 3 and len(self.services) == 1

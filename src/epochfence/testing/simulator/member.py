@@ -39,7 +39,7 @@ class MemberProcess(Process):
         super().__init__(job.world, f"group-{group}", f"g{group}r{rank}")
         self.job, self.group, self.rank = job, group, rank
         self.disk = job.disks[group][rank]
-        self.is_machine_off = self.is_hung = self.has_exited_cleanly = False
+        self.is_machine_off = self.is_hung = self.has_exited_cleanly = self.is_refused = False
         self.has_corrupt_optimizer = self.has_corrupt_update = False
         self.has_non_finite_gradient = self._has_computed = self._has_layout = False
         self.on_apply: Callable[[MemberProcess], None] | None = None
@@ -93,7 +93,7 @@ class MemberProcess(Process):
             applied_step=self.machine.applied_step,
         )
         identity = (self.group, self.rank, job.group_size, self.process_id)
-        return ranks.Join(*identity, self.address, description)
+        return ranks.Join(*identity, self.address, description, stages=self._program.stages)
 
     def send_reply(self, reply: ranks.RankReply) -> None:
         if isinstance(reply, messages.Leave):
@@ -312,7 +312,8 @@ class MemberProcess(Process):
             self._gradient.state = data_model.WITHDRAWN_STATE
             self._gradient = None
         if self._gradient is None and not command.is_warmup:
-            self._gradient = data_model.SimulatedGradient(command.batch_index, state)
+            stage = self._program.stages[-1] if self._program.stages else ""
+            self._gradient = data_model.SimulatedGradient(command.batch_index, state, stage)
             self.complete(work.GradientStarted(command.request_id, self._gradient))
 
     def _finish_verification(self) -> None:
@@ -385,6 +386,10 @@ class MemberProcess(Process):
 
     def _finish(self, finish: ranks.Finish) -> None:
         self.job.invariants.check_final_state(self.name, self.rank, finish.step, self.saved_state)
+        if finish.has_other_update and not self._program.stages:
+            self.is_refused = True
+            self.kill()
+            return
         if finish.step < self._target_step and not finish.is_stopped:
             return  # It belongs to an earlier call.
 

@@ -146,6 +146,8 @@ class ReduceModel:
         update = data_model.compute_update(step, base, previous, gradients)
         member.job.links[update] = data_model.SimulatedUpdateLink(step, base, previous)
         batches = {group: gradient.batch_index for group, gradient in inputs.items()}
+        stages = (gradient.stage for gradient in inputs.values())
+        member.job.stage_checks.check_gradients(epoch.epoch, step, stages)
         member.job.invariants.record_inputs(
             epoch.epoch, step, batches, expected, member.revision_attempt
         )

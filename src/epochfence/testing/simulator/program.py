@@ -8,6 +8,8 @@ class ProgramSettings(NamedTuple):
     """Each `iter_steps` call ends at a multiple of this. None for one call."""
     evaluation_seconds: float = 0.0
     """The work after each call, while the Replica is open."""
+    stages: tuple[str, ...] = ()
+    """The program has opened these stages, and the last one is that of the simulated Replica."""
 
     def get_next_target(self, step: int, final_step: int) -> int:
         """Return the argument of the `iter_steps` call that follows saved step `step`."""
