@@ -6,11 +6,14 @@
 
 **Cause.** Only the next step's update records an epilogue. The next run repeats that epilogue, but its inner loop does not end there.
 
-**Fix.** None. The job stores nothing outside a step. Ending the inner loop there again would repeat the code for the end and the start of an epoch,
+**Why the change is not kept.** The job stores nothing outside a step. Ending the inner loop there again would repeat the code for the end and the start of an epoch,
 such as a scheduler's step, so the weights would differ from those of an uninterrupted run, which they now equal.
 
 **Failed attempt.** A continued run ended its inner loop on the previous run's last step. That kept the best score, but a registered rate that is halved per epoch
 was halved once too often, and the final weight was 6 instead of 7 (`test_run_that_ends_inside_an_epoch_does_not_change_later_steps`). Both are assignments
 to a registered object by the same code, so no rule keeps one and drops the other.
 
-**Test.** `test_registered_object_keeps_its_change_after_the_last_step`, an expected failure.
+**Fix.** This entry first concluded that none exists, but a refusal does. The run records the lost change in a file, and its continuation is refused
+unless it passes `discard_epoch_end=True`. See [a later decision](framework-remaining-wrong-results.md).
+
+**Test.** `tests/frameworks/test_accelerate_run_ends.py`.

@@ -8,6 +8,7 @@
 
 **Fix.** In that iteration, `log` is skipped until the script reads `mean_loss` or evaluates.
 
-**Open.** A value of the batch that is logged after that. Numbers have no origin, and skipping all entries would drop correct ones.
+**Correction.** That left a value of the batch that is logged afterwards. Numbers have no origin, but one can be compared with the saved values:
+[a later decision](framework-remaining-wrong-results.md) keeps only those and the declared names.
 
-**Test.** `test_loss_of_a_dry_run_is_not_logged`, whose trigger is an expected failure.
+**Test.** `test_loss_of_a_dry_run_is_not_logged`.

@@ -13,6 +13,6 @@
 **Why the caller's instruction is read, and `os._exit` is called.** Python tells an iterator nothing of how its loop ended. Deciding at the script's next call
 or at exit cannot tell a `break` from a handled failure that ends in `sys.exit(main())`, and the other groups would wait meanwhile. A `break` on an undone
 step must not reach the code after the loop, which may write the model, and Python ignores exceptions of a generator's finalizer. A `with` block around the
-loop would replace both, but every ported script would have to change.
+loop would replace both, but every ported script would have to change. `join_job()` offers that block without requiring it.
 
 **Test.** `test_exit_with_code_zero_ends_the_run`, an expected failure for `raise`.

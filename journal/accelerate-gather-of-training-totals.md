@@ -8,7 +8,7 @@
 
 **Failed attempt.** Refusing `gather` after an evaluation's loop fixed the first case, but refused the correct evaluation of `test_collectives_take_only_values_of_all_samples`.
 
-**Open.** Comparing the value between groups would tell the two apart, but needs a new collective. Scripts import the function by name, often before the integration,
-so a check would have to patch its code. Neither was tried.
+**Fix.** This entry first left both open, since the correct program looks like the wrong one. Both are now refused outside an evaluation's loop: the correct
+program needs no collective there. The functions are checked through their module's `PartialState`. See [a later decision](framework-remaining-wrong-results.md).
 
-**Test.** The triggers of `test_gather_of_a_training_total_is_complete_or_refused` are expected failures.
+**Test.** `test_gather_of_a_training_total_is_refused`.

@@ -11,7 +11,7 @@ A backward pass into a parameter whose step is pending is refused too, since a p
 
 **Cost.** One norm per gradient and backward pass. As after `accelerator.backward`, the refusal includes a division by a constant, which looks like clipping.
 
-**Open.** An edit between two such backward passes is not detected. Scripts also restore gradients there, which must not be refused. `mean_loss` is 0, since no hook sees the loss.
+**Correction.** An edit between two such backward passes, and a `mean_loss` of 0, were first left open. A tensor hook now compares the norm before each pass,
+and `mean_loss` is refused in such a script. See [a later decision](framework-remaining-wrong-results.md).
 
-**Test.** `test_gradient_that_differs_from_ddp_is_refused` and `test_changes_by_a_backward_pass_are_not_refused`. The triggers of `test_mean_loss_covers_the_backward_pass`
-and `test_edit_between_backward_passes_is_refused` are expected failures.
+**Test.** `tests/frameworks/test_accelerate_tensor_backward.py`.

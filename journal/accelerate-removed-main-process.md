@@ -11,7 +11,8 @@ replaces it. A check of the status alone would have left that step with no write
 
 **Cost.** One request per read, and a wait for the main process.
 
-**Open.** A pause or a loss after the read. The script's own write passes through no call that could check it, and the end of its `if` block is not
-observable. Holding the other groups at the read until the main process's next call would serialize their computations.
+**Correction.** This entry first held that a write after the read passes through no call that could check it. It passes through the function that opens
+the file, which [a later decision](framework-remaining-wrong-results.md) wraps. A loss after the read remains a limit: the end of the `if` block is not
+observable, and holding the other groups until the main process's next call would serialize their computations.
 
-**Test.** `test_paused_main_process_is_replaced`. Its trigger and `test_output_of_the_main_process_survives_its_loss` are expected failures.
+**Test.** `test_paused_main_process_is_replaced`, and `tests/frameworks/test_accelerate_main_writes.py`.

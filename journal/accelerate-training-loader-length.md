@@ -21,9 +21,10 @@ the memory by the group count. `total_batch_size` covers all groups.
 
 **Cause.** tqdm and `list` read the length, and the loader cannot tell what a length is used for.
 
-**Fix.** After the last step, the refusal is a warning. Once a pass has begun after the script's loop, the length counts all batches.
+**Withdrawn fix.** After the last step, the refusal is a warning. Once a pass has begun after the script's loop, the length counts all batches.
 
-**Open.** After the last step, a mean is wrong if it divides such a pass by a length that was read earlier or inside the loop, or a training total by a later one.
+**Correction.** The refusal applies after the last step again, since the steps are saved and a corrected script writes the model without training.
+With the warning, a mean was wrong if it divided such a pass by a length that was read earlier or inside the loop, or a training total by a later one.
 Merging batches would make both right, but changes the batch size, and batches of a custom sampler may not collate.
 
-**Test.** `test_pass_after_the_last_step_is_not_refused`, and `test_mean_of_a_pass_after_the_loop`, whose trigger is an expected failure.
+**Test.** `tests/frameworks/test_accelerate_scripts.py`.

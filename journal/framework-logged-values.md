@@ -28,7 +28,8 @@ new names. Entries were compared by keys that a repeated epilogue lacks. `eval_o
 **Lightning's epoch totals.** The original call's value is lost with its process, and omitting the repeated call's would make even the mean of `batch_index` wrong.
 So `on_epoch` is refused in that hook unless `batch_independent_metrics` has the name (`tests/frameworks/test_lightning_batch_end.py`).
 
-**Open.** Other values that Accelerate logs after `mean_loss` or an evaluation.
+**Accelerate's other values.** They were first left open. In [a later decision](framework-remaining-wrong-results.md), the attempt below succeeded once it kept
+learning rates, declared names and the evaluation at an epoch's end.
 
 **Failed attempt.** Accelerate logged only the values that equal `mean_loss`. That dropped correct learning rates, and failed `test_faults.py`.
 A dry run on the saved step's own batch corrected a value that depends only on the batch, in a job of one group. Both Accelerate cases still failed, since

@@ -70,6 +70,7 @@ Its other writes (a truncating `open`, a rename, safetensors) are refused in the
 **Cost.** Only programs with their own start hooks pay: 9 µs per call, and a permanent audit hook, with which a `deepcopy` of 400 objects took 281 µs instead of 138.
 torch's private `_open_zipfile_writer` is wrapped.
 
-**Limit.** Appends, and the writes of another thread, a subprocess or other native code, are not seen. Only a refusal of every start hook would cover them all.
+**Correction.** This entry first took appends, threads and subprocesses for a limit. In [a later decision](framework-remaining-wrong-results.md), appends are
+skipped, and the start of a thread or a process is refused. Writes to those that existed before the call, and of other native code, are not seen.
 
 **Test.** `tests/frameworks/test_hook_writes.py`.

@@ -41,6 +41,7 @@ records seemed to be of a running group. Log lines had only the job's id.
 digests, so a file that the user has restored stays. Modification times were rejected, since `cp -r` changes them. The digest of 128 MiB took 25 to 28 ms
 in three runs, beside 108 to 121 ms for its write and sync. An older record of a `save_model` names no file, so the job refuses to continue beside it.
 
-**Limit.** A directory that only the abandoned run has used is named nowhere in the backup, so the restored job can neither find it nor refuse.
+**Limit.** A directory that only the abandoned run has used is named nowhere in the backup. The restored job withdraws its abandoned outputs once it writes there,
+and otherwise can neither find it nor refuse.
 
 **Test.** `test_restored_backup_restores_the_directory_of_a_callback`, and the test after it.
