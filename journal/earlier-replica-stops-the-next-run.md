@@ -1,5 +1,7 @@
 # An earlier Replica's `request_stop` ends the next run
 
+[Named stages](named-stages.md) have since fixed what this entry calls open, and its expected failures are ordinary tests.
+
 **Found by.** The model tester `fifth-record`, in a randomized run. The bug is open. It was not tried on 0.4.0.
 
 **Symptom.** Every group calls `request_stop` after a stage's completed loop. A lagging group opened that stage's Replica as the

@@ -1,15 +1,24 @@
 # Programs name their stages
 
-Only a final step showed that a Replica's stage had ended. A restarted program therefore trained a stage that had ended by
-`request_stop` or `break` in the later run, and its repeated `request_stop` ended that run.
+**Problem.** Only a saved final step showed that a Replica had ended. A restarted program therefore trained a Replica that had ended by
+`request_stop` or `break` in the later run, and its repeated `request_stop` ended that run. A group that left its loop alone joined the
+others' epoch with its next Replica's update. [Inferring an identity](stopped-stage-trained-after-restart.md) from the call stack broke ordinary programs.
 
-`Replica(stage=...)` declares the stage, and `CommitRecord.stages` lists those that the job has entered. Groups store commits too,
-so the list does not depend on the service's log. The service sends `EndStage` before it answers the report of a group in an ended
-stage. The leader then lowers its final step to 0 before it reports a position, so the rules for a completed stage apply.
+**Decision.** Programs declare the identity, and a second Replica without a name is refused. `CommitRecord.stages` lists the stages that the job
+has entered. Groups store commits too, so the list survives the loss of the service's log. `quorum/stages.py` appends a stage before its first epoch.
 
-The first version lowered the final step only in the leader. After a kill of all processes, the ranks then took the later stage's
-update for a faulty `apply_update`, and raised `ReplayMismatchError`. `Heal.has_stage_ended` now tells them.
+| Option | Result |
+|---|---|
+| An optional name | Programs without one kept all wrong results. |
+| Record the stage with the first step that it saves | The epoch is chosen before that, so it could mix two stages. A stage that stopped before its first step was never recorded. |
+| Enter a stage as soon as one group opens it | A single `break` would end the stage of all groups, and a last Replica that only evaluates would prevent extending the training stage. A stage needs steps left, and waits for the other groups. |
+| Lower an ended stage's final step to 0 | A lagging group would end on whichever step it was healing to, below the stage's end. The limit is `stage_start_step`, and becomes 0 only after a replay mismatch or a rollback below it. |
+| Lower it only in the leader | The ranks took the later stage's update for a faulty `apply_update`, and raised `ReplayMismatchError`. `Heal.has_stage_ended` tells them. |
+| Report only the leader's stage | With `--restart-scope rank`, a restarted rank would train its first stage beside a sibling in the second. Each rank declares its stages, and the earliest counts. |
+| Report only the current name | A stage in which the job never saved a step would count as new after a rollback, and end its successors. A group reports its program's whole list. |
+| Reopen a stage after a rollback into its steps | Groups that were not restarted are in the later Replica, and cannot return. |
 
-Recording each stage's last step was considered and not built: after a rollback below that step, the stage would have steps left.
+**Cost.** A program that stops at a time limit must exit instead of opening its next stage. A step reads no new state, and a commit
+grows by the names, which are absent in a job without stages.
 
-Open: the name is not required yet, and an epoch may mix two stages if one group leaves a stage while the others still train it.
+**Tests.** `tests/scenarios/test_stages.py` and `tests/launcher/test_named_stages.py`. The simulator's `StageChecks` requires one stage per epoch, and no return to an earlier one.

@@ -1,5 +1,7 @@
 # A second Replica with another update could not resume
 
+[Named stages](named-stages.md) have since fixed what this entry calls open, and its expected failures are ordinary tests.
+
 **Found by.** The model testers `history-check`, and `stage-check` (an update that raises, and a rollback).
 
 **Symptom.** After a power loss in the second stage, every start ended in `ReplayMismatchError`.

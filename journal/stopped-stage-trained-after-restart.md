@@ -1,5 +1,7 @@
 # A stopped Replica trained in the next run after a restart
 
+[Named stages](named-stages.md) have since fixed what this entry calls open, and its expected failures are ordinary tests.
+
 **Found by.** The model tester `stage-check`.
 
 **Symptom.** A program's first Replica ended by `request_stop` or `break`. After a crash in the second one, the restarted
