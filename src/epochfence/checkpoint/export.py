@@ -45,6 +45,7 @@ from epochfence.protocol.service_messages import (
     RequestSnapshot,
     SnapshotGrant,
 )
+from epochfence.protocol.stripe_sources import select_sources
 from epochfence.state import Manifest, Shard
 from epochfence.state.manifest import split_chunks
 from epochfence.state.memory import Array, allocate_buffer
@@ -229,7 +230,7 @@ class _Lease:
     def _select_sources(self) -> None:
         with self._lock:
             grant = self._grant
-            addresses = tuple(members[self._rank] for members in grant.sources.values())
+            addresses = tuple(select_sources(grant.sources, grant.offers, self._rank).values())
             self._fetcher.transfer = Transfer(TransferTag(grant.job_id, grant.epoch, ""), addresses)
 
     def _follow_grants(self) -> None:

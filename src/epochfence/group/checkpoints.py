@@ -11,6 +11,7 @@ from epochfence.protocol.service_messages import (
     StripeCopied,
     WriteCheckpoint,
 )
+from epochfence.protocol.stripe_sources import select_sources
 
 
 class GroupCheckpoints:
@@ -43,7 +44,7 @@ class GroupCheckpoints:
             return
         self._copy = (context.session, message.request_id, context.create_gather())
         for rank in context.joined_ranks:
-            sources = {group: addresses[rank] for group, addresses in message.sources.items()}
+            sources = select_sources(message.sources, message.offers, rank)
             copy = ranks.CopyStripe(self._copy[2].request_id, message.snapshot, stripe, sources)
             context.send_command(rank, copy)
 

@@ -187,6 +187,11 @@ class GroupContext:
         self._started_write_count += 1
         self.effects.append(Persist(memory))
 
+    def find_pending_write(self) -> int | None:
+        """Return the number of the oldest write that is not durable yet."""
+        is_pending = self._completed_write_count < self._started_write_count
+        return self._completed_write_count if is_pending else None
+
     def complete_write(self) -> None:
         self._completed_write_count += 1
         self._release_messages()

@@ -11,6 +11,7 @@ from epochfence.protocol.service_messages import (
     TransferFailed,
     Warmup,
 )
+from epochfence.protocol.stripe_sources import select_sources
 
 
 class HealDriver:
@@ -137,7 +138,7 @@ class HealDriver:
                 opening.transfer.transfer_id,
                 opening.job_id,
                 opening.transfer.epoch,
-                {group: addresses[rank] for group, addresses in opening.sources.items()},
+                select_sources(opening.sources, opening.offers, rank),
                 opening.transfer.snapshot,
                 target,
                 opening.checkpoint,

@@ -612,6 +612,7 @@ class GroupMachine:
 
     def advance(self, now: float) -> None:
         self._set_time(now)
+        self.service.advance()
         # A saved step shows that the service has just had this group's acknowledgement.
         commit, is_stepping = self.context.progress.commit, self.context.is_synchronized
         is_implied = is_stepping and commit is not self._heartbeat_commit

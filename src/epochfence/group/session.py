@@ -1,5 +1,6 @@
 """A leader's session with the service: its greeting, report and votes."""
 
+import math
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -20,8 +21,10 @@ from epochfence.protocol.records import (
 )
 from epochfence.protocol.schedule import BatchPosition
 from epochfence.protocol.service_messages import Refusal
+from epochfence.protocol.stripe_sources import OFFER_INTERVAL_SECONDS, OfferStripes, StripeOffer
 
 SERVICE_SILENCE_SECONDS = 2.0
+WRITE_TIMEOUT_SECONDS = 2.0
 REPORT_TIMEOUT_SECONDS = 10.0
 """A service that pings but answers no report, as on a link that drops large packets, has failed."""
 
@@ -69,9 +72,31 @@ class ServiceSession:
         self._now = self._heard_at = now
         self._is_reported = self._is_layout_reported = False
         self._are_records_dirty = False
+        self._pending_write: tuple[int | None, float] = (None, now)
+        self._offer_at = -math.inf
 
     def set_time(self, now: float) -> None:
         self._now = now
+
+    def advance(self) -> None:
+        """Time the pending write, and offer the stripes of a group that lacks a rank."""
+        context = self._context
+        if (write := context.find_pending_write()) != self._pending_write[0]:
+            self._pending_write = (write, self._now)
+        if self._ranks.is_complete or context.session is None or self._now < self._offer_at:
+            return
+        self._offer_at = self._now + OFFER_INTERVAL_SECONDS
+        if job_id := self.get_job_id():
+            offers = tuple(StripeOffer(j.group, j.rank, j.address) for j in self._ranks.get_joins())
+            context.effects.append(SendToService(context.session, OfferStripes(job_id, offers)))
+
+    def _is_blocked(self) -> bool:
+        """Return whether a service would find the group unresponsive after a takeover."""
+        timeout = self.welcome.heartbeat_timeout if self.welcome else SERVICE_SILENCE_SECONDS
+        write, started_at = self._pending_write
+        if write is not None and self._now - started_at > WRITE_TIMEOUT_SECONDS:
+            return True
+        return self._ranks.summarize_heartbeats(self._now, timeout).silent_rank is not None
 
     def reset_silence(self) -> None:
         self._heard_at = self._now
@@ -187,7 +212,7 @@ class ServiceSession:
         is_unanswered = self._answer_deadline is not None and self._now > self._answer_deadline
         has_service = self.is_responsive and self._is_working and not is_unanswered
         is_voter = not (has_service or self._are_records_dirty)
-        vote = messages.Vote(report if is_voter else None)
+        vote = messages.Vote(report if is_voter else None, self._is_blocked())
         self._context.effects += [SendToService(session, vote), CloseSession(session)]
         self._retry_failed_sync()
 

@@ -36,6 +36,7 @@ from epochfence.protocol.service_messages import (
     ToService,
     UpdateAbsent,
 )
+from epochfence.protocol.stripe_sources import select_sources
 
 
 class AttemptPhase(Enum):
@@ -127,6 +128,7 @@ class StepDriver:
         layouts = directive.gradient_layouts
         self.epoch, self._is_layout_served = epoch, bool(layouts)
         self._schedule = epoch.schedule
+        self._offers = directive.offers
         known = self._directory | additions
         self._directory = {group: known[group] for group in epoch.groups}
         head = self.commit.value if self.commit else self._get_adopted_value()
@@ -315,8 +317,9 @@ class StepDriver:
         if self._is_held:
             return
         self._phase, self._reduced = AttemptPhase.REDUCING, context.create_gather()
+        others = {g: peers for g, peers in self._directory.items() if g != context.group}
         for rank in context.joined_ranks:
-            sources = {g: peers[rank] for g, peers in self._directory.items() if g != context.group}
+            sources = select_sources(others, self._offers, rank)
             context.send_command(rank, ranks.FetchUpdate(self._reduced.request_id, value, sources))
 
     def gather_reply(self, rank: int, reply: ranks.RankReply, now: float) -> bool:

@@ -7,7 +7,7 @@ from weakref import WeakValueDictionary
 
 from epochfence.healing.provisional import FinishedSpans, ReductionOutput
 from epochfence.state import ChunkSet, Manifest, Shard, Update
-from epochfence.storage import CheckpointStore
+from epochfence.storage import StripeSource
 from epochfence.storage.stripe_file import StripeFile
 
 MAX_RECENT_UPDATE_COUNT = 64
@@ -23,10 +23,10 @@ class Copy(NamedTuple):
 
 
 class Catalog:
-    def __init__(self, shard: Shard, store: CheckpointStore) -> None:
+    def __init__(self, shard: Shard | None, store: StripeSource) -> None:
         self._shard = shard
         self._store = store
-        self._budget_bytes = max(MIN_RECENT_UPDATE_BYTES, shard.byte_count // 16)
+        self._budget_bytes = max(MIN_RECENT_UPDATE_BYTES, shard.byte_count // 16 if shard else 0)
         self._lock = threading.Lock()
         self._recent_updates: deque[Update] = deque(maxlen=MAX_RECENT_UPDATE_COUNT)
         self._published: WeakValueDictionary[str, ChunkSet] = WeakValueDictionary()
@@ -79,7 +79,9 @@ class Catalog:
             return [update.chunk_set]
         with self._lock:
             published = self._published.get(checksum)
-        return [published] if published else self._shard.find_chunk_sets(checksum)
+        if published:
+            return [published]
+        return self._shard.find_chunk_sets(checksum) if self._shard else []
 
     def find_manifest(self, checksum: str) -> Manifest | None:
         if (cached := self._last_manifest) is not None and cached.checksum == checksum:

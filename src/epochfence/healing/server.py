@@ -28,6 +28,7 @@ from epochfence.state.memory import allocate_buffer, shorten_switch_interval
 from epochfence.state.saved_copy import Staging
 from epochfence.storage import CheckpointStore, files
 from epochfence.storage.stripe_file import StripeFile
+from epochfence.storage.stripe_index import StripeIndex
 from epochfence.transport.blocking import (
     receive_frame,
     send_frame,
@@ -53,7 +54,8 @@ UNSENT_LIMIT_BYTES = 256 << 10
 
 
 class ChunkServer:
-    def __init__(self, shard: Shard, store: CheckpointStore) -> None:
+    def __init__(self, shard: Shard | None, store: CheckpointStore | StripeIndex) -> None:
+        """Without `shard`, only the files of `store` are served."""
         self._store = store
         self.catalog = Catalog(shard, store)
         self.rejected_count = 0

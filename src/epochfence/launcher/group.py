@@ -184,6 +184,11 @@ class GroupSupervisor:
         is_late = not (has_ended or (self.is_running and self.has_opened_replica))
         return len(self._assignment.ranks) if is_late else 0
 
+    def list_idle_members(self) -> list[tuple[int, int]]:
+        """Return each group and rank of this supervisor, unless the whole group is connected."""
+        is_connected = self._watcher.get_group_state(self.group) in CONNECTED_STATES
+        return [] if is_connected else [(self.group, rank) for rank in self._assignment.ranks]
+
     @property
     def is_running(self) -> bool:
         return bool(self._processes)

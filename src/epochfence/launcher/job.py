@@ -38,6 +38,7 @@ from epochfence.launcher.service import (
 from epochfence.launcher.settings import LauncherSettings, RestartScope
 from epochfence.launcher.shutdown import wait_for_drains
 from epochfence.launcher.standby import StandbySupervisor
+from epochfence.launcher.stripes import StripeServer
 from epochfence.launcher.watcher import StatusWatcher
 from epochfence.protocol.member_settings import get_default_directory
 from epochfence.protocol.records import Address
@@ -337,6 +338,8 @@ class Launcher:
         environment = create_job_environment(self._settings, member_count or 1)
         environment["EPOCHFENCE_RUN_FILE"] = str(self._run_file.path)
         self._start_groups(assignments, environment)
+        stripes = StripeServer(self._settings, self._watcher, self._list_idle_members, member_count)
+        self._start_task(stripes.serve_stripes())
         job_id = self._get_status().job_id
 
         def follow_job() -> bool:
@@ -355,6 +358,9 @@ class Launcher:
             return self._check_groups()
 
         await self._wait_until(follow_job)
+
+    def _list_idle_members(self) -> list[tuple[int, int]]:
+        return [each for group in self._find_active_groups() for each in group.list_idle_members()]
 
     def _record_releases(self) -> None:
         self._selection.record_releases(

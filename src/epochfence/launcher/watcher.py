@@ -108,8 +108,12 @@ class StatusWatcher:
             self._send_subscription()
 
     def _send_subscription(self) -> None:
+        self.send_message(Subscribe(self._groups, self._programs))
+
+    def send_message(self, message: ToService) -> None:
+        """Send on the subscription's connection, if it is open."""
         if self._connection is not None:
-            self._connection.send_message(Subscribe(self._groups, self._programs))
+            self._connection.send_message(message)
 
     async def send_command(self, command: ToService, timeout: float | None) -> FromService | None:
         """Return the answer of the service that was last located. Raises RefusedError."""

@@ -30,6 +30,7 @@ from epochfence.protocol.records import (
 from epochfence.protocol.schedule import BatchPosition
 from epochfence.protocol.script_positions import ReportScriptPosition, ScriptPeers
 from epochfence.protocol.status import LauncherStatus, Status, Subscribe
+from epochfence.protocol.stripe_sources import OfferStripes, StripeOffer
 
 COMPRESSION_KEY = "gradient_compression"
 """The entry of `Report.environment` on which all groups of a run must agree."""
@@ -128,6 +129,8 @@ class Vote(Message, frozen=True):
 
     report: Report | None
     """None if the group has a working service, or lacks a rank."""
+    is_blocked: bool = False
+    """A rank is silent or the leader's disk hangs, so the group could join no epoch."""
 
 
 class ReportConfirmed(Message, frozen=True):
@@ -407,6 +410,8 @@ class Directive(Message, frozen=True):
     """At the start of an epoch: those of a group of it that has computed, if there is one."""
     revision: ScheduleRevision | None = None
     """The epoch's newest one, until its first step is saved."""
+    offers: tuple[StripeOffer, ...] = ()
+    """At the start of an epoch, these disks may also hold its adopted update."""
 
 
 class Exclude(Message, frozen=True):
@@ -450,6 +455,8 @@ class OpenTransfer(Message, frozen=True):
     min_final_step: int = 0
     """The iteration does not end below this step, which may have been saved."""
     stage_start_step: int = NO_STEP
+    offers: tuple[StripeOffer, ...] = ()
+    """These disks are sources too, since too few members hold the state."""
 
 
 class SkipClaimedStep(Message, frozen=True):
@@ -491,6 +498,8 @@ class CopyCheckpoint(Message, frozen=True):
     holders: tuple[int, ...]
     sources: Directory
     """Those outside the epoch."""
+    offers: tuple[StripeOffer, ...] = ()
+    """These disks are sources too."""
 
 
 class Retain(Message, frozen=True):
@@ -650,6 +659,8 @@ class SnapshotGrant(Message, frozen=True):
     quarantined_batch_indexes: tuple[int, ...] = ()
     id_number: int = 0
     skipped_batches: tuple[tuple[int, int], ...] = ()
+    offers: tuple[StripeOffer, ...] = ()
+    """These disks are sources too."""
 
 
 ToService = (
@@ -661,7 +672,7 @@ ToService = (
     | ProcessExited | RankRefused | Recover | ClaimExports
     | RequestSnapshot | ExportHeartbeat | UpdateAbsent | LinksProbed | Declaration
     | Resize | RollBackJob | StripeCopied | RequeueBatches | StateModified
-    | GradientMismatch | ReportConfirmed
+    | GradientMismatch | ReportConfirmed | OfferStripes
     | Stop
 )  # fmt: skip
 FromService = (

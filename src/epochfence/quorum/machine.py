@@ -12,6 +12,7 @@ from epochfence.protocol.records import (
 )
 from epochfence.protocol.service_messages import Hello, Refusal, ToService
 from epochfence.protocol.status import Status
+from epochfence.protocol.stripe_sources import OfferStripes, StripeOffer
 from epochfence.quorum import (
     boundary,
     checkpoints,
@@ -251,7 +252,9 @@ class QuorumMachine:
     def handle_message(self, connection: int, message: ToService, now: float) -> None:
         state = self._set_time(now)
         group = self._sessions.get(connection)
-        if group is None:
+        if type(message) is OfferStripes:
+            transfers.handle_offers(state, message)
+        elif group is None:
             self._handle_first_message(state, connection, message)
         elif type(message) is messages.Heartbeat and group.session.connection == connection:
             self._handle_heartbeat(state, group, message)
@@ -487,6 +490,9 @@ class QuorumMachine:
         self._orphans.record_hello(hello, state.now)
         if hello.rank > 0:
             self._parked.setdefault(group.id, {})[connection] = hello
+            if hello.job_id and not group.has_reported:
+                offer = StripeOffer(hello.group, hello.rank, hello.address)
+                transfers.handle_offers(state, OfferStripes(hello.job_id, (offer,)))
         elif hello.is_probe and hello.term == state.term and group.session.connection is not None:
             state.add_effect(Close(connection))  # Another address of this same service.
         elif sessions.is_duplicate(state, group, hello):

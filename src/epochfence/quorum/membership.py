@@ -115,7 +115,8 @@ def review_adopted_step(state: JobState) -> None:
     adoption.record_fetch_progress(state)
     if state.change.causes or adopted is None or not adoption.is_fetch_stalled(state):
         return
-    if get_ready_learners(state):
+    has_new_offer = state.readers.offers.added_at > state.history.epoch_started_at
+    if get_ready_learners(state) or (adopted.claims and has_new_offer):
         require_epoch_change(state, f"more disks may hold step {adopted.value.step}")
     elif not adopted.claims:
         state.history.adopt_step(None)
@@ -291,7 +292,10 @@ def _send_proposal(state: JobState, proposal: Proposal) -> None:
 def create_first_directive(state: JobState, groups: list[Group], unknown: list[Group]) -> Directive:
     """Start an epoch of `groups` on members that lack the addresses of `unknown`."""
     addresses, layouts = state.get_directory(unknown), find_gradient_layouts(state, groups)
-    return replace(state.create_directive(), addresses=addresses, gradient_layouts=layouts)
+    offers = state.list_offers() if state.is_adopted_step_claimed else ()
+    return replace(
+        state.create_directive(), addresses=addresses, gradient_layouts=layouts, offers=offers
+    )
 
 
 def _start_epoch(state: JobState, record: EpochRecord) -> None:

@@ -175,6 +175,7 @@ def advance_repairs(state: JobState) -> None:
                 point.commit.checkpoint,
                 point.holders,
                 state.get_directory(others),
+                state.list_offers(),
             )
             state.send_message(groups, message)
             return

@@ -10,6 +10,7 @@ from epochfence.protocol.discovery import GetServiceInfo, SavedPosition, Service
 from epochfence.protocol.records import Address, LogRecord, Term, TermRecord
 from epochfence.protocol.service_messages import CommandResult, FromService, Hello, ToService
 from epochfence.protocol.status import Status
+from epochfence.protocol.stripe_sources import OfferStripes
 from epochfence.quorum.effects import Close, Effect, Fenced, Notice, QueryPeer, Send
 from epochfence.quorum.machine import PAUSE_SECONDS, QuorumMachine
 from epochfence.quorum.peers import Peers
@@ -292,8 +293,10 @@ class ServiceMachine:
                 redirect = election.find_leader(message.group, self._now)
                 self._send_reply(connection, redirect or self.create_info())
             case messages.Vote():
-                election.record_vote(connection, message.report, self._now)
+                election.record_vote(connection, message, self._now)
                 self._effects.append(Close(connection))
+            case OfferStripes():
+                pass  # Its launcher's subscription stays open, and it is repeated after a takeover.
             case messages.Recover():
                 self._send_reply(connection, self._handle_recover(election, message))
             case _:

@@ -222,6 +222,7 @@ def handle_report(state: JobState, group: Group, report: Report) -> None:
     group.record_report(report, state.now)
     state.recovery.add_report(group.id, report)
     state.recovery.record_arrival(group.id, state.now)
+    state.readers.offers.remove_group(group.id)
     state.readers.record_new_source()
     state.request_advance()
     if state.is_recovered:

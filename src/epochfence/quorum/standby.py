@@ -9,7 +9,7 @@ Votes bind nobody: safety comes from the recovery with which the new term begins
 import dataclasses
 import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from dataclasses import dataclass
 from typing import Any
 
@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from epochfence.protocol.discovery import SavedPosition, ServiceInfo
 from epochfence.protocol.records import NO_STEP, EpochRecord, LogRecord, Term
-from epochfence.protocol.service_messages import Hello, Redirect, Report
+from epochfence.protocol.service_messages import Hello, Redirect, Report, Vote
 from epochfence.quorum import recovery, sessions
 from epochfence.quorum.quorums import FORCE_COMMAND, find_missing_confirmation
 from epochfence.quorum.settings import STANDBY_SETTINGS, QuorumSettings
@@ -34,14 +34,14 @@ UNKNOWN_SETTINGS_REASON = (
 )
 
 
-def find_obstacle(state: JobState) -> str | None:
+def find_obstacle(state: JobState, blocked_groups: Set[int] = frozenset()) -> str | None:
     """Return why the service cannot recover, or start an epoch with the groups that it reaches."""
     if not state.is_recovered:
         return None if state.recovery.is_delayed else state.recovery.reason
     commit_times = state.history.commit_times
     if commit_times and state.now - commit_times[-1] < state.settings.heartbeat_timeout / 4:
         return None  # Every group of the epoch has just been reached.
-    reached = state.get_responsive_ids()
+    reached = state.get_responsive_ids() - blocked_groups
     if len(reached) < state.settings.min_replicas:
         return f"{len(reached)} groups are below min_replicas={state.settings.min_replicas}"
     if state.epoch is None:
@@ -83,6 +83,7 @@ class _Vote:
     hello: Hello
     report: Report
     received_at: float
+    is_blocked: bool
 
 
 class Election:
@@ -128,18 +129,18 @@ class Election:
     def cancel_request(self, connection: int) -> None:
         self._requests.pop(connection, None)
 
-    def record_vote(self, connection: int, report: Report | None, now: float) -> None:
+    def record_vote(self, connection: int, vote: Vote, now: float) -> None:
         if connection not in self._requests:
             return
         hello, known = self._requests.pop(connection)
-        if report is None:
+        if (report := vote.report) is None:
             self._votes.pop(hello.group, None)
             return
         if report.membership.epoch:
             self._known_epoch = report.membership.epoch
         elif report.epoch_number:
             report = replace(report, membership=replace(report.membership, epoch=known))
-        self._votes[hello.group] = _Vote(hello, report, now)
+        self._votes[hello.group] = _Vote(hello, report, now, vote.is_blocked)
 
     def find_leader(self, group: int, now: float) -> Redirect | None:
         """Ranks need their leader's address to form a group that can vote."""
@@ -193,7 +194,8 @@ class Election:
                 sessions.synchronize_group(state, group)
         epoch = self.find_newest_epoch()
         lacks_settings = epoch and not (epoch.job.settings or self._knows_settings)
-        obstacle = find_obstacle(state) or _find_missing_step(state, self._peer_position)
+        blocked = {vote.hello.group for vote in votes if vote.is_blocked}
+        obstacle = find_obstacle(state, blocked) or _find_missing_step(state, self._peer_position)
         return obstacle or (UNKNOWN_SETTINGS_REASON if lacks_settings else None)
 
     def _explain_obstacle(self, obstacle: str) -> str:

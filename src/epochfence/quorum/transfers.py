@@ -17,6 +17,7 @@ from epochfence.protocol.service_messages import (
     SnapshotGrant,
     TransferFailed,
 )
+from epochfence.protocol.stripe_sources import OfferStripes, StripeOffer
 from epochfence.quorum import checkpoints
 from epochfence.quorum.state import Counter, Group, JobState
 from epochfence.quorum.warmup import plan_warmup
@@ -34,6 +35,21 @@ SILENCE_TIMEOUTS = 4
 def is_below_minimum(state: JobState) -> bool:
     responsive_count = sum(map(state.is_responsive, state.get_members()))
     return responsive_count < state.settings.min_replicas
+
+
+def handle_offers(state: JobState, message: OfferStripes) -> None:
+    if state.readers.offers.record_offers(message, state.now) and _needs_disks(state):
+        state.readers.record_new_source()
+        state.request_advance()
+
+
+def _needs_disks(state: JobState) -> bool:
+    """Return whether the members may lack a snapshot, which they otherwise write from memory."""
+    return state.history.rollback is not None or is_below_minimum(state)
+
+
+def _list_needed_offers(state: JobState) -> tuple[StripeOffer, ...]:
+    return state.list_offers() if _needs_disks(state) else ()
 
 
 def _log_abort(state: JobState, transfer: TransferRecord, reason: str) -> None:
@@ -201,6 +217,7 @@ def _announce_transfer(state: JobState, group: Group) -> None:
         id_number=state.job.id_number,
         min_final_step=state.min_final_step,
         stage_start_step=state.stage_start_step,
+        offers=_list_needed_offers(state),
     )
     state.send_message([group], message)
 
@@ -322,5 +339,6 @@ def renew_leases(state: JobState) -> None:
             state.readers.grant_lease(connection, lease)
             state.readers.record_liveness(connection, state.now)
         sources = state.get_directory(group for group in state.groups if group.has_reported)
-        grant = replace(lease, epoch=state.epoch_number, sources=sources)
+        offers = _list_needed_offers(state)
+        grant = replace(lease, epoch=state.epoch_number, sources=sources, offers=offers)
         state.send_reply(connection, grant, is_last=False)

@@ -22,6 +22,7 @@ from epochfence.protocol.service_messages import (
     FromService,
     Resize,
 )
+from epochfence.protocol.stripe_sources import StripeOffer
 from epochfence.quorum.effects import Append, Close, Effect, IncidentEvent, Notice, Send
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.quorum.state.attempt import Attempt
@@ -283,6 +284,10 @@ class JobState:
 
     def get_directory(self, groups: Iterable[Group]) -> Directory:
         return {group.id: group.session.addresses for group in groups if group.session.addresses}
+
+    def list_offers(self) -> tuple[StripeOffer, ...]:
+        """Return the disks that serve stripes outside the groups that have reported."""
+        return self.readers.offers.list_offers(self.job.job_id, self.now) if self.job else ()
 
     def get_silence(self, group: Group) -> float:
         return self.now - group.session.heard_at

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from epochfence.protocol.records import NO_STEP, Snapshot
 from epochfence.protocol.service_messages import ClaimExports, Retain, SnapshotGrant
+from epochfence.quorum.state.offers import OfferTable
 from epochfence.quorum.state.operation import EXPORT_SILENCE_SECONDS
 
 TRUNCATION_COMMIT_COUNT = 2
@@ -167,6 +168,7 @@ class Readers:
         """By connection in `leases`, the time of its first grant or its last heartbeat."""
         self.expected_groups: dict[int, int] = {}
         """The `expected_groups` of all launchers' ProgramReports."""
+        self.offers = OfferTable()
         self.directory_version = self._leased_version = 0
         self._export_group, self._export_expires_at = 0, -math.inf
         self._transfer_count = 0

@@ -15,6 +15,7 @@ from epochfence.protocol.service_messages import (
     ToService,
     WriteCheckpoint,
 )
+from epochfence.protocol.stripe_sources import OfferStripes
 from epochfence.quorum.effects import Append, Close, Notice, Probe, QueryPeer, Send
 from epochfence.quorum.service import ServiceMachine, StandbySettings
 from epochfence.testing.simulator.world import Endpoint, Process, connect_processes
@@ -52,7 +53,7 @@ class ServiceProcess(Process):
         self._connections[connection] = endpoint
 
         def handle_message(message: ToService) -> None:
-            if not isinstance(message, Heartbeat | GetServiceInfo):
+            if not isinstance(message, Heartbeat | GetServiceInfo | OfferStripes):
                 self.world.log_event(f"{self.name} <- {endpoint.peer.process.name}", message)
             self.machine.handle_message(connection, message, self.world.now)
             self._execute_effects()
