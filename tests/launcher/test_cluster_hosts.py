@@ -1,12 +1,15 @@
 """Host names and file systems that behave as they do on clusters."""
 
+import socket
 import sys
 from ipaddress import ip_address
 from pathlib import Path
 
 import pytest
 
+from epochfence.group.dialer import LocalHostFinder
 from epochfence.launcher.environment import reserve_port
+from epochfence.protocol.records import Address
 
 MEMBER = """
 import time, numpy, epochfence
@@ -102,3 +105,13 @@ def test_own_host_name_is_reachable_by_peers_if_it_resolves_to_loopback(start_sc
         pytest.skip("this machine has no IPv4 route")
     process = start_script(DEBIAN_HOSTS + script, token="the-token-of-this-test")
     assert not ip_address(process.wait_for_address().partition(":")[0]).is_loopback
+
+
+def test_member_beside_a_public_service_advertises_its_interface():
+    if len(Path("/proc/net/route").read_text().splitlines()) < 2:
+        pytest.skip("this machine has no IPv4 route")
+    for listen_host, is_loopback in ("127.0.0.1", True), ("0.0.0.0", False):
+        with socket.create_server((listen_host, 0)) as listener:
+            quorum = [Address("localhost", listener.getsockname()[1])]
+            host = LocalHostFinder(quorum, "the-token-of-this-test", None).wait_for_host()
+        assert ip_address(host).is_loopback == is_loopback

@@ -1,6 +1,7 @@
 """Reaching the quorum service: addresses, retries and refusals."""
 
 import asyncio
+import errno
 import fcntl
 import logging
 import math
@@ -71,6 +72,19 @@ def _find_interface_host() -> str | None:
     return None
 
 
+def _is_listening_on_interface(port: int) -> bool:
+    """Return whether this machine's service on `port` also accepts other machines."""
+    if (host := _find_interface_host()) is None:
+        return False
+    with socket.socket() as probe:
+        probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)  # Only a listener conflicts.
+        try:
+            probe.bind((host, port))
+        except OSError as error:
+            return error.errno == errno.EADDRINUSE
+    return False
+
+
 class LocalHostFinder:
     """Finds the host to advertise: `advertise_host`, or the address on the route to `quorum`."""
 
@@ -89,7 +103,9 @@ class LocalHostFinder:
             except OSError as error:
                 errors[address] = error
                 continue
-            is_local_job = not self._token or is_loopback(address.host)
+            is_local_job = not self._token or (
+                is_loopback(address.host) and not _is_listening_on_interface(address.port)
+            )
             if not is_loopback(host) or (is_local_job and not self._advertise_host):
                 return host
         if host:
