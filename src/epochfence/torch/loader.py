@@ -16,7 +16,7 @@ from epochfence.torch.batch_digests import BatchVerifier, PartDigests
 from epochfence.torch.determinism import derive_seed, seed_generators
 from epochfence.torch.item_copies import copy_item
 from epochfence.torch.loader_options import is_stream
-from epochfence.torch.loader_workers import LoaderIterator
+from epochfence.torch.loader_workers import LoaderIterator, share_batch
 from epochfence.torch.sampling import SampleOrder
 from epochfence.torch.sequential_source import MAX_STEP_PARTS, SequentialSource
 from epochfence.torch.source_digest import compute_source_digest
@@ -89,6 +89,7 @@ class _BatchDataset(Dataset[Any]):
         elif request is not None:
             parts = list(map(self._load_part, self._order.list_parts(request)))
             batch = parts if self._order.micro_batch_count else parts[0]
+            share_batch(batch)
         if source is None:
             return batch, {}, {}
         return batch, source.take_new_pass_starts(), source.take_new_digests()

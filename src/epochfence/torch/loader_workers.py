@@ -2,8 +2,19 @@
 
 from typing import Any, cast
 
+import torch
 from torch import _C
-from torch.utils.data import DataLoader
+from torch.utils._pytree import tree_leaves
+from torch.utils.data import DataLoader, get_worker_info
+
+from epochfence.errors import ProgramRefusedError
+
+
+def share_batch(batch: Any) -> None:
+    """Raise a worker's lack of shared memory here, since its queue would drop the batch."""
+    for leaf in tree_leaves(batch) if get_worker_info() else ():
+        if type(leaf) is torch.Tensor and leaf.layout == torch.strided and leaf.is_cpu:
+            leaf.untyped_storage().share_memory_()
 
 
 class LoaderIterator:
@@ -34,5 +45,13 @@ class LoaderIterator:
                         f"DataLoader worker (pid {worker.pid}) exited with code {worker.exitcode}"
                     )
             return next(self._iterator)
+        except RuntimeError as error:
+            if "shared memory" not in str(error):  # torch has no exception type for it.
+                raise
+            # A restart would fail again, until a valid batch is quarantined.
+            raise ProgramRefusedError(
+                "the shared memory of /dev/shm cannot hold the loader's prefetched batches; "
+                "enlarge it, as with docker's --shm-size, or lower num_workers or prefetch_factor"
+            ) from error
         finally:
             self._unregister_workers()

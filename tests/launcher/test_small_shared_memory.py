@@ -1,0 +1,34 @@
+"""A full /dev/shm, as in a container with the default size, blames no batch."""
+
+import subprocess
+import sys
+
+import pytest
+
+PROGRAM = """
+import sys, torch
+from epochfence.torch import Replica
+
+def collate_images(items):
+    return {"images": torch.ones(len(items), 1 << 20)}  # 4 MiB per item, in private memory.
+
+model = torch.nn.Linear(1, 1)
+options = {"collate_fn": collate_images} if sys.argv[1] == "custom" else {}
+dataset = torch.ones(1, 1 << 20).expand(100, -1)
+with Replica(model, torch.optim.SGD(model.parameters(), 0.01)) as replica:
+    loader = replica.create_loader(dataset, 1, num_workers=2, **options)
+    for step, batch in replica.iter_batches(loader, steps=8):
+        replica.backward(model(torch.ones(1)).sum())
+        replica.submit_gradients()
+"""
+
+
+@pytest.mark.parametrize("collation", ["default", "custom"])
+def test_job_ends_with_the_cause(workspace, collation):
+    mount = 'mount -t tmpfs -o size=2m tmpfs /dev/shm && exec "$@"'
+    container = ["unshare", "--mount", "sh", "-c", mount, "sh"]
+    if subprocess.run([*container, "true"]).returncode:
+        pytest.skip("this user cannot create a mount namespace")
+    command = (*container, sys.executable, "-c", PROGRAM, collation)
+    log = workspace.run_command("run", "--groups=1", "--", *command, exit_code=8).stderr
+    assert "the job refused every group" in log and "--shm-size" in log
