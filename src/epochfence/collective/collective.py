@@ -182,6 +182,7 @@ class Collective:
         if not self._is_lane_thread():
             for lane in self._lanes:
                 lane.thread.join()
+        self._reduction = None
 
     def _create_lane(self, index: int) -> Lane:
         return Lane(index, self._group, self._token, self._route_socket, self._tuning.is_paced)

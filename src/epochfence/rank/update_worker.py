@@ -284,5 +284,10 @@ class UpdateWorker:
             self._threads.run_on_trainer(lambda: self._stored_progress.checksums.clear())
 
     def close(self) -> None:
+        """Free the buffers at once, since this object is in reference cycles."""
+        self._outputs = []
+        self._stored_progress.checksums.clear()
+        if self._gradients is not None:
+            self._gradients.release_memory()
         self._download_cancelled.set()
         self._epoch_ended.set()
