@@ -17,3 +17,8 @@ groups were removed as hung. Both now count for nothing.
 
 **Testing a partition.** A queue of length 0 on the sender is no partition: Linux ended the connections
 after 6 s. The test drops packets on input instead.
+
+**A slow step on all groups.** After one evaluation of 23 s everywhere, a hang stalled a job with 1.4 s steps for 46 s, since
+the slowest of the last 64 steps set the limit. The limit now comes from the groups that have ended this step, the median
+step, and those recent steps whose slowest contributor took over twice its fastest. An evaluation on one group alone still raises it,
+because the next one looks exactly like a hang. `extend_deadline` avoids that.

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from epochfence.protocol.adoption import can_epoch_save, can_save_value
 from epochfence.protocol.records import CommitRecord, StepValue
-from epochfence.protocol.schedule import count_contributors, get_batch_index
+from epochfence.protocol.schedule import count_contributors, get_batch_index, get_batch_indexes
 from epochfence.protocol.service_messages import (
     Acknowledge,
     DescribeState,
@@ -123,7 +123,13 @@ def _commit_step(state: JobState, value: StepValue) -> None:
     members = state.get_members()
     steady = (g.steps.compute_seconds for g in members if not g.steps.is_first_computation)
     busy = (group.session.acknowledged_busy_seconds for group in members)
-    state.suspicion.record_saved_step(max([0.0, *steady, *busy]))
+    contributors = get_batch_indexes(state.schedule, value.step)
+    seconds = {
+        group.id: max(group.steps.compute_seconds, group.session.acknowledged_busy_seconds)
+        for group in members
+        if group.id in contributors and not group.steps.is_first_computation
+    }
+    state.suspicion.record_saved_step(max([0.0, *steady, *busy]), seconds)
     if members and value.step > 0:
         state.declarations.record_gradient_layouts(members[0].session.gradient_layouts)
     _suspend_slow_disks(state, members)

@@ -36,6 +36,29 @@ def _get_slowest_computation(state: JobState) -> float:
     return max([state.suspicion.get_slowest_computation(), *reported])
 
 
+def _get_expected_computation(state: JobState, waiting: set[int]) -> float:
+    """Return the longest time that this step may take, judged by the groups that have ended it."""
+    acknowledgers = state.attempt.tally.acknowledgers
+    contributors = get_batch_indexes(state.schedule, state.saved_step + 1)
+    sessions = {g: state.groups[g].session for g in waiting | acknowledgers if g in contributors}
+    if not any(session.heartbeat.last_compute_seconds for session in sessions.values()):
+        return _get_slowest_computation(state)
+    finished = (
+        max(
+            session.heartbeat.last_compute_seconds,
+            session.ended_busy_seconds,
+            session.acknowledged_busy_seconds if g in acknowledgers else session.apply_seconds,
+        )
+        for g, session in sessions.items()
+    )
+    # After a restart of the service, the other groups' last computations are the only history.
+    is_known = state.suspicion.get_slowest_computation() > 0
+    usual = (
+        state.suspicion.get_tolerated_computation() if is_known else _get_slowest_computation(state)
+    )
+    return max(usual, *finished)
+
+
 def _find_blocking_groups(state: JobState, members: list[Group], waiting: set[int]) -> list[Group]:
     """Return the members for which most others, or enough to go on, wait."""
     assert state.epoch is not None
@@ -91,7 +114,7 @@ def _remove_repeated_hangs(state: JobState, waiting: set[int], hung_batches: set
 def _remove_blocking_groups(state: JobState, members: list[Group], waiting: set[int]) -> None:
     blocking = _find_blocking_groups(state, members, waiting)
     can_continue = len(members) - len(blocking) >= state.settings.min_replicas
-    slowest_seconds = _get_slowest_computation(state) if blocking else 0.0
+    slowest_seconds = _get_expected_computation(state, waiting) if blocking else 0.0
     for group in blocking:
         if group.id in state.suspicion.suspects:
             continue

@@ -41,6 +41,8 @@ class Session:
         """The longest busy time that has ended since then. A running one may be a hang."""
         self.acknowledged_busy_seconds = 0.0
         """The same of the last acknowledged step, or the duration of its update."""
+        self.apply_seconds = 0.0
+        """The duration of the last acknowledged update."""
         self._elapsed_seconds = self._running_busy_seconds = 0.0
         """The last heartbeat's busy time, with and without pauses."""
         self._keep_alive_at = -math.inf
@@ -110,6 +112,7 @@ class Session:
 
     def record_acknowledgement(self, apply_seconds: float, now: float) -> None:
         self.record_liveness(now)
+        self.apply_seconds = apply_seconds
         self.acknowledged_busy_seconds = max(self.ended_busy_seconds, apply_seconds)
         self.longest_busy_seconds = self.ended_busy_seconds = 0.0
         if self.get_busy_seconds() > 1:  # Heartbeats are sparse while steps are saved.

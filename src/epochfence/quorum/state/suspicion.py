@@ -1,14 +1,17 @@
 """What the failure detector has observed so far."""
 
 import math
+import statistics
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from epochfence.quorum.state.links import LinkEvidence
 
 MAX_TIMEOUT_FACTOR = 8.0
 TIMEOUT_DECAY = 0.9
 RECENT_STEP_COUNT = 64
+MAX_EVEN_RATIO = 2.0
+"""A step is even if its slowest contributor took at most this multiple of its fastest one."""
 
 
 class Suspicion:
@@ -44,12 +47,29 @@ class Suspicion:
         """By group, its last digest and the contributors that have not reported the same."""
         self._program_error = ("", set[int]())
         self._computations: deque[float] = deque(maxlen=RECENT_STEP_COUNT)
+        self._uneven_computations: deque[float] = deque(maxlen=RECENT_STEP_COUNT)
+        """The slowest computation of each recent step, or 0 if that step was even."""
+        self._last_seconds: Mapping[int, float] = {}
 
     def get_slowest_computation(self) -> float:
         return max(self._computations, default=0.0)
 
-    def record_saved_step(self, slowest_seconds: float) -> None:
+    def get_tolerated_computation(self) -> float:
+        """Return how long one group may take in a step that the others have finished quickly.
+
+        A step that was slow on all groups, such as an evaluation, is no evidence for that.
+        """
+        usual_seconds = statistics.median_low(self._computations or [0.0])
+        return max([usual_seconds, *self._uneven_computations])
+
+    def record_saved_step(self, slowest_seconds: float, seconds: Mapping[int, float]) -> None:
+        """`seconds` has each contributor's longest time in the program's code."""
+        # A heartbeat may report the end of a busy time only in the next step.
+        fastest = min((max(s, self._last_seconds.get(g, 0)) for g, s in seconds.items()), default=0)
+        is_even = len(seconds) > 1 and slowest_seconds <= MAX_EVEN_RATIO * fastest
+        self._last_seconds = seconds
         self._computations.append(slowest_seconds)
+        self._uneven_computations.append(0.0 if is_even else slowest_seconds)
         self.job_hang_factor = 1.0
         self.timeout_factor = max(1.0, TIMEOUT_DECAY * self.timeout_factor)
         self.links, self.failed_epoch_count = LinkEvidence(), 0
