@@ -128,3 +128,20 @@ def test_url_as_an_output_path_is_refused(tmp_path):
     names = ("f", "save_directory", "output_dir")
     assert messages == [f"{name}='s3://bucket/job' is a URL" for name in names]
     assert not (tmp_path / "s3:").exists()
+
+
+def rotate_checkpoints(script):
+    training, directory = Training(script, step_count=2), Path("checkpoints")
+    directory.mkdir(exist_ok=True)
+    for epoch in training.iter_epochs(4):
+        training.run_epoch()
+        if training.accelerator.is_main_process:
+            torch.save(training.weight, directory / f"{epoch}.pt")
+            for path in sorted(directory.iterdir())[:-2]:
+                path.unlink()
+    return {path.name: torch.load(path) for path in directory.iterdir()}
+
+
+def test_rotation_finds_only_the_scripts_files(tmp_path):
+    job = ScriptJob(tmp_path, rotate_checkpoints)
+    assert job.run_groups(kill_steps=(4,)) == [{"2.pt": 6, "3.pt": 8}]

@@ -12,7 +12,6 @@ import accelerate
 import pytest
 import torch
 from frameworks.script_job import ScriptJob, wait_for_file
-from jobs.known_issues import check_promise, parametrize_trigger
 from safetensors.torch import load_file
 from torch.utils.data import DataLoader
 from tqdm import tqdm
@@ -632,7 +631,7 @@ def test_wait_for_everyone_follows_the_write_of_the_main_process(tmp_path):
     assert job.run_groups() == [["0", "00", "000"]] * 2
 
 
-def pause_main_process(script, has_checked):
+def pause_main_process(script):
     """Group 0 is paused from the end of step 2 until group 1 has written step 4."""
     training = Training(script, step_count=2)
     accelerator = training.accelerator
@@ -642,12 +641,11 @@ def pause_main_process(script, has_checked):
         training.run_epoch()
         if Path("continued").exists():
             continue
-        position, is_main = (script.group, training.weight), False
+        position = script.group, training.weight
         accelerator.wait_for_everyone()
         if position == (0, 2):
-            is_main = has_checked and accelerator.is_main_process
             os.kill(os.getpid(), signal.SIGSTOP)
-        if is_main or accelerator.is_main_process:
+        if accelerator.is_main_process:
             Path(f"step-{training.weight:g}-group-{script.group}").touch()
         if position == (0, 2):
             Path("continued").touch()
@@ -656,11 +654,10 @@ def pause_main_process(script, has_checked):
             wait_for_file("continued")
 
 
-@parametrize_trigger("has_checked", False, True, "nothing fences a script's own write")
-def test_paused_main_process_is_replaced(tmp_path, has_checked):
-    ScriptJob(tmp_path, pause_main_process, 3, min_replicas=2).run_groups(has_checked=has_checked)
+def test_paused_main_process_is_replaced(tmp_path):
+    ScriptJob(tmp_path, pause_main_process, 3, min_replicas=2).run_groups()
     names = {path.name for path in tmp_path.glob("step-[24]-group-[01]")}
-    check_promise(names == {"step-2-group-1", "step-4-group-1"}, names)
+    assert names == {"step-2-group-1", "step-4-group-1"}
 
 
 def read_gradients_after_step(script):

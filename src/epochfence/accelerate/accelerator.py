@@ -3,6 +3,7 @@
 import atexit
 import math
 import os
+import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from functools import partial, wraps
@@ -167,19 +168,20 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
             return driver.loop.is_main_group()
         if not driver.confirm_step():
             return False
+        elected_at = time.monotonic()
         if (is_main := self._is_main_in_block) is None:
             # Another group may wait for the lock of `main_process_first`, so its holder cannot.
             is_main = (driver.loop if self._lock_depth else driver).is_main_group()
-        if is_main and self._main_writes:
-            self._main_writes.start_redirection()
+        if is_main and self._main_writes and self._is_main_in_block is None:
+            self._main_writes.start_redirection(elected_at)
         return is_main
 
-    def _may_publish_main_write(self) -> bool:
-        """A step hook's write, or one after an exception, belongs to no saved step."""
+    def _needs_write_fence(self) -> bool:
+        """No step follows the last one, and the output writer and step hooks need no fence."""
         driver = self._get_driver("is_main_process")
-        if self._is_writing or driver.loop.is_interrupted or driver.phase is BodyPhase.ABANDONED:
+        if self._is_writing or driver.loop.step is None or driver.phase is BodyPhase.ABANDONED:
             return False
-        return not (driver.loop.step and driver.loop.is_updating)
+        return not driver.loop.is_updating
 
     def _stop_main_writes(self) -> None:
         if self._main_writes:
@@ -434,11 +436,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
             loop, epoch_step_count, len(optimizers), self.num_processes, guard
         )
         self._main_writes = MainProcessWrites(
-            self._may_publish_main_write,
-            lambda: loop.step is not None,
-            self._write_output,
-            self._options.settings.group,
-            self._options.settings.data_directory,
+            self._needs_write_fence, self._driver, self._options.settings.data_directory
         )
         guard_collective_functions(self._check_collective_function)
         self._micro_batch_count: int = micro_batch_count

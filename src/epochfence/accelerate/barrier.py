@@ -94,6 +94,11 @@ class ScriptBarrier:
                     return groups
         return ()
 
+    def is_outdated(self) -> bool:
+        """Waits until a service has recovered the job."""
+        answers = filter(None, self._iter_answers())
+        return next(each.is_outdated for each in answers if each.contributors is not None)
+
     def wait_for_processes(self, groups: Collection[int]) -> None:
         """After leaving the job, wait for the running scripts of `groups`, or of all if empty."""
         deadline, unconfirmed = math.inf, set(groups)

@@ -127,6 +127,11 @@ class EpochDriver:
         with loop.suspend_timers():
             return loop.replica.settings.group in self._barrier.wait_for_contributors(select_main)
 
+    def is_outdated(self) -> bool:
+        """Return False only if the job has saved no step after this script's position."""
+        with self.loop.suspend_timers():
+            return self._barrier.is_outdated()
+
     @property
     def completed_index(self) -> int:
         """An undone iteration sees no later step, on which it could `break` before the epilogue."""
