@@ -94,26 +94,29 @@ def test_restored_backup_leaves_no_abandoned_weights_without_a_retained_copy(tmp
     assert load_file(replaced)["weight"].item() == 7
 
 
-def save_numbered_files(script, epoch_count):
+def save_numbered_files(script, epoch_count, first_step=4):
     training = Training(script, step_count=2)
     Path("output").mkdir(exist_ok=True)
     for _ in training.iter_epochs(epoch_count):
         training.run_epoch()
-        if training.weight > 2:
+        if training.weight >= first_step:
             training.accelerator.save(training.weight, f"output/{training.weight:.0f}.pt")
     return sorted(path.name for path in Path("output").glob("*.pt"))
 
 
-@pytest.mark.parametrize(("first_epoch_count", "is_moved"), [(1, False), (2, True)])
+@pytest.mark.parametrize(
+    ("first_epoch_count", "is_moved", "expected"),
+    [(1, False, ["6.pt"]), (2, True, ["4.pt", "6.pt"])],
+)
 def test_restored_backup_withdraws_abandoned_outputs_of_a_directory_that_it_does_not_list(
-    tmp_path, first_epoch_count, is_moved
+    tmp_path, first_epoch_count, is_moved, expected
 ):
     """After one epoch, the backup has used no directory. A moved one has an index of its own."""
     first, abandoned = {"epoch_count": first_epoch_count}, {"epoch_count": 5}
     job = restore_backup(tmp_path, save_numbered_files, first, abandoned)
     if is_moved:
         job.directory = job.directory.rename(tmp_path / "moved")
-    assert job.run_groups(epoch_count=3) == [["4.pt", "6.pt"]]
+    assert job.run_groups(epoch_count=3, first_step=6) == [expected]
 
 
 def list_logged_steps(script, **overrides):
