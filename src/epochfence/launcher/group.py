@@ -21,6 +21,7 @@ from epochfence.launcher.policy import (
     FailureHistory,
     HealthMonitor,
     ReplicaMonitor,
+    StartMonitor,
 )
 from epochfence.launcher.process import ChildProcess, describe_exit, start_process
 from epochfence.launcher.rendezvous import RendezvousClient
@@ -77,7 +78,7 @@ class GroupSupervisor:
         self._settings, self._assignment = settings, assignment
         self._environment, self._watcher = environment, watcher
         self.group = assignment.group
-        self.failures = FailureHistory()
+        self.failures, self._starts = FailureHistory(), StartMonitor()
         self.health = HealthMonitor(settings.silence_timeout)
         self.replicas = ReplicaMonitor()
         self.has_failed_after_run = False
@@ -477,6 +478,7 @@ class GroupSupervisor:
     async def _wait_for_failure(self) -> str | None:
         watcher, started_at = self._watcher, time.monotonic()
         complete_at = started_at
+        self._starts.record_start(started_at)
         while True:
             running = [p.exited for p in self._processes.values() if not p.exited.done()]
             round_end = self.rendezvous.round_end if self.rendezvous else None
@@ -504,6 +506,8 @@ class GroupSupervisor:
                     self._has_left = watcher.has_group_left(self.group)
                 if self._is_drained and (hung_rank := self._find_unreleased_rank()):
                     return f"rank {hung_rank} was still in a step --silence-timeout after its drain"
+            if fault := await self._find_start_hang():
+                return fault
             has_exited_rank = len(running) < len(self._processes)
             if not has_exited_rank or watcher.get_group_state(self.group) != "starting":
                 complete_at = time.monotonic()
@@ -514,6 +518,18 @@ class GroupSupervisor:
                 self._log_event(logging.INFO, "draining, since a rank left before the group formed")
                 await self.drain_ranks(self._settings.drain_timeout)
             await asyncio.wait(running, timeout=CHECK_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+
+    async def _find_start_hang(self) -> str | None:
+        now, programs = time.monotonic(), self._read_programs()
+        if self.health.has_connected or all(p.is_open or p.closed_replica_count for p in programs):
+            self._starts.record_opening(now)
+        if not self._starts.is_overdue(now):
+            return None
+        # A wrapper may hide the program files, but not the locks on the data directories.
+        if await asyncio.to_thread(all, map(is_directory_locked, self.list_rank_directories())):
+            self._starts.record_opening(now)
+            return None
+        return self._starts.record_timeout(now)
 
     async def _has_open_replica(self) -> bool:
         """If a wrapper hides the program file, the lock on the data directory shows it."""

@@ -13,6 +13,8 @@ MAX_STATUS_INTERVAL_SECONDS = 3.0
 FIRST_BACKOFF_SECONDS = 0.1
 MAX_BACKOFF_SECONDS = 15.0
 STABLE_SECONDS = 60.0
+MIN_START_TIMEOUT_SECONDS = 40.0
+START_TIMEOUT_FACTOR = 5
 MAX_START_FAILURES_OF_ALL = 3
 MAX_START_FAILURES_OF_ONE = 7
 MAX_STALLED_FAILURES_OF_ALL = 6
@@ -55,6 +57,42 @@ class HealthMonitor:
         """Return whether the group has had `state` for `silence_timeout` after the time `since`."""
         is_overdue = self._checked_at - max(self._changed_at, since) >= self._silence_timeout
         return self.has_connected and self._state == state and is_overdue
+
+
+class StartMonitor:
+    """Limits the time in which a restarted program opens its first Replica.
+
+    The service cannot detect a hang before that. The earlier starts show how long one takes.
+    """
+
+    def __init__(self) -> None:
+        self._slowest_seconds: float | None = None
+        self._started_at: float | None = None
+        """None once the current start has opened its Replica."""
+        self._timeout_count = 0
+
+    def record_start(self, now: float) -> None:
+        self._started_at = now
+
+    def record_opening(self, now: float) -> None:
+        if self._started_at is not None:
+            self._slowest_seconds = max(self._slowest_seconds or 0.0, now - self._started_at)
+            self._started_at, self._timeout_count = None, 0
+
+    def is_overdue(self, now: float) -> bool:
+        if self._started_at is None or self._slowest_seconds is None:
+            return False
+        timeout = max(MIN_START_TIMEOUT_SECONDS, START_TIMEOUT_FACTOR * self._slowest_seconds)
+        return now - self._started_at > timeout * 2.0**self._timeout_count
+
+    def record_timeout(self, now: float) -> str:
+        """Return the cause of the failure. The next timeout is twice as long."""
+        assert self._started_at is not None
+        self._timeout_count += 1
+        return (
+            f"it opened no Replica within {now - self._started_at:.0f} s, although an earlier "
+            f"start took {self._slowest_seconds:.1f} s"
+        )
 
 
 class ReplicaMonitor:
