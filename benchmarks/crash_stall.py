@@ -1,0 +1,186 @@
+"""Times the stall of a crash at evenly spread phases of an all-reduce that saturates the links.
+
+Each group has a host whose link tc limits. The layers sleep; gradients, network and disks are real.
+The last group is killed once per phase, and restarts after the stall has been measured. Every saved
+update is compared with the mean of its stated contributors. Prints one JSON object.
+
+    python benchmarks/crash_stall.py --groups 8 --mib 24 --link-mbit 200 --crashes 10
+"""
+
+import argparse
+import json
+import os
+import signal
+import statistics
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from contextlib import ExitStack
+from itertools import pairwise
+from pathlib import Path
+
+import limited_links
+import numpy as np
+
+LAYER_COUNT = 24
+TIMEOUT_SECONDS = 180
+STEADY_STEP_COUNT = 4
+
+
+def get_factor(batch_index):
+    return batch_index % 13 + 1
+
+
+def run_member(arguments):
+    from epochfence import Replica
+
+    directory = Path(arguments.member)
+    group, rank = int(os.environ["EPOCHFENCE_GROUP"]), int(os.environ["EPOCHFENCE_RANK"])
+    is_victim = group == arguments.groups - 1
+    while is_victim and (directory / "stay-down").exists():
+        time.sleep(0.05)
+    pattern = np.arange(int(arguments.mib * 2**18) // LAYER_COUNT, dtype=np.float32) % 251 + 1
+    state = {f"layer{index}": np.zeros_like(pattern) for index in range(LAYER_COUNT)}
+    applied = {}
+
+    def apply_update(state, gradients, step_index):
+        applied[step_index] = [
+            (float(r.min()), float(r.max())) for r in map(divide, gradients.values())
+        ]
+        applied.pop(step_index - 2, None)
+        for name, gradient in gradients.items():
+            state[name] += gradient
+
+    def divide(gradient):
+        return gradient / pattern
+
+    def record_saved_step(saved):
+        if not saved.index or saved.index not in applied:
+            return
+        expected = statistics.fmean(map(get_factor, saved.batch_indexes.values()))
+        is_correct = bool(np.allclose(applied[saved.index], expected, rtol=1e-5))
+        event = [time.monotonic(), saved.index, len(saved.batch_indexes), is_correct]
+        with open(directory / f"saved-{group}-{rank}", "a") as file:
+            print(json.dumps(event), file=file)
+
+    with Replica(state, apply_update, on_saved=record_saved_step) as replica:
+        for step in replica.iter_steps(1_000_000):
+            time.sleep(arguments.forward_seconds)
+            started_at, request = time.monotonic(), directory / "crash"
+            if is_victim and rank == arguments.group_size - 1 and request.exists():
+                delay = float(request.read_text())
+                request.unlink()
+                threading.Timer(delay, os.kill, (os.getpid(), signal.SIGKILL)).start()
+            gradient = pattern * get_factor(step.batch_index)
+            for index, name in enumerate(reversed(state), 1):
+                ready_at = started_at + arguments.backward_seconds * index / LAYER_COUNT
+                time.sleep(max(0.0, ready_at - time.monotonic()))
+                replica.submit_partial_gradients({name: gradient})
+            replica.submit_gradients()
+
+
+class Job(ExitStack):
+    def start_job(self, arguments):
+        self.directory = Path(self.enter_context(tempfile.TemporaryDirectory()))
+        self.callback(time.sleep, 1)  # Killed members must have exited before the deletion.
+        os.environ["EPOCHFENCE_TOKEN"] = os.urandom(32).hex()
+        command, quorum = (
+            [arguments.python, "-m", "epochfence"],
+            f"{limited_links.BRIDGE_HOST}:7000",
+        )
+        options = [f"--groups={arguments.groups}", "--retained-checkpoints=1", f"--listen={quorum}"]
+        self._start_process([*command, "serve", *options, f"--data-dir={self.directory}/service"])
+        program = [arguments.python, *sys.argv, f"--member={self.directory}"]
+        for group in range(arguments.groups):
+            options = [
+                f"--quorum={quorum}",
+                f"--group={group}",
+                f"--data-dir={self.directory}/{group}",
+            ]
+            options += [f"--group-size={arguments.group_size}", "--max-restarts=1000"]
+            host = ["ip", "netns", "exec", f"n{group}"]
+            self._start_process([*host, *command, "run", *options, "--", *program])
+
+    def _start_process(self, command):
+        process = self.enter_context(subprocess.Popen(command, stdout=sys.stderr))
+        self.callback(process.kill)
+
+    def read_steps(self, name="saved-0-0"):
+        path = self.directory / name
+        return list(map(json.loads, path.read_text().split("\n")[:-1])) if path.exists() else []
+
+    def wait_for_steps(self, first, contributor_count, step_count):
+        """Return the gaps from step `first` until `step_count` steps had `contributor_count`."""
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            steps = self.read_steps()[first:]
+            if [step[2] for step in steps[1:][-step_count:]] == [contributor_count] * step_count:
+                return [later[0] - earlier[0] for earlier, later in pairwise(steps)]
+            time.sleep(0.02)
+        raise TimeoutError(
+            f"no {step_count} steps of {contributor_count} groups in {TIMEOUT_SECONDS} s"
+        )
+
+
+def measure_crashes(job, arguments):
+    group_count = arguments.groups
+    gaps = job.wait_for_steps(1, group_count, STEADY_STEP_COUNT)
+    step_seconds = statistics.median(gaps[-STEADY_STEP_COUNT:])
+    reduce_seconds = step_seconds - arguments.forward_seconds
+    stalls, admission_stalls = [], []
+    for index in range(arguments.crashes):
+        (job.directory / "stay-down").touch()
+        (job.directory / "delay").write_text(
+            str(reduce_seconds * (index + 0.5) / arguments.crashes)
+        )
+        (job.directory / "delay").rename(job.directory / "crash")
+        gaps = job.wait_for_steps(len(job.read_steps()) - 1, group_count - 1, 2)
+        stalls.append(max(gaps) - step_seconds)
+        (job.directory / "stay-down").unlink()
+        gaps = job.wait_for_steps(len(job.read_steps()) - 1, group_count, 2)
+        admission_stalls.append(max(gaps) - step_seconds)
+    steps = [step for path in job.directory.glob("saved-*") for step in job.read_steps(path.name)]
+    result = {
+        "step_seconds": step_seconds,
+        "mean_stall_share": statistics.fmean(stalls or [0]) / reduce_seconds,
+        "max_stall_share": max(stalls, default=0) / reduce_seconds,
+        "stall_seconds": stalls,
+        "admission_stall_seconds": admission_stalls,
+    }
+    result = {name: np.round(value, 2).tolist() for name, value in result.items()}
+    return result | {"checked_updates": len(steps), "wrong_updates": sum(not s[3] for s in steps)}
+
+
+def main():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
+    parser.add_argument("--groups", type=int, default=8)
+    parser.add_argument("--group-size", type=int, default=1, help="the ranks share a link")
+    parser.add_argument("--mib", type=float, default=24, help="of each rank's gradient")
+    parser.add_argument("--link-mbit", type=float, default=200)
+    parser.add_argument("--forward-seconds", type=float, default=0.1)
+    parser.add_argument("--backward-seconds", type=float, default=0.2)
+    parser.add_argument("--crashes", type=int, default=10)
+    parser.add_argument("--python", default=sys.executable, help="that of the version to measure")
+    parser.add_argument("--member", help=argparse.SUPPRESS)
+    arguments = parser.parse_args()
+    if arguments.member:
+        run_member(arguments)
+        return
+    limited_links.restart_in_private_network()
+    limited_links.create_hosts(arguments.groups)
+    limited_links.select_congestion_control(arguments.groups, "cubic")
+    limited_links.limit_links(arguments.groups, arguments.link_mbit, 60)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("received SIGTERM"))
+    with Job() as job:
+        job.start_job(arguments)
+        result = measure_crashes(job, arguments)
+    print(json.dumps(result))
+    sys.exit(bool(result["wrong_updates"]))
+
+
+if __name__ == "__main__":
+    main()
