@@ -89,7 +89,7 @@ def test_changed_program_is_admitted_without_a_comparison(start_job):
     assert len(rejoin_group(job, 2, factor=2.0)) == 3  # Two of step 1, and an uncompared one.
 
 
-def test_setting_disables_the_check(start_job):
+def test_warmup_check_setting_disables_the_check(start_job):
     environment = {"EPOCHFENCE_WARMUP_CHECK": "false"}
     job = start_job(ScaledTrainer, source="contributions", environment=environment)
     job.wait_for_more_steps()
