@@ -23,7 +23,49 @@ warm-up skips changes them legally, and a learner tends to catch up exactly duri
 
 A refusal is stored, since a stalled job would otherwise admit the next restart unchecked.
 
-**Not covered.** A resume has no old process. Comparing with a stored sample would need the state before the last
-saved step, which a job that ended with a checkpoint does not keep. The frameworks' warm-ups skip the epilogue and
-some callbacks, so a correct callback that sets a temperature from the step would be refused; the check is off there.
+## A resume, a stalled job and the frameworks
 
+The first version compared only with a member, so a resume, a job of one group and a job at its minimum were unchecked.
+
+| Option | Assessment |
+|---|---|
+| Compare with a stored sample of the last step | It needs the state before that step, which a job that ended with a checkpoint does not keep. |
+| Repeat the resumed step, and refuse a difference | It refuses noise too. |
+| After such a difference, restart the process and compare both sequences | The evidence is the strongest, but a noisy program without a launcher would end. |
+| After such a difference, return to the initial state and calibrate | Most programs would never see step 1 again, but every heal would hold one more copy of the shard. |
+| Calibrate against the disk's sample, then repeat step 1 (built) | It needs no other process, and no digest of the program, since a program that reproduces step 1 is deterministic there. |
+
+Three results must all differ, since a first computation may differ from the later ones, and a coin flip has only two.
+The heal waits for the repetitions, since it replaces the initial state. The three expected failures (an attribute, a
+non-persistent buffer and a variable) are now refused at a resume. So is a learning rate from the program's own counter.
+
+**The price.** A program that assigns an attribute only in its first steps, and ends on the constructor's value, used to
+resume correctly by chance. It now keeps the value of step 1. Restoring attributes after the calibration would repeat the
+failure of `module-attributes-lost.md`, as with a flag that guards the registration of a hook. This is an expected failure.
+
+Noise that begins after step 1 was refused by the first version. After a difference from a member, the learner now computes
+each compared step twice, and a difference between these two makes the comparison inconclusive.
+
+The frameworks' warm-ups skip the epilogue and some callbacks, so a correct callback that sets a temperature from the step
+would differ from a member. They get only the repetitions, which all skip the same code. Accelerate stays unchecked: after each
+repetition its script runs the end of epoch 0, where a plain `torch.save` would write the initial weights, and 1 of 333 framework
+tests failed with the check on.
+
+**A loss that the check caused.** A model reviewer found that a loop which saves a file inside `use_saved_state` in steps 1, 21
+and so on replaced it with the initial weights at a resume. A rank now records that call in step 1, and is never calibrated.
+
+**Not covered.** A rollback starts no new process, so nothing tells a changed variable from noise.
+
+**Cost.** Sampling takes 1.6 to 1.7 µs per step for one tensor, and 7.3 to 8.4 µs for 8 of 300 (three runs of 2,000 calls,
+warm caches). The digest of the sources and the two computations are paid once per start.
+
+## epochfence verify
+
+Members block in the notification of the chosen saved step, so the kill has no race and the program needs no option
+for its length. The first job's step 0 is loaded into the later jobs, since an unseeded initial state is legal;
+copying its data directories instead would look like a restored backup. The third job runs only after a difference.
+A first draft waited for the end of the launcher's output pipe after the kill, but the reapers do not hold that
+pipe, so the command now waits for the reaper processes.
+
+That draft also called every framework program nondeterministic, since the adapter's small state is one tensor, which holds
+the job id and the term. The trace now has its entries, without the frameworks' bookkeeping and the metrics.

@@ -43,13 +43,12 @@ def test_learner_warms_up_on_a_saved_step(start_job, group_size, compile_seconds
     assert len(job.get_events("compute", is_warmup=True)) == group_size
 
 
-def test_stalled_job_admits_a_learner_without_a_warmup_after_its_heal(start_job):
+def test_stalled_job_admits_a_learner_without_a_warmup(start_job):
     job = start_job(InspectingTrainer, min_replicas=3, compile_seconds=1)
     job.wait_for_more_steps()
     job.restart(*job.get_members(2))
     job.wait_for_more_steps(5)
-    warmups = job.get_events("compute", is_warmup=True)
-    assert [(each.index, each.state_index) for each in warmups] == [(1, 0)] * 2  # The check's.
+    assert not job.get_events("compute", is_warmup=True)
 
 
 def test_second_run_of_a_loop_that_breaks_sees_the_saved_state(create_job):

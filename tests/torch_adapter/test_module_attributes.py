@@ -1,10 +1,13 @@
 """Module attributes are no state. A resume is refused unless the program derives them."""
 
+from contextlib import suppress
+
 import pytest
 import torch
+from jobs.known_issues import check_promise, mark_known_issue
 from torch_adapter.test_differential import Program
 
-from epochfence.errors import ProgramRefusedError
+from epochfence.errors import ProgramRefusedError, StepRefusedError
 
 
 class ScaledProgram(Program):
@@ -82,3 +85,58 @@ def test_resume_with_undeclared_state_is_refused(tmp_path, create_program, subje
     # The refusal has saved no step, so the job still ends on the correct step 1.
     actual, expected = run_job(tmp_path, create_program, 1), create_program().run_plain(1)
     assert all(actual[name].equal(value) for name, value in expected.items())
+
+
+class CheckpointingProgram(Program):
+    """Records the saved step that each `use_saved_state` block would write to a file."""
+
+    def __init__(self, hook_name=None):
+        super().__init__()
+        self.saved_indexes = []
+        if hook_name:
+            setattr(self, hook_name, self.save_checkpoint)
+
+    def save_checkpoint(self, _):
+        with self.replica.use_saved_state() as saved_index:
+            self.saved_indexes.append(saved_index)
+
+
+@pytest.mark.parametrize(("hook_name", "expected"), [("begin_step", [2]), ("end_step", [3])])
+def test_program_that_saves_in_step_one_is_not_calibrated(tmp_path, hook_name, expected):
+    CheckpointingProgram(hook_name).run_job(tmp_path, 2)
+    (program := CheckpointingProgram(hook_name)).run_job(tmp_path, 3)
+    assert program.saved_indexes == expected
+
+
+def test_calibration_never_yields_the_initial_state_as_saved(tmp_path):
+    CheckpointingProgram().run_job(tmp_path, 2)
+    with pytest.raises(StepRefusedError, match="repeats step 1"):
+        CheckpointingProgram("begin_step").run_job(tmp_path, 3)
+    (program := CheckpointingProgram("begin_step")).run_job(tmp_path, 3)
+    assert program.saved_indexes == [2]
+
+
+class ChangedInOneStep(ScaledProgram):
+    def begin_step(self, index):
+        if index == 2:
+            self.model.temperature = 0.5
+
+
+class ResetAfterFirstStep(ScaledProgram):
+    def begin_step(self, index):
+        if index <= 2:
+            self.model.temperature = index / 2
+
+
+@pytest.mark.parametrize(
+    "create_program",
+    [
+        pytest.param(ChangedInOneStep, marks=mark_known_issue("step 1 changes nothing")),
+        pytest.param(ResetAfterFirstStep, marks=mark_known_issue("step 1's assignment remains")),
+    ],
+)
+def test_attribute_of_an_earlier_step_is_restored_or_refused(tmp_path, create_program):
+    run_job(tmp_path, create_program, 2)
+    with suppress(ProgramRefusedError):
+        actual, expected = run_job(tmp_path, create_program, 3), create_program().run_plain(3)
+        check_promise(all(actual[name].equal(value) for name, value in expected.items()))

@@ -100,8 +100,6 @@ class FrameworkLoop:
         self._directories = OutputDirectories(options.settings.data_directory.parents[1])
         self._restored_history: object = None
         defaults: dict[str, Any] = {"max_grad_norm": self._get_max_norm, "seed": 0}
-        # A warm-up skips the epilogue and some callbacks, so a correct program's may differ.
-        defaults["warmup_check"] = False
         keywords = defaults | keywords | options.replica_keywords
         self._seed, self._on_saved = keywords["seed"], keywords.get("on_saved")
         keywords["on_saved"] = self._record_saved_step
@@ -115,6 +113,7 @@ class FrameworkLoop:
         state = {**objects, "framework": self.values, "clipping": self._clipping}
         self.replica = Replica(model, list(optimizers), state=state, **keywords)
         self.replica._state.hyperparameters.job_specific_names.add("framework")
+        self.replica._core.settings = replace(self.replica.settings, has_partial_warmups=True)
         self.replica._wrap_update = lambda step_index: override_counters(step_index - 1)
         self.replica._state.on_optimizers_stepped = self._copy_mean_gradients
         self._zero_gradients = ZeroGradients(self.replica._state.gradients)
@@ -260,6 +259,11 @@ class FrameworkLoop:
         return self.step is not None and self.step.is_warmup
 
     @property
+    def is_calibration(self) -> bool:
+        """Whether the warm-up check repeats step 1, although the job has passed it."""
+        return self.is_warmup and self.replica._core._get_unsubmitted_step().is_calibration
+
+    @property
     def is_updating(self) -> bool:
         """Whether the caller is a step hook or a scheduler, which cannot call `confirm_step`."""
         return self.replica._core._is_running_task
@@ -275,6 +279,8 @@ class FrameworkLoop:
 
     def check_resumption(self, argument: str) -> None:
         """Scripts pass their last checkpoint after a restart. Only a new job cannot honor that."""
+        if self.is_calibration:
+            return
         if self.completed_index == 0 and (self.step is None or self.step.consumed_batch_count == 0):
             raise ConfigurationError(
                 f"{argument} cannot continue in a new job; rerun with the job's data directory, "

@@ -144,7 +144,7 @@ class WarmupCheck:
         if None in results:
             self.phase = CheckPhase.ENDED
         elif self.phase is CheckPhase.REPEATING and not differences:
-            has_member = all(plan.is_from_member for plan in self._plans.get_replies())
+            has_member = all(plan.is_comparable for plan in self._plans.get_replies())
             self.phase = CheckPhase.WARMUP_DUE if has_member else CheckPhase.ENDED
         elif differences and self._calibration_count == REQUIRED_DISTINCT_RESULT_COUNT:
             # Every restart repeats this comparison, so the refusal is not stored.

@@ -58,6 +58,8 @@ class MemberSettings:
     """The launcher's memory file, in which this program records its Replicas."""
     warmup_check: bool = True
     """A new process is refused if its warm-up differs from a member's computation."""
+    has_partial_warmups: bool = False
+    """A framework's warm-ups skip callbacks, so they are not compared with a member's step."""
     gradient_compression: str | None = None
     """Off, since it changes the arithmetic. Set it if the all-reduce outlasts the backward pass:
     "int4" sends 27% of the bytes of bfloat16. See journal/gradient-compression.md."""

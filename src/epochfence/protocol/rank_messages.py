@@ -351,8 +351,8 @@ class CalibrationPlanned(Message, frozen=True):
     request_id: int
     warmup: Warmup | None
     """The inputs of step 1. It is None without a sample of this rank's initial state."""
-    is_from_member: bool = False
-    """A member with the same program has sent the sample, so its later steps are comparable."""
+    is_comparable: bool = False
+    """A member with the same program has sent the sample, and a warm-up equals a whole step."""
 
 
 class WarmupCompared(Message, frozen=True):

@@ -19,6 +19,8 @@ class CheckRecord(msgspec.Struct, frozen=True):
     """The sample of step 1, which lets later learners calibrate."""
     refusal: str = ""
     """Why this program was refused. A stalled job would admit its restart without a check."""
+    is_calibration_unsafe: bool = False
+    """The program reads the saved state in step 1, so a repetition could write stale outputs."""
     format: int = FORMAT_VERSION
 
 

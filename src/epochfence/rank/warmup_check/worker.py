@@ -38,7 +38,8 @@ class WarmupCheckWorker:
         """Raises ProgramRefusedError if the check has refused this program before."""
         self._is_enabled, self._rank, self._token = settings.warmup_check, settings.rank, token
         self._get_head, self._run_in_pool, self._send_reply = get_head, run_in_pool, send_reply
-        self._path = settings.data_directory / FILE_NAME
+        self._has_partial_warmups = settings.has_partial_warmups
+        self._path, self._write_lock = settings.data_directory / FILE_NAME, threading.Lock()
         self._record, self._program_digest = CheckRecord(), ""
         if self._is_enabled:
             self._record = read_record(self._path)
@@ -90,9 +91,20 @@ class WarmupCheckWorker:
             self._finish_calibration(command, sample)
 
     def _set_first_sample(self, sample: ResultSample | None) -> None:
-        if (record := CheckRecord(self._program_digest, sample)) != self._record:
+        record = CheckRecord(self._program_digest, sample)
+        if record != self._record and not self._record.is_calibration_unsafe:
             self._record = record
-            self._run_in_pool(lambda: write_record(self._path, self._record))
+            self._run_in_pool(self._write_record)
+
+    def _write_record(self) -> None:
+        with self._write_lock:
+            write_record(self._path, self._record)
+
+    def disable_calibration(self) -> None:
+        """Keep later processes of this rank from repeating step 1."""
+        if self._is_enabled and not self._record.is_calibration_unsafe:
+            self._record = CheckRecord(self._program_digest, is_calibration_unsafe=True)
+            self._write_record()
 
     def _answer_request(self, request: exchange.SampleRequest) -> exchange.SampleResponse:
         record, inputs, head = self._record, request.inputs, self._get_head()
@@ -119,14 +131,17 @@ class WarmupCheckWorker:
             fetched = self._fetch_sample(command.source, None) if command.source else None
             reference = self._reference = fetched or self._record.first_sample
             warmup = None
-            if reference is None:
+            if self._record.is_calibration_unsafe:
+                _log_skipped_check("the program reads the saved state in step 1")
+            elif reference is None:
                 _log_skipped_check("neither a member nor this rank's disk has a sample of step 1")
             elif (inputs := reference.inputs).state_checksum != initial_checksum:
                 _log_skipped_check("the initial state of this process is not the job's step 0")
             else:
                 counts = inputs.contributor_count, inputs.consumed_batch_count
                 warmup = Warmup(*counts, inputs.batch_index)
-            self._send_reply(ranks.CalibrationPlanned(command.request_id, warmup, bool(fetched)))
+            is_comparable = fetched is not None and not self._has_partial_warmups
+            self._send_reply(ranks.CalibrationPlanned(command.request_id, warmup, is_comparable))
 
         _start_thread(fetch_reference)
 
@@ -174,7 +189,7 @@ class WarmupCheckWorker:
 
     def record_refusal(self, reason: str) -> None:
         self._record = CheckRecord(self._program_digest, self._record.first_sample, reason)
-        write_record(self._path, self._record)
+        self._write_record()
 
 
 def _describe_inputs(command: ranks.Compute, state_checksum: str) -> ComputationInputs:
