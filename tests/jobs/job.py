@@ -184,8 +184,8 @@ class Job(Cluster):
         return Address(*self.get_commands(node, "EnterEpoch")[-1]["peers"][str(node.group)])
 
     def get_saved_batches(self) -> list[int]:
-        rows = {event.index: event.batch_indexes for event in self.get_events("saved")}
-        return sorted(batch_index for row in rows.values() for batch_index in row.values())
+        rows = {event.index: event.batch_lists for event in self.get_events("saved")}
+        return sorted(index for row in rows.values() for each in row.values() for index in each)
 
     # Checks.
 
@@ -195,11 +195,11 @@ class Job(Cluster):
         for event in self.get_events("saved"):
             first = steps.setdefault((event.rank, event.index), event)
             assert event.state_index == event.index
-            for name in ("checksum", "batch_indexes", "weight"):
+            for name in ("checksum", "batch_lists", "weight"):
                 assert getattr(event, name) == getattr(first, name), (event, first)
         for (rank, index), event in steps.items():
             if previous := steps.get((rank, index - 1)):
-                batches = event.batch_indexes.values()
+                batches = [index for each in event.batch_lists.values() for index in each]
                 mean = statistics.fmean(compute_gradient(previous.weight, b) for b in batches)
                 assert event.weight == pytest.approx(compute_next_weights(previous.weight, mean))
         batches = self.get_saved_batches()

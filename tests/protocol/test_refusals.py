@@ -335,7 +335,7 @@ def test_member_with_the_data_directory_of_another_job_exits_with_both_ids(job, 
     [
         ("--groups=0", "groups=0"),
         ("--min-replicas=4", "min_replicas=4"),
-        ("--contributors=0", "contributors=0"),
+        ("--batches-per-step=4,1:8", "ascending steps above 1"),
         ("--heartbeat-timeout=nan", "heartbeat_timeout=nan"),
         ("--reconfiguration-hold=-1", "reconfiguration_hold=-1"),
         ("--listen=127.0.0.1", "is not HOST:PORT"),

@@ -38,7 +38,6 @@ class Epoch:
     admitted: frozenset[int]
     rejected: frozenset[int]
     lookahead: int
-    contributor_limit: int | None
     is_first_row_fixed: bool
     saved_step_count: int
 
@@ -54,13 +53,13 @@ def create_subsets(groups: frozenset[int]) -> st.SearchStrategy[frozenset[int]]:
 
 @st.composite
 def create_histories(draw: st.DrawFn, position: BatchPosition = FIRST_POSITION) -> list[Epoch]:
-    """A restarted service may change `lookahead` and `contributor_limit` between epochs."""
+    """A restarted service may change `lookahead` between epochs."""
     epochs: list[Epoch] = []
     previous, old_groups, step = create_initial_schedule(position), frozenset[int](), 1
-    options = st.tuples(st.integers(2, 5), st.none() | st.integers(1, len(ALL_GROUPS)))
+    options = st.integers(2, 5)
     usual_options = draw(options)
     for _ in range(draw(st.integers(1, 8))):
-        lookahead, limit = draw(st.just(usual_options) | options)
+        lookahead = draw(st.just(usual_options) | options)
         groups = draw(st.frozensets(st.sampled_from(ALL_GROUPS), min_size=1))
         admitted = (groups - old_groups) | draw(create_subsets(groups))
         is_fixed = bool(epochs) and draw(st.booleans())
@@ -71,14 +70,13 @@ def create_histories(draw: st.DrawFn, position: BatchPosition = FIRST_POSITION) 
             step,
             sorted(groups),
             lookahead=lookahead,
-            contributor_limit=limit,
             admitted=admitted,
             rejected=rejected,
             is_first_row_fixed=is_fixed,
         )
         count = draw(st.integers(0, 8))
         epochs.append(
-            Epoch(previous, schedule, groups, admitted, rejected, lookahead, limit, is_fixed, count)
+            Epoch(previous, schedule, groups, admitted, rejected, lookahead, is_fixed, count)
         )
         previous, old_groups, step = schedule, groups, step + count
     return epochs
@@ -174,25 +172,18 @@ def test_continuing_contributor_keeps_its_batches_for_the_lookahead(epochs):
 
 @many_examples
 @given(epochs=create_histories())
-def test_contributor_limit_is_exact_and_prefers_current_contributors(epochs):
+def test_every_group_contributes_after_the_first_step(epochs):
     for epoch in epochs:
-        expected_count = min(len(epoch.groups), epoch.contributor_limit or len(ALL_GROUPS))
         for step in get_inspected_steps(epoch):
-            if epoch.contributor_limit or step > epoch.schedule.first_step:
-                assert count_contributors(epoch.schedule, step) == expected_count
-        current = (epoch.groups - epoch.admitted - epoch.rejected).intersection(
-            epoch.previous.contributors
-        )
-        retained = current.intersection(epoch.schedule.contributors)
-        assert len(retained) == min(len(current), expected_count)
+            if step > epoch.schedule.first_step:
+                assert count_contributors(epoch.schedule, step) == len(epoch.groups)
 
 
 @many_examples
 @given(epochs=create_histories())
 def test_admitted_group_has_weight_zero_in_its_first_step(epochs):
-    """A contributor limit fixes the batch size, which takes precedence."""
     for epoch in epochs:
-        if epoch.contributor_limit is None and not epoch.is_first_row_fixed:
+        if not epoch.is_first_row_fixed:
             step = epoch.schedule.first_step
             retaining = epoch.groups - epoch.admitted - epoch.rejected
             expected = retaining.intersection(get_batch_indexes(epoch.previous, step))
@@ -238,7 +229,6 @@ def create_faulty_histories(draw):
     """Return schedules with suspects, quarantined and requeued batches, and their saved steps."""
     random = draw(st.randoms(use_true_random=True))
     all_groups = range(draw(st.integers(1, 4)))
-    limit = draw(st.none() | st.integers(1, len(all_groups)))
     min_count, period = draw(st.integers(1, len(all_groups))), draw(st.integers(1, 5))
     share = draw(st.sampled_from([0, 0.02]))  # Without requeues, the quarantine fills up.
     history, schedule, step = [], Schedule(), 1
@@ -250,7 +240,6 @@ def create_faulty_histories(draw):
         rejected = {g for g, fault in faults.items() if fault in ("non_finite", "outlier")}
         groups = sorted(random.sample(all_groups, random.randint(min_count, len(all_groups))))
         state = SimpleNamespace(
-            settings=SimpleNamespace(contributors=limit),
             change=SimpleNamespace(batch_faults=faults),
             suspicion=Suspicion(),
         )
@@ -262,7 +251,6 @@ def create_faulty_histories(draw):
             groups,
             lookahead=random.randint(2, 5),
             min_contributors=min_count,
-            contributor_limit=limit,
             admitted=faults.keys() - rejected,
             rejected=rejected,
             is_first_row_fixed=is_fixed,

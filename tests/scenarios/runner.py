@@ -157,6 +157,7 @@ class ScenarioRunner:
         `has_exclusive_service`.
         """
         values = {name: json.loads(text) for name, text in (o.split("=") for o in options)}
+        values["batches_per_step"] = str(values.get("batches_per_step", 0))
         self.job = job = Job(self.world)
         self.world.max_delay_seconds = 0.001
         job.services = [None] * values.pop("service_count", 1)

@@ -56,7 +56,7 @@ def test_hung_learner_is_marked_and_its_successor_gets_twice_the_time():
 
 
 def test_contributors_that_block_enough_finished_spares_are_removed():
-    job = recover_job(6, 3, contributors=2)
+    job = recover_job(6, 3, batches_per_step="2")
     job.kill_groups(5)
     contributors = job.wait_for_epoch().schedule.contributors
     spares = tuple(sorted(set(job.epoch.groups) - set(contributors)))

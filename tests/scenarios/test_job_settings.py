@@ -13,7 +13,7 @@ from epochfence.quorum.effects import Send
 from epochfence.quorum.service import ServiceMachine, StandbySettings
 
 ADDRESS = Address("127.0.0.1", 2)
-SETTINGS = {"contributors": 3, "retained_checkpoints": 12, "run_id": "first"}
+SETTINGS = {"batches_per_step": "3", "retained_checkpoints": 12, "run_id": "first"}
 
 
 def record_epoch():
@@ -66,7 +66,7 @@ def test_changed_options_are_recorded_at_once():
 
 def test_omitted_retention_options_are_inherited_settings():
     epoch, names = record_epoch(), create_quorum_settings(5, {}).inherited_settings
-    job = restart_service(epoch, contributors=3, run_id="first", inherited_settings=names)
+    job = restart_service(epoch, run_id="first", inherited_settings=names)
     assert job.epoch == epoch
     assert format_job_options(5, {"retained_checkpoints": 4}) == ["--retained-checkpoints=4"]
 

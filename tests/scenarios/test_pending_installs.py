@@ -46,7 +46,7 @@ def test_group_is_not_admitted_when_a_restart_drops_the_rollback(seed):
 
 def test_group_is_not_admitted_when_the_fork_reproduces_its_reported_state(seed):
     ScenarioRunner(seed).run_script("""
-        job group_count=3 min_replicas=2 contributors=2
+        job group_count=3 min_replicas=2 batches_per_step=2
         start A,0,1,2
         save-steps A 0,1,2 5
         reset-counts

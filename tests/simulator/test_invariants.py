@@ -15,7 +15,7 @@ from epochfence.testing.simulator.invariants import InvariantError
 from epochfence.testing.simulator.runner import check_liveness
 
 GROUPS = [0, 1, 2]
-BATCHES = {0: 6, 1: 7, 2: 8}
+BATCHES = {0: (6,), 1: (7,), 2: (8,)}
 WRONG = ("wrong",)
 
 
@@ -31,7 +31,7 @@ def commit_step(job, step=3, groups=GROUPS, batches=BATCHES, **value_fields):
     """With the defaults, report a correct next step to the invariants."""
     invariants, base = job.invariants, job.invariants.saved[2]
     (state,), (previous,) = base.checksums, base.update_checksums
-    gradients = [data_model.compute_gradient(state, index) for index in batches.values()]
+    gradients = [data_model.compute_gradient(state, index) for (index,) in batches.values()]
     update = data_model.compute_update(step, state, previous, gradients)
     checksums = (data_model.apply_update(state, update),)
     value = replace(base, step=step, checksums=checksums, update_checksums=(update,))
@@ -39,7 +39,7 @@ def commit_step(job, step=3, groups=GROUPS, batches=BATCHES, **value_fields):
     invariants.record_inputs(1, step, batches, batches)
     for group in groups:
         (disk,) = job.disks[group]
-        acknowledgement = Acknowledgement(value, 1, 0, batches[group])
+        acknowledgement = Acknowledgement(value, 1, 0, *batches[group])
         disk.progress = replace(disk.progress, acknowledgement=acknowledgement)
         disk.chunks[update] = 0 if disk.is_full else data_model.ALL_CHUNKS
         invariants.check_acknowledgement(group, acknowledgement)
@@ -58,12 +58,12 @@ def commit_without_the_checkpoint(job):
 
 
 def skip_batches(job):
-    commit_step(job, batches={0: 6, 1: 7, 2: 100})
+    commit_step(job, batches=BATCHES | {2: (100,)})
     job.invariants.check_no_batch_is_skipped(window=15)
 
 
 def finish_without_a_batch(job):
-    commit_step(job, batches=BATCHES | {2: 9})
+    commit_step(job, batches=BATCHES | {2: (9,)})
     job.invariants.check_pending_batches()
 
 
@@ -105,7 +105,7 @@ def send_unsynced_acknowledgement(job):
 OPEN_TRANSFER = TransferRecord("transfer", 1, 2, Snapshot(0, WRONG), (0,))
 VIOLATIONS = {
     "P1: step 2 is saved with two values": lambda job: commit_step(
-        job, step=2, batches={0: 3, 1: 4, 2: 5}
+        job, step=2, batches={0: (3,), 1: (4,), 2: (5,)}
     ),
     "P1: step 4 follows 2": lambda job: commit_step(job, step=4),
     "P1: group 2 did not send": lambda job: commit_step(job, groups=[0, 1]),
@@ -121,7 +121,7 @@ VIOLATIONS = {
         Refusal("group=2 is outside 0..1")
     ),
     "P7: saved step 0 is abandoned": abandon_saved_steps,
-    "P8: batch 0 is repeated": lambda job: commit_step(job, batches=BATCHES | {0: 0}),
+    "P8: batch 0 is repeated": lambda job: commit_step(job, batches=BATCHES | {0: (0,)}),
     "P1: group 0 did not send": repeat_commit_without_acknowledgements,
     "P8: the pending batches are [], not [8]": finish_without_a_batch,
     "P8: the batches [8, 9,": skip_batches,
@@ -144,11 +144,11 @@ MEMBER_VIOLATIONS = {
     "P3: g0 returns to the old Term": lambda i: i.check_term("g0", Term(1), Term(2)),
     "P3: group 0 repeats": lambda i: i.check_participation(0, GROUPS),
     "P4: the transfers ['transfer'] end": lambda i: i.check_abort(("transfer",)),
-    "P5: step 3 has only 1 gradients": lambda i: i.record_inputs(1, 3, {0: 6}, [0]),
+    "P5: step 3 has 1 gradients": lambda i: i.record_inputs(1, 3, {0: (6,)}, [0]),
     "P6: g0 got Refusal": lambda i: i.check_refusal("g0", Refusal("")),
     "P7: g0 cannot pin": lambda i: i.check_snapshot("g0", 0, i.saved[2].snapshot, *WRONG),
     "P8: step 2 of epoch 1 has two assignments": lambda i: i.record_inputs(1, 2, BATCHES, GROUPS),
-    "P8: g0 was told {0: 6": lambda i: i.check_announced_commit("g0", 1, i.saved[2], BATCHES),
+    "P8: g0 was told {0: (6,)": lambda i: i.check_announced_commit("g0", 1, i.saved[2], BATCHES),
 }
 
 

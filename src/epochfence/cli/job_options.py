@@ -8,14 +8,15 @@ from typing import Annotated, Any
 
 import typer
 
-from epochfence.quorum.settings import RETENTION_SETTINGS, QuorumSettings, get_majority
+from epochfence.quorum.settings import INHERITED_SETTINGS, QuorumSettings, get_majority
 
 JobOptions = Mapping[str, Any]
 """The value of each option, by the name of its field in QuorumSettings."""
 
 _DESCRIPTIONS = {
     "min_replicas": "The fewest groups that may save a step. Default: a majority of --groups.",
-    "contributors": "The most groups that contribute to a step; the others are spares.",
+    "batches_per_step": "A fixed global batch, such as 512 or the ramp 512,1000:1024. "
+    "With 0, each group that is up has one batch.",
     "heartbeat_timeout": "Silence after which a group that blocks a step is removed.",
     "progress_timeout": "How long most groups wait for a group that still heartbeats.",
     "link_timeout": "How long two groups may report each other as unreachable.",
@@ -25,16 +26,18 @@ _DESCRIPTIONS = {
     "retained_checkpoints": "Checkpoints kept for `epochfence rollback`, with three copies each.",
     "retention_interval": "The time between two retained checkpoints; shorter in a young job.",
 }
+_OPTION_NAMES = {"batches_per_step": ("--batches-per-step", "--contributors")}
 
 
 def _create_parameter(field: dataclasses.Field[Any]) -> inspect.Parameter:
-    is_inherited = field.name in RETENTION_SETTINGS
+    is_inherited = field.name in INHERITED_SETTINGS
     has_default = field.default is not dataclasses.MISSING and not is_inherited
     value_type: Any = field.type
     option = typer.Option(
-        metavar="SECONDS" if value_type is float else None,
+        *_OPTION_NAMES.get(field.name, ()),
+        metavar={float: "SECONDS", str: "COUNTS"}.get(value_type),
         help=_DESCRIPTIONS[field.name]
-        + (f" Default: the stored job's, or {field.default:g}." if is_inherited else ""),
+        + (f" Default: the stored job's, or {field.default}." if is_inherited else ""),
     )
     return inspect.Parameter(
         field.name,
@@ -65,7 +68,7 @@ def add_job_options(command: Callable[..., None]) -> Callable[..., None]:
 
 def create_quorum_settings(group_count: int, job_options: JobOptions) -> QuorumSettings:
     given = {name: value for name, value in job_options.items() if value is not None}
-    given["inherited_settings"] = tuple(name for name in RETENTION_SETTINGS if name not in given)
+    given["inherited_settings"] = tuple(name for name in INHERITED_SETTINGS if name not in given)
     return QuorumSettings(group_count, **{"min_replicas": get_majority(group_count), **given})
 
 
@@ -77,5 +80,5 @@ def format_job_options(group_count: int, job_options: JobOptions) -> list[str]:
         f"--{name.replace('_', '-')}={getattr(settings, name)}"
         for name in job_options
         if getattr(settings, name) != getattr(defaults, name)
-        or (name in RETENTION_SETTINGS and name not in settings.inherited_settings)
+        or (name in INHERITED_SETTINGS and name not in settings.inherited_settings)
     ]

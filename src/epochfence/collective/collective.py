@@ -109,12 +109,13 @@ class Collective:
         layout_digest: str,
         inputs: InputProgress | None = None,
         phase: int = 0,
+        divisor: int | None = None,
     ) -> Future[None]:
         """Start writing the mean of the inputs of `contributors` to the outputs of `segments`.
 
         The future is cancelled by an abort, or fails with CollectiveError. Once it is done, the
         arrays are no longer accessed. Without `inputs`, all elements are ready. An attempt may have
-        several operations, with ascending `phase`.
+        several operations, with ascending `phase`. `divisor` replaces the number of contributors.
         """
         self._check_arguments(segments, contributors)
         self.abort()
@@ -133,8 +134,9 @@ class Collective:
         shapes = [
             (s.encoding.input_dtype.itemsize, s.output.itemsize, s.output.size) for s in segments
         ]
-        layout = hash_text(f"{layout_digest} {shapes} {sorted(contributors)} {tuning}")
-        reduction = Reduction(key, layout, len(contributors), lane_count, self._abort_lanes)
+        divisor = divisor or len(contributors)
+        layout = hash_text(f"{layout_digest} {shapes} {sorted(contributors)} {divisor} {tuning}")
+        reduction = Reduction(key, layout, divisor, lane_count, self._abort_lanes)
         # The lanes run beside the program's backward pass, and need the GIL for every frame.
         scope = ExitStack()
         scope.enter_context(shorten_switch_interval())

@@ -31,6 +31,7 @@ class Reducer(Protocol):
         layout_digest: str,
         inputs: InputProgress | None = None,
         phase: int = 0,
+        divisor: int | None = None,
     ) -> Future[None]: ...
 
     def abort(self) -> None: ...

@@ -204,7 +204,8 @@ class FrameworkLoop:
     def count_contributors(self) -> int:
         """Return the number of batches in step `completed_index`."""
         if self.step is None:
-            return len(self.list_contributors()) or round(self.replica.metrics["planned"])
+            saved = self._saved_step if self.list_contributors() else None
+            return saved.batch_count if saved else round(self.replica.metrics["planned"])
         return self.step.consumed_batch_count - int(self.values["batch_count"])
 
     def compute_sum(self, name: str) -> float:
@@ -339,7 +340,7 @@ class FrameworkLoop:
             self.replica.backward(loss, weight=weight)
         else:
             loss.backward(**keywords)  # type: ignore[no-untyped-call]
-        if self.step and max(self._options.world_size, self.step.contributor_count) > 1:
+        if self.step and max(self._options.world_size, self.step.batch_count) > 1:
             self._gradient_guard = GradientGuard(self._model)
 
     def _withdraw_gradients(self) -> None:
@@ -416,7 +417,7 @@ class FrameworkLoop:
         self.values["batch_count"] = step.consumed_batch_count
         self.values.update(jobs=self.get_first_steps(), step=self.completed_index + 1)
         self._check_gradients()
-        metrics = {**metrics, "planned": step.contributor_count}
+        metrics = {**metrics, "planned": step.batch_count}
         metrics |= {UNWEIGHTED_PREFIX + name: count for name, count in counts.items()}
         self.replica.submit_gradients(metrics=metrics, weight=weight)
         self._begin_step()

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from epochfence.group.context import Gather, GroupContext
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol.adoption import has_same_update
+from epochfence.protocol.batch_counts import get_batch_count
 from epochfence.protocol.records import (
     NO_STEP,
     Acknowledgement,
@@ -21,14 +22,15 @@ from epochfence.protocol.records import (
     find_stripe,
 )
 from epochfence.protocol.schedule import (
+    compute_list_digest,
     count_batches_before,
     count_contributors,
-    find_suspect,
-    get_batch_index,
+    get_batch_list,
     select_warmup_batch,
 )
 from epochfence.protocol.service_messages import (
     Acknowledge,
+    BatchStarted,
     Directive,
     GradientRejected,
     ReduceFailed,
@@ -50,13 +52,26 @@ class AttemptPhase(Enum):
 @dataclass(slots=True)
 class Gradient:
     step: int
-    batch_index: int | None
-    """None for a warm-up step."""
+    batch_indexes: tuple[int, ...]
+    """The ascending batches of the sum, once `computed` is complete. A warm-up step has none."""
     computed: Gather[ranks.Computed]
     verified: Gather[ranks.StateVerified]
+    keeps_sum: bool = False
+    is_isolated: bool = False
+    """The service knows the only batch that this computation adds."""
+    earlier_seconds: float = 0.0
+    """The duration of the computations that this one continues."""
     is_outlier: bool = False
     computed_at: float = math.inf
     reduced_at: float = 0.0
+
+    @property
+    def is_rejected(self) -> bool:
+        return self.is_outlier or not all(r.is_finite for r in self.computed.replies.values())
+
+    def list_durations(self) -> list[float]:
+        """Return the seconds of each rank."""
+        return [self.earlier_seconds + r.compute_seconds for r in self.computed.get_replies()]
 
 
 def _add_summands(summands: list[float]) -> float:
@@ -80,6 +95,8 @@ class StepDriver:
         self._phase = AttemptPhase.COMPUTING
         self._gradient: Gradient | None = None
         self._next_gradient: Gradient | None = None
+        self._last_compute_id = 0
+        """The ranks keep only the sum of this request."""
         self._reduced: Gather[ranks.Reduced] | None = None
         self._applied: Gather[ranks.Applied] | None = None
         self._is_applied = False
@@ -121,8 +138,8 @@ class StepDriver:
     def _is_step_of_later_stage(self) -> bool:
         return bool(self._get_adopted_value()) and self._context.is_in_earlier_stage(self.commit)
 
-    def _get_batch_index(self, step: int) -> int | None:
-        return get_batch_index(self._schedule, step, self._context.group)
+    def _get_batch_list(self, step: int) -> tuple[int, ...]:
+        return get_batch_list(self._schedule, step, self._context.group)
 
     def _enter_epoch(self, epoch: EpochRecord, additions: Directory, directive: Directive) -> None:
         layouts = directive.gradient_layouts
@@ -217,21 +234,72 @@ class StepDriver:
         if self._context.is_synchronized:
             self.repeat_outcome()
 
-    def _start_compute(self, step: int, batch_index: int | None) -> Gradient:
-        schedule = self._schedule
-        computed: Gather[ranks.Computed] = self._context.create_gather()
+    def _start_compute(
+        self, step: int, batch_list: tuple[int, ...], continued: Gradient | None = None
+    ) -> Gradient:
+        """Compute what `continued` lacks of `batch_list`, but a batch that has failed alone."""
+        context, schedule = self._context, self._schedule
+        summed = continued.batch_indexes if continued else ()
+        missing = sorted(set(batch_list).difference(summed))
+        keeps_sum, failed = len(batch_list) > 1, []
+        if keeps_sum:
+            suspects = (batch.batch_index for batch in schedule.suspects)
+            failed = sorted({*schedule.isolated, *suspects}.intersection(missing))[:1]
+        if failed:
+            context.send_message(BatchStarted(step, failed[0]))
+        first_index, *further = failed or missing or [select_warmup_batch(schedule, step)]
+        computed: Gather[ranks.Computed] = context.create_gather()
         verified: Gather[ranks.StateVerified] = Gather(computed.request_id, computed.rank_count)
         command = ranks.Compute(
             computed.request_id,
             step,
-            select_warmup_batch(schedule, step) if batch_index is None else batch_index,
-            is_warmup=batch_index is None,
+            first_index,
+            is_warmup=not batch_list,
             is_speculative=self._is_applied,
             contributor_count=count_contributors(schedule, step),
             consumed_batch_count=count_batches_before(schedule, step),
+            fixed_batch_count=get_batch_count(schedule.batch_counts, step),
+            further_batch_indexes=tuple(further),
+            keeps_sum=keeps_sum,
+            continues_sum=continued is not None,
         )
-        self._context.broadcast_command(command)
-        return Gradient(step, batch_index, computed, verified)
+        context.broadcast_command(command)
+        self._last_compute_id = computed.request_id
+        indexes = tuple(sorted((*summed, *(failed or missing))))
+        seconds = max(continued.list_durations()) if continued else 0.0
+        return Gradient(step, indexes, computed, verified, keeps_sum, bool(failed), seconds)
+
+    def _complete_gradient(self, batch_list: tuple[int, ...]) -> bool:
+        """Return whether the last computation that `batch_list` needs has been requested."""
+        gradient = self._gradient if self._gradient and self._gradient.step == self.step else None
+        if gradient and gradient.batch_indexes == batch_list:
+            return True
+        is_continued = (
+            gradient is not None
+            and gradient.keeps_sum
+            and gradient.computed.request_id == self._last_compute_id
+            and set(batch_list).issuperset(gradient.batch_indexes)
+        )
+        if (
+            gradient
+            and is_continued
+            and (not gradient.computed.is_complete or gradient.is_rejected)
+        ):
+            return False
+        self._gradient = self._start_compute(
+            self.step, batch_list, gradient if is_continued else None
+        )
+        return self._gradient.batch_indexes == batch_list
+
+    def _may_speculate(self, batch_list: tuple[int, ...]) -> bool:
+        """A retried step is saved first, since a crash on the next list would be blamed on it."""
+        schedule, step = self._schedule, self.step
+        if not schedule.batch_counts:
+            return True
+        is_retry = bool(schedule.isolated) and schedule.first_step == step
+        return not is_retry and not any(
+            batch.step >= step or batch.batch_index in batch_list for batch in schedule.suspects
+        )
 
     def advance(self) -> None:
         self._advance_attempt()
@@ -246,12 +314,10 @@ class StepDriver:
 
     def _is_gradient_rejected(self) -> bool:
         gradient = self._gradient
-        if gradient is None or (
-            not gradient.is_outlier and all(r.is_finite for r in gradient.computed.replies.values())
-        ):
+        if gradient is None or not gradient.is_rejected:
             return False
-        is_scheduled = gradient.batch_index == self._get_batch_index(self.step)
-        is_contributed = gradient.batch_index is not None and not self._get_adopted_value()
+        is_scheduled = set(self._get_batch_list(self.step)).issuperset(gradient.batch_indexes)
+        is_contributed = bool(gradient.batch_indexes) and not self._get_adopted_value()
         return gradient.computed.is_complete and is_scheduled and is_contributed
 
     def _advance_attempt(self) -> None:
@@ -269,13 +335,11 @@ class StepDriver:
         if step > context.final_step:
             context.finish_at(step - 1)
             return
-        batch_index = self._get_batch_index(step)
+        batch_list, is_requested = self._get_batch_list(step), True
         # A member with weight zero needs the gradient's layout. If no peer has one yet, the peers
         # are in their first computation too, so this warm-up delays nobody.
-        if batch_index is not None or not (context.has_computed or self._is_layout_served):
-            gradient = self._gradient
-            if gradient is None or (gradient.step, gradient.batch_index) != (step, batch_index):
-                gradient = self._gradient = self._start_compute(step, batch_index)
+        if batch_list or not (context.has_computed or self._is_layout_served):
+            is_requested = self._complete_gradient(batch_list)
             # A program may declare inputs during its first computation.
             if not context.has_computed:
                 return
@@ -285,9 +349,8 @@ class StepDriver:
                     GradientRejected(*self.attempt_order, self._gradient.is_outlier)
                 )
             return
-        contributed = self._gradient if batch_index is not None else None
-        suspect = find_suspect(self._schedule, batch_index)
-        if not self._is_held:
+        contributed = self._gradient if batch_list else None
+        if is_requested and not self._is_held:
             self._phase, self._reduced = AttemptPhase.REDUCING, context.create_gather()
             context.broadcast_command(
                 ranks.Reduce(
@@ -295,11 +358,14 @@ class StepDriver:
                     self.epoch.number,
                     step,
                     self.attempt,
-                    is_contributor=batch_index is not None,
+                    is_contributor=bool(batch_list),
                     compute_request_id=contributed.computed.request_id if contributed else None,
-                    may_be_outlier=suspect is not None
-                    and suspect.fault == "outlier"
-                    and suspect.groups[-1] != context.group,
+                    may_be_outlier=any(
+                        batch.fault == "outlier"
+                        and batch.batch_index in batch_list
+                        and batch.groups[-1] != context.group
+                        for batch in self._schedule.suspects
+                    ),
                 )
             )
 
@@ -328,6 +394,8 @@ class StepDriver:
             for gradient in (self._next_gradient, self._gradient):
                 if gradient and gradient.computed.add_reply(rank, reply.request_id, reply):
                     gradient.computed_at = now
+                    if gradient.is_isolated and not gradient.is_rejected:
+                        self._context.send_message(BatchStarted(gradient.step, None))
                     self._context.record_computation(gradient.computed.get_replies())
                     return True
         elif type(reply) is ranks.Reduced and self._reduced and self.is_reducing:
@@ -376,9 +444,9 @@ class StepDriver:
         may_fail = self._is_step_of_later_stage
         command = ranks.Apply(self._applied.request_id, step, stripe, group_sum, may_fail)
         context.broadcast_command(command)
-        batch_index = self._get_batch_index(step + 1)
-        if step < context.final_step and batch_index is not None:
-            self._next_gradient = self._start_compute(step + 1, batch_index)
+        batch_list = self._get_batch_list(step + 1)
+        if step < context.final_step and batch_list and self._may_speculate(batch_list):
+            self._next_gradient = self._start_compute(step + 1, batch_list)
 
     def _finish_apply(self, replies: list[ranks.Applied]) -> None:
         value = self._value = StepValue(
@@ -402,15 +470,19 @@ class StepDriver:
 
     def _acknowledge_step(self, value: StepValue, replies: list[ranks.Applied]) -> None:
         step = value.step
-        batch_index = self._get_batch_index(step)
+        batch_list = self._get_batch_list(step)
         durations, wait_seconds = [0.0], 0.0
-        if self._gradient and batch_index is not None and not self._get_adopted_value():
-            batch_index = self._gradient.batch_index
-            durations = [reply.compute_seconds for reply in self._gradient.computed.get_replies()]
+        if self._gradient and batch_list and not self._get_adopted_value():
+            batch_list, durations = self._gradient.batch_indexes, self._gradient.list_durations()
             wait_seconds = max(0.0, self._gradient.reduced_at - self._gradient.computed_at)
         revision = self._context.membership.revision
         acknowledgement = Acknowledgement(
-            value, self.epoch.number, self.attempt, batch_index, revision.attempt if revision else 0
+            value,
+            self.epoch.number,
+            self.attempt,
+            next(iter(batch_list), None),
+            revision.attempt if revision else 0,
+            compute_list_digest(batch_list),
         )
         first_seconds = max(
             self._context.progress.first_compute_seconds, self._context.compute_times.first_seconds

@@ -8,6 +8,8 @@ process and so also covers a resume. In a running job, it then computes a member
 
 from enum import Enum, auto
 
+from msgspec.structs import replace
+
 from epochfence.errors import UNDECLARED_STATE_PREFIX
 from epochfence.group.context import Gather, GroupContext
 from epochfence.protocol import rank_messages as ranks
@@ -46,6 +48,7 @@ def create_warmup_command(
         contributor_count=warmup.contributor_count,
         consumed_batch_count=warmup.consumed_batch_count,
         is_calibration=is_calibration,
+        fixed_batch_count=warmup.fixed_batch_count,
     )
 
 
@@ -96,7 +99,7 @@ class WarmupCheck:
             return warmup
         group, batch_index = warmup.reference
         self.phase, self._compared = CheckPhase.COMPUTING, (target, group, sources[group])
-        warmup = Warmup(warmup.contributor_count, warmup.consumed_batch_count, batch_index)
+        warmup = replace(warmup, batch_index=batch_index, reference=None)
         if self._mismatched_steps:  # Computing the step twice reveals noise that began later.
             gather: Gather[ranks.Computed] = self._context.create_gather()
             command = create_warmup_command(gather.request_id, target.step + 1, warmup)

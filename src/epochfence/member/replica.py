@@ -9,11 +9,13 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, MutableMappin
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
 from functools import partial
+from itertools import chain, islice
 from types import MappingProxyType, TracebackType
 from typing import Any, Self, SupportsFloat, Unpack
 
 from epochfence.errors import ConfigurationError, MemberReleased, RefusedError, StepRefusedError
 from epochfence.healing import describe_environment
+from epochfence.member.batch_list import BatchList
 from epochfence.member.inputs import InputValue, MemberInputs
 from epochfence.member.program import ProgramRecorder, validate_stage
 from epochfence.member.runtime import MemberRuntime
@@ -28,13 +30,14 @@ from epochfence.protocol.records import (
     Schedule,
     parse_address,
 )
-from epochfence.protocol.schedule import get_batch_index
+from epochfence.protocol.schedule import get_batch_list
 from epochfence.protocol.service_messages import COMPRESSION_KEY, Leave, Release, Stop
 from epochfence.protocol.steps import JobRollback, SavedStep, Step
 from epochfence.rank.executor import RankExecutor
 from epochfence.rank.job_identity import JobIdentity
 from epochfence.rank.state_worker import Callbacks
 from epochfence.state.backend import State
+from epochfence.state.batch_sum import widen_gradients
 from epochfence.state.gradients import Gradients, describe_gradients
 from epochfence.state.metrics import (
     Metrics,
@@ -134,6 +137,7 @@ class Replica:
         self._metric_names: dict[str, None] | None = None
         """None until this process submits a metric or a weight."""
         self._has_parts = False
+        self._batches = BatchList()
         self._applied_metrics = StepMetrics({})
         self._callbacks = Callbacks(
             self._call_apply_update,
@@ -319,7 +323,7 @@ class Replica:
             self._tracer.record_step(saved, self.extend_deadline(RELEASE_TIMEOUT_SECONDS))
         if self._on_saved:
             metrics = self._applied_metrics if saved.index else StepMetrics({})
-            sums = metrics.compute_sums(len(saved.batch_indexes))
+            sums = metrics.compute_sums(saved.batch_count)
             saved = replace(saved, metrics=dict(metrics.means), metric_sums=sums)
             self._run_callback(self._on_saved, saved)
 
@@ -361,9 +365,11 @@ class Replica:
         if self._program.read_state().finished_step is not None:  # Else the loop's end records it.
             self._program.update_state(is_stopped=True)
 
-    def iter_steps(self, final_step: int) -> Iterator[Step]:
+    def iter_steps(self, final_step: int, *, accumulate: bool = False) -> Iterator[Step]:
         """Yield the steps to compute, until step `final_step` is saved and `state` equals it.
 
+        With `accumulate`, call `accumulate_gradients` for each of `Step.batch_indexes`, and then
+        `submit_gradients`. Otherwise a step is yielded once per batch that this group has in it.
         The iterator can be resumed after a StepRefusedError.
         """
         if not 0 <= (final_step := operator.index(final_step)) <= MAX_STEP:
@@ -376,7 +382,7 @@ class Replica:
         runtime.send_reply(SetFinalStep(final_step))
         # A step that an abandoned iterator yielded is yielded once more.
         self._is_iterator_new = True
-        return iter(lambda: self._get_next_step(final_step), None)
+        return iter(lambda: self._get_next_step(final_step, accumulate), None)
 
     def _check_previous_close(self, runtime: MemberRuntime, final_step: int) -> None:
         """Raise if a restart has lost the variables that made the program close this Replica.
@@ -393,17 +399,18 @@ class Replica:
                 "Replica before its restart; to train further, repeat the command"
             )
 
-    def _get_next_step(self, final_step: int) -> Step | None:
+    def _get_next_step(self, final_step: int, accumulate: bool) -> Step | None:
         executor = self._executor
         if self._unsubmitted is not None and self._refused_gradients is not None:
             self._finish_submission(self._unsubmitted, self._refused_gradients)
-        if self._unsubmitted is not None and not self._is_iterator_new:
+        if self._unsubmitted is not None and self._batches.yielded and not self._is_iterator_new:
             raise RuntimeError(
                 f"step {self._unsubmitted.step} was not submitted; call submit_gradients once "
                 "per step, also in a warm-up step"
             )
-        if self._unsubmitted is not None:
+        if self._unsubmitted is not None and self._batches.yielded:
             executor.withdraw_gradients(self._unsubmitted)
+            self._step_started_at = time.monotonic()
         self._is_wait_refused = self._is_iterator_new = self._is_in_first_step = False
         while self._unsubmitted is None:
             if self._finished_step >= final_step:
@@ -419,11 +426,12 @@ class Replica:
             if isinstance(command, Finish):
                 self._finished_step = MAX_STEP if command.is_stopped else command.step
             else:
-                self._unsubmitted = command
+                self._unsubmitted, self._step_started_at = command, time.monotonic()
+                self._batches.begin_computation(command)
                 self._has_trained |= not command.is_warmup
-        self._step_started_at, self._weight, self._has_parts = time.monotonic(), None, False
+        self._weight, self._has_parts = None, False
         self._is_in_first_step = self._unsubmitted.step == 1
-        return self._create_step(self._unsubmitted)
+        return self._create_step(self._unsubmitted, self._batches.begin_step(accumulate=accumulate))
 
     def _wait_for_command(self, *, remove: bool) -> Compute | Finish:
         self._confirmed_step = NO_STEP  # A rollback may lower the step during this wait.
@@ -452,15 +460,17 @@ class Replica:
         command = self._unsubmitted
         return command is not None and self._executor.trainer.queue.is_discarded(command)
 
-    def _create_step(self, command: Compute) -> Step:
+    def _create_step(self, command: Compute, batch_indexes: tuple[int, ...]) -> Step:
         # Other ranks may have started this step before the abort, and all need equal fields.
         is_discarded = self._is_step_discarded and self.settings.group_size == 1
         return Step(
             command.step - is_discarded,  # The state is the restored step.
-            command.batch_index,
+            batch_indexes[0],
             command.is_warmup or is_discarded,
             command.contributor_count,
             command.consumed_batch_count,
+            batch_indexes,
+            command.fixed_batch_count or command.contributor_count,
         )
 
     def set_gradient_weight(self, weight: SupportsFloat) -> None:
@@ -475,7 +485,9 @@ class Replica:
     def _record_assignments(self, values: Mapping[str, float]) -> None:
         """Let the warm-up check compare what this step has assigned to small state."""
         if self._unsubmitted is not None:
-            self._executor.warmup_check.get_sample(self._unsubmitted).assignments = values
+            sample = self._executor.warmup_check.get_sample(self._unsubmitted)
+            if not sample.is_complete:
+                sample.assignments = values
 
     def _apply_weight(self, gradients: Gradients) -> Gradients:
         if self._weight is None or not isinstance(gradients, Mapping):
@@ -490,20 +502,107 @@ class Replica:
 
         Never waits for other members. The arrays may be reused at once.
         """
-        self._executor.submit_partial_gradients(
-            self._apply_weight(gradients), self._get_unsubmitted_step()
-        )
+        command, gradients = self._get_unsubmitted_step(), self._apply_weight(gradients)
+        if self._batches.is_summed:
+            self._batches.add_parts(gradients)
+        else:
+            self._executor.submit_partial_gradients(_fit_layout(gradients, command), command)
         self._has_parts = True
 
     def withdraw_partial_gradients(self) -> None:
         """Discard the parts that this step has handed over. All groups repeat their all-reduce."""
-        self._executor.withdraw_gradients(self._get_unsubmitted_step())
+        command = self._get_unsubmitted_step()
+        if self._batches.is_summed:
+            self._batches.withdraw_parts()
+        else:
+            self._executor.withdraw_gradients(command)
         self._has_parts = False
 
     def _get_unsubmitted_step(self) -> Compute:
-        if self._unsubmitted is None or self._refused_gradients is not None:
+        if not (self._unsubmitted and self._batches.yielded) or self._refused_gradients is not None:
             raise RuntimeError("partial gradients need an unsubmitted step from iter_steps")
         return self._unsubmitted
+
+    def accumulate_gradients(
+        self,
+        gradients: Gradients,
+        *,
+        metrics: Metrics | None = None,
+        weight: SupportsFloat | None = None,
+        is_empty: bool = False,
+    ) -> None:
+        """Add the gradient of the next entry of `Step.batch_indexes`. Never waits.
+
+        The arguments are those that `submit_gradients` has in a loop without `accumulate`.
+        """
+        self._check_accumulation()
+        self._add_batch(gradients, metrics, weight, is_empty)
+
+    def _check_accumulation(self) -> None:
+        batches = self._batches
+        if not (self._unsubmitted and batches.is_accumulating and batches.remaining):
+            raise RuntimeError(
+                "accumulate_gradients needs a step from iter_steps(accumulate=True), and one call "
+                "per entry of its batch_indexes"
+            )
+
+    def _add_batch(
+        self,
+        gradients: Gradients,
+        metrics: Metrics | None,
+        weight: SupportsFloat | None,
+        is_empty: bool,
+    ) -> None:
+        command = self._get_unsubmitted_step()
+        if weight is not None:
+            self.set_gradient_weight(weight)
+        gradients = self._add_metrics(self._apply_weight(gradients), metrics)
+        batch_weight = 1.0 if self._weight is None else self._weight
+        gradients = self._batches.add_batch(gradients, batch_weight, is_empty=is_empty)
+        self._executor.warmup_check.add_first_batch(gradients, command)
+        self._weight, self._has_parts = None, False
+
+    def _check_complete_list(self, metrics: Metrics | None, weight: SupportsFloat | None) -> None:
+        batches = self._batches
+        if batches.remaining:
+            raise RuntimeError(
+                f"batch {batches.remaining[0]} of this step has no gradient; with accumulate=True, "
+                "accumulate each entry of step.batch_indexes, also in a warm-up step"
+            )
+        if metrics is not None or weight is not None:
+            raise ConfigurationError(
+                "with accumulate=True, metrics and weight belong to one batch; pass them with its "
+                "gradient instead of to submit_gradients"
+            )
+
+    def _prepare_submission(
+        self,
+        gradients: Gradients,
+        metrics: Metrics | None,
+        weight: SupportsFloat | None,
+        is_empty: bool,
+    ) -> Gradients | None:
+        """Return the group's gradient, or None while its list has further batches."""
+        command, batches = self._get_unsubmitted_step(), self._batches
+        if not batches.is_summed:
+            if weight is not None:
+                self.set_gradient_weight(weight)
+            gradients = self._add_metrics(self._apply_weight(gradients), metrics)
+            gradients = _fit_layout(gradients, command)
+            total_weight, is_empty = self._weight or 1, is_empty or self._weight == 0
+        else:
+            if batches.is_accumulating:
+                self._check_complete_list(metrics, weight)
+                batches.add_common_gradients(gradients)
+            else:
+                self._add_batch(gradients, metrics, weight, is_empty)
+            if batches.remaining:
+                return None
+            gradients = batches.get_sum()
+            total_weight, is_empty = batches.total_weight, batches.is_empty
+        # Unweighted tensors must not grow, so a weight below 1 stays in the magnitude.
+        self._executor.set_magnitude_factor(command, 0.0 if is_empty else 1 / max(1, total_weight))
+        return gradients
 
     def submit_gradients(
         self,
@@ -518,20 +617,19 @@ class Replica:
         The arrays may be reused at once. After a StepRefusedError, call this again or go on
         iterating. With `is_empty`, the tensors hold no gradient, and are no reference for outliers.
         """
-        if self._unsubmitted is not None:
-            if self._refused_gradients is None:
-                if weight is not None:
-                    self.set_gradient_weight(weight)
-                gradients = self._add_metrics(self._apply_weight(gradients), metrics)
-                # Unweighted tensors must not grow, so a weight below 1 stays in the magnitude.
-                factor = 0.0 if is_empty or self._weight == 0 else 1 / max(1, self._weight or 1)
-                self._executor.set_magnitude_factor(self._unsubmitted, factor)
-            else:
+        if self._unsubmitted is not None and self._batches.yielded:
+            if self._refused_gradients is not None:
                 gradients = self._refused_gradients
+            elif (total := self._prepare_submission(gradients, metrics, weight, is_empty)) is None:
+                self._batches.end_step()
+                return
+            else:
+                gradients = total
             try:
                 self._finish_submission(command := self._unsubmitted, gradients)
             except Exception:
                 if self._refused_gradients is None and not self._has_parts:
+                    self._batches.restart_list()
                     self._executor.withdraw_gradients(command)  # The call may be repeated.
                 raise
         elif not self._is_wait_refused:
@@ -574,6 +672,7 @@ class Replica:
         if not executor.trainer.queue.is_discarded(command):
             executor.submit_gradients(gradients, command, compute_seconds, verification)
         self._unsubmitted = None
+        self._batches.end_step()
 
     def _wait_for_outcome(self) -> None:
         """Wait until the applied step is saved or rolled back."""
@@ -635,14 +734,21 @@ class Replica:
             )
 
     def predict_batch_indexes(self, first_step: int, count: int) -> list[int]:
-        """Return this group's batches in `count` steps from `first_step`, for prefetching.
+        """Return up to `count` of this group's batches from step `first_step` on, for prefetching.
 
+        If the step before is in progress, they begin with the batches that follow in its list.
         An epoch change may alter the entries beyond the service's `--batch-lookahead`, which
         counts from the first unsaved step.
         """
-        epoch = self._executor.epoch
-        if epoch is None:
+        schedule, command = self._schedule, self._unsubmitted
+        if schedule is None:
             return []
+        is_next = command is not None and command.step + 1 == first_step
         steps = range(first_step, min(first_step + count, self._executor.final_step + 1))
-        indexes = (get_batch_index(epoch.schedule, step, self.settings.group) for step in steps)
-        return [index for index in indexes if index is not None]
+        lists = (get_batch_list(schedule, step, self.settings.group) for step in steps)
+        following = self._batches.remaining[1:] if is_next else ()
+        return list(islice(chain(following, chain.from_iterable(lists)), count))
+
+
+def _fit_layout(gradients: Gradients, command: Compute) -> Gradients:
+    return widen_gradients(gradients) if command.fixed_batch_count else gradients

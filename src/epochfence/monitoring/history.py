@@ -13,7 +13,7 @@ from epochfence.protocol.steps import SavedStep
 from epochfence.transport.handshake import PROTOCOL_VERSION
 
 logger = logging.getLogger(__name__)
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 EventKind = Literal["log", "sent", "received", "command", "reply", "saved", "counters"]
 """A log record of the service; a leader's traffic with the service; a rank's traffic with its
 leader; a SavedStep; the stale peer messages that a rank has rejected."""
@@ -71,7 +71,10 @@ class HistoryWriter:
 
     def write_saved_step(self, saved: SavedStep) -> None:
         body = {"index": saved.index, "epoch": saved.epoch, "checksum": saved.checksum}
-        self.write_event("saved", body | {"batch_runs": _encode_runs(saved.batch_indexes)})
+        if saved.batch_count > len(saved.batch_lists):
+            self.write_event("saved", body | {"batch_lists": saved.batch_lists})
+        else:
+            self.write_event("saved", body | {"batch_runs": _encode_runs(saved.batch_indexes)})
 
     def close(self) -> None:
         os.close(self._descriptor)

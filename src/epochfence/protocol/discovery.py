@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from epochfence.protocol.records import Address, Message, Term
+from epochfence.protocol.records import Address, Message, SettingValue, Term
 
 MAX_LEARNED_ADDRESSES = 8
 RELAY_DELAY_SECONDS = 5.0
@@ -30,7 +30,7 @@ class ServiceInfo(Message, frozen=True):
     """It is active, and has recently started or been able to start an epoch."""
     addresses: tuple[Address, ...]
     """The standbys in contact with the sender. A standby also names the working service."""
-    settings: dict[str, int | float | None]
+    settings: dict[str, SettingValue]
     run_id: str = ""
     saved_position: SavedPosition | None = None
     """That of its log. A recovered, working service omits it, since each step changes it."""

@@ -1,4 +1,4 @@
-"""Derives the next schedule from the previous one."""
+"""Derives the next schedule from the previous one, for a global batch of one batch per group."""
 
 from bisect import bisect_left
 from collections import deque
@@ -102,18 +102,9 @@ class _Assignment:
         return (*remaining, *sorted(self.unassigned & failed)), self._next_index
 
 
-def _select_contributors(
-    previous: Schedule,
-    groups: Sequence[int],
-    continuing: set[int],
-    rejected: Collection[int],
-    limit: int | None,
-) -> list[int]:
-    contributing = continuing.intersection(previous.contributors)
-    by_preference = sorted(
-        groups, key=lambda g: (g in rejected, g not in contributing, g not in continuing, g)
-    )
-    return sorted(by_preference[:limit])
+def get_hang_distance(hang_count: int) -> int:
+    """Return how many new batches the replacements of a step's hung batches pass over."""
+    return min(BATCH_DISTANCE_PER_HANG * hang_count, MAX_BATCH_DISTANCE)
 
 
 def _has_hung(suspects: Collection[FailedBatch], step: int) -> bool:
@@ -151,7 +142,6 @@ def plan_schedule(
     *,
     lookahead: int,
     min_contributors: int = 1,
-    contributor_limit: int | None = None,
     admitted: Collection[int] = (),
     rejected: Collection[int] = (),
     is_first_row_fixed: bool = False,
@@ -159,14 +149,12 @@ def plan_schedule(
 ) -> Schedule:
     """Return the schedule of an epoch of `groups` whose first unsaved step is `first_step`.
 
-    A group that has no batch in `first_step` gets one only if fewer than `min_contributors` have,
-    or if `contributor_limit` asks for a full step. `rejected` groups return their batch of
-    `first_step`, because its gradient was rejected. `previous` has the new suspects and
-    quarantined batches, and `requeued` batches leave its quarantine.
+    A group that has no batch in `first_step` gets one only if fewer than `min_contributors` have.
+    `rejected` groups return their batch of `first_step`, because its gradient was rejected.
+    `previous` has the new suspects and quarantined batches, and `requeued` batches leave its
+    quarantine.
     """
-    continuing = set(groups).difference(admitted)
-    contributors = _select_contributors(previous, groups, continuing, rejected, contributor_limit)
-    retaining = continuing.intersection(contributors)
+    contributors, retaining = sorted(groups), set(groups).difference(admitted)
     quarantined = tuple(b for b in previous.quarantined if b.batch_index not in requeued)
 
     assignment = _Assignment(previous, first_step, lookahead, contributors)
@@ -178,9 +166,7 @@ def plan_schedule(
 
     scheduled = assignment.unassigned.union(*(row.values() for row in assignment.rows))
     suspects = {b.batch_index: b for b in previous.suspects if b.batch_index in scheduled}
-    is_first_row_open = not is_first_row_fixed and (
-        len(assignment.rows[0]) < min_contributors or contributor_limit is not None
-    )
+    is_first_row_open = not is_first_row_fixed and len(assignment.rows[0]) < min_contributors
     _assign_suspects(
         assignment,
         suspects,
@@ -192,9 +178,7 @@ def plan_schedule(
     faults = [batch.fault for batch in suspects.values() if batch.step == first_step]
     if is_first_row_open and (hang_count := faults.count("hung")):
         # Bad batches are often adjacent, and the returned ones follow the one that has hung.
-        assignment.fill_first_row_with_new_batches(
-            min(BATCH_DISTANCE_PER_HANG * hang_count, MAX_BATCH_DISTANCE)
-        )
+        assignment.fill_first_row_with_new_batches(get_hang_distance(hang_count))
     if len(groups) == 1:
         # A single group's exit may be due to the next batch, which must not follow it again.
         exited = {index for index, batch in suspects.items() if batch.fault == "exited"}

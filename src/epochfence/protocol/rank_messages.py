@@ -75,6 +75,17 @@ class Compute(Message, frozen=True):
     consumed_batch_count: int = 0
     is_calibration: bool = False
     """This warm-up repeats step 1 on the initial state, and is answered with WarmupCompared."""
+    fixed_batch_count: int = 0
+    """The batches of all groups in this step, or 0 without a fixed global batch."""
+    further_batch_indexes: tuple[int, ...] = ()
+    keeps_sum: bool = False
+    """The group has several batches in this step, and a further Compute may add others."""
+    continues_sum: bool = False
+    """The gradient also contains the sum of the previous Compute."""
+
+    @property
+    def batch_list(self) -> tuple[int, ...]:
+        return (self.batch_index, *self.further_batch_indexes)
 
 
 class Reduce(Message, frozen=True):

@@ -12,6 +12,11 @@ import msgspec
 from epochfence.errors import ConfigurationError
 
 Checksums = tuple[str, ...]
+BatchLists = dict[int, tuple[int, ...]]
+"""The ascending batch indexes of each contributor to one step."""
+BatchCounts = tuple[tuple[int, int], ...]
+"""The first step and the batches per step of each part of a ramp."""
+SettingValue = int | float | str | None
 LAST_CHECKPOINT_TIMEOUT_SECONDS = 1800.0
 """How long a leaving group waits for a checkpoint whose writes neither end nor fail."""
 NO_STEP = -1
@@ -124,7 +129,7 @@ class JobRecord(Record, frozen=True):
     additions: tuple[tuple[int, int], ...] = ()
     """The first index that each growth has added, and its epoch. Both ascend."""
     fork: Fork | None = None
-    settings: dict[str, int | float | None] = msgspec.field(default_factory=dict)
+    settings: dict[str, SettingValue] = msgspec.field(default_factory=dict)
     """The service's other job settings. Empty in records from before version 0.5.0."""
     run_id: str = ""
     """That which the service requires of new members and launchers."""
@@ -214,8 +219,11 @@ class Acknowledgement(Record, frozen=True):
     epoch: int
     attempt: int
     batch_index: int | None
+    """The lowest batch of the group's gradient."""
     revision: int = 0
     """The `attempt` of the schedule revision in force, or 0."""
+    list_digest: int = 0
+    """It identifies the other batches of the gradient, and is 0 without any."""
 
     @property
     def order(self) -> tuple[int, int, int]:
@@ -237,7 +245,7 @@ class FailedBatch(Record, frozen=True):
 
 
 class Schedule(Record, frozen=True):
-    """The batch of each group in every step from `first_step` on; see `protocol.schedule`."""
+    """The batches of each group in every step from `first_step` on; see `protocol.schedule`."""
 
     first_step: int = 1
     rows: tuple[dict[int, int], ...] = ()
@@ -254,6 +262,14 @@ class Schedule(Record, frozen=True):
     """The step and the batch position of recent checkpoints that precede this schedule."""
     requested_skips: tuple[tuple[int, int], ...] = ()
     """The ranges of all rollbacks. `skipped` lacks those of their batches that are consumed."""
+    batch_lists: tuple[BatchLists, ...] = ()
+    """These explicit rows precede `rows`, and may give a group several batches."""
+    batch_counts: BatchCounts = ()
+    """The fixed global batch. Without it, a later step has one batch per contributor."""
+    shares: tuple[int, ...] = ()
+    """With `batch_counts`, the relative speeds of `contributors`."""
+    isolated: tuple[int, ...] = ()
+    """These batches were in a list that has failed, so each is a computation of its own."""
 
 
 class RestorePoint(Record, frozen=True):

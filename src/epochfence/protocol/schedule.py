@@ -3,16 +3,19 @@
 The first steps of a schedule are explicit rows, inherited from the previous epoch so that
 computed and prefetched batches stay valid. Later steps assign the pool, which is `returned`
 followed by all integers from `next_index` that are not `skipped`, to `contributors` in order.
+Each gets one batch, or with a fixed global batch, a run whose length follows its share.
 """
 
 import re
+import zlib
 from bisect import bisect_left
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Sequence
 from itertools import chain, count, pairwise
 
 from msgspec.structs import replace
 
-from epochfence.protocol.records import FailedBatch, Record, Schedule
+from epochfence.protocol.batch_counts import get_batch_count, split_batch_count, sum_batch_counts
+from epochfence.protocol.records import BatchLists, FailedBatch, Record, Schedule
 
 MAX_BATCH_COUNT = 1 << 62
 MAX_SUSPECT_ROW_COUNT = 64
@@ -87,7 +90,10 @@ def _get_pool_entry(schedule: Schedule, offset: int) -> int:
 
 
 def _get_pool_offset(schedule: Schedule, step: int) -> int:
-    return max(0, step - schedule.first_step - len(schedule.rows)) * len(schedule.contributors)
+    first_pool_step = schedule.first_step + len(schedule.batch_lists) + len(schedule.rows)
+    if schedule.batch_counts:
+        return sum_batch_counts(schedule.batch_counts, first_pool_step, step)
+    return max(0, step - first_pool_step) * len(schedule.contributors)
 
 
 def get_remaining_pool(schedule: Schedule, step: int) -> tuple[tuple[int, ...], int]:
@@ -98,46 +104,114 @@ def get_remaining_pool(schedule: Schedule, step: int) -> tuple[tuple[int, ...], 
     )
 
 
-def _find_row(schedule: Schedule, step: int) -> dict[int, int] | None:
-    row_index = step - schedule.first_step
-    if row_index < 0:
-        return {}
+def _convert_to_lists(row: dict[int, int]) -> BatchLists:
+    return {group: (index,) for group, index in row.items()}
+
+
+def list_explicit_rows(schedule: Schedule, step: int) -> list[BatchLists]:
+    """Return those of `step` and later steps."""
+    start = max(0, step - schedule.first_step)
+    rows = schedule.rows[max(0, start - len(schedule.batch_lists)) :]
+    return [*schedule.batch_lists[start:], *map(_convert_to_lists, rows)]
+
+
+def _find_row(schedule: Schedule, step: int) -> BatchLists | dict[int, int] | None:
+    row_index, list_count = step - schedule.first_step, len(schedule.batch_lists)
+    if row_index < list_count:
+        return schedule.batch_lists[row_index] if row_index >= 0 else {}
+    row_index -= list_count
     return schedule.rows[row_index] if row_index < len(schedule.rows) else None
 
 
-def get_batch_index(schedule: Schedule, step: int, group: int) -> int | None:
-    """Return the batch of `group` in `step`, or None if its weight is zero."""
+def _get_list_bounds(schedule: Schedule, step: int) -> Sequence[int]:
+    """Return the offset of each contributor's list in a step of the pool, and the end last."""
+    if not schedule.batch_counts:
+        return range(len(schedule.contributors) + 1)
+    return split_batch_count(get_batch_count(schedule.batch_counts, step), schedule.shares)
+
+
+def _list_pool_entries(schedule: Schedule, start: int, stop: int) -> tuple[int, ...]:
+    return tuple(sorted(_get_pool_entry(schedule, offset) for offset in range(start, stop)))
+
+
+def get_batch_list(schedule: Schedule, step: int, group: int) -> tuple[int, ...]:
+    """Return the ascending batches of `group` in `step`. Without any, its weight is zero."""
     if (row := _find_row(schedule, step)) is not None:
-        return row.get(group)
+        entry = row.get(group, ())
+        return (entry,) if isinstance(entry, int) else entry
     index = bisect_left(schedule.contributors, group)
     if schedule.contributors[index : index + 1] != (group,):
-        return None
-    return _get_pool_entry(schedule, _get_pool_offset(schedule, step) + index)
+        return ()
+    offset, bounds = _get_pool_offset(schedule, step), _get_list_bounds(schedule, step)
+    return _list_pool_entries(schedule, offset + bounds[index], offset + bounds[index + 1])
 
 
-def get_batch_indexes(schedule: Schedule, step: int) -> dict[int, int]:
-    """Return the batch of every contributor to `step`."""
+def get_batch_index(schedule: Schedule, step: int, group: int) -> int | None:
+    """Return the lowest batch of `group` in `step`."""
+    return next(iter(get_batch_list(schedule, step, group)), None)
+
+
+def get_batch_lists(schedule: Schedule, step: int) -> BatchLists:
+    """Return the batches of every contributor to `step`."""
     if (row := _find_row(schedule, step)) is not None:
-        return dict(row)
-    offset = _get_pool_offset(schedule, step)
+        return {group: (each,) if isinstance(each, int) else each for group, each in row.items()}
+    offset, groups = _get_pool_offset(schedule, step), schedule.contributors
+    if not schedule.batch_counts:
+        return {g: (_get_pool_entry(schedule, offset + i),) for i, g in enumerate(groups)}
     return {
-        group: _get_pool_entry(schedule, offset + index)
-        for index, group in enumerate(schedule.contributors)
+        group: _list_pool_entries(schedule, offset + start, offset + stop)
+        for group, (start, stop) in zip(
+            groups, pairwise(_get_list_bounds(schedule, step)), strict=True
+        )
+        if start < stop
     }
 
 
+def get_batch_indexes(schedule: Schedule, step: int) -> dict[int, int]:
+    """Return the lowest batch of every contributor to `step`."""
+    return {group: indexes[0] for group, indexes in get_batch_lists(schedule, step).items()}
+
+
+def list_contributors(schedule: Schedule, step: int) -> Collection[int]:
+    if (row := _find_row(schedule, step)) is not None:
+        return row.keys()
+    if not 0 < get_batch_count(schedule.batch_counts, step) < len(schedule.contributors):
+        return schedule.contributors
+    return get_batch_lists(schedule, step).keys()
+
+
 def count_contributors(schedule: Schedule, step: int) -> int:
+    return len(list_contributors(schedule, step))
+
+
+def count_batches(schedule: Schedule, step: int) -> int:
+    if 0 <= (index := step - schedule.first_step) < len(schedule.batch_lists):
+        return sum(map(len, schedule.batch_lists[index].values()))
     row = _find_row(schedule, step)
-    return len(schedule.contributors if row is None else row)
+    return _get_list_bounds(schedule, step)[-1] if row is None else len(row)
+
+
+def get_max_list_length(schedule: Schedule, step: int) -> int:
+    if 0 <= (index := step - schedule.first_step) < len(schedule.batch_lists):
+        return max(map(len, schedule.batch_lists[index].values()), default=1)
+    bounds = _get_list_bounds(schedule, step) if schedule.batch_counts else ()
+    return max((stop - start for start, stop in pairwise(bounds)), default=1)
+
+
+def compute_list_digest(batch_indexes: tuple[int, ...]) -> int:
+    """Return the `list_digest` of an acknowledgement."""
+    return zlib.crc32(repr(batch_indexes).encode()) if len(batch_indexes) > 1 else 0
 
 
 def count_batches_before(schedule: Schedule, step: int) -> int:
     """Return how many batches the steps before `step` >= `first_step` have consumed."""
-    unused_rows = schedule.rows[max(0, step - schedule.first_step) :]
+    end_step = schedule.first_step + len(schedule.batch_lists) + len(schedule.rows)
+    unused_steps = range(max(step, schedule.first_step), end_step)
+    unused_count = sum(count_batches(schedule, each) for each in unused_steps)
     returned, end_index = get_remaining_pool(schedule, step)
     skipped_count = sum(stop - start for start, stop in schedule.skipped if stop <= end_index)
     issued_count = end_index - len(returned) - skipped_count
-    return issued_count - sum(map(len, unused_rows)) - len(schedule.quarantined)
+    return issued_count - unused_count - len(schedule.quarantined)
 
 
 def list_quarantined_batches(schedule: Schedule) -> tuple[int, ...]:
@@ -154,12 +228,12 @@ def find_batch_position(schedule: Schedule, step: int) -> BatchPosition:
     Skipped batches below the highest consumed one count as consumed.
     """
     returned, end_index = get_remaining_pool(schedule, step)
-    unused_rows = schedule.rows[max(0, step - schedule.first_step) :]
+    unused_rows = list_explicit_rows(schedule, step)
     unused = sorted(
         chain(
             returned,
             list_quarantined_batches(schedule),
-            *(row.values() for row in unused_rows),
+            *(indexes for row in unused_rows for indexes in row.values()),
         )
     )
     skipped_starts = {stop: start for start, stop in schedule.skipped}

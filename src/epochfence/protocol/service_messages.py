@@ -224,6 +224,14 @@ class ReduceFailed(Message, frozen=True):
     is_link_fault: bool = True
 
 
+class BatchStarted(Message, frozen=True):
+    """The group computes one batch of its list alone, so that a failure is due to that batch."""
+
+    step: int
+    batch_index: int | None
+    """It is None once that computation has succeeded."""
+
+
 class GradientRejected(Message, frozen=True):
     """The group's gradient is not finite, or an outlier. Answered with a ScheduleRevision."""
 
@@ -436,6 +444,7 @@ class Warmup(Message, frozen=True):
     batch_index: int
     reference: tuple[int, int] | None = None
     """The warm-up check compares the learner with this contributor, on this batch of it."""
+    fixed_batch_count: int = 0
 
 
 class OpenTransfer(Message, frozen=True):
@@ -672,7 +681,7 @@ ToService = (
     | ProcessExited | RankRefused | Recover | ClaimExports
     | RequestSnapshot | ExportHeartbeat | UpdateAbsent | LinksProbed | Declaration
     | Resize | RollBackJob | StripeCopied | RequeueBatches | StateModified
-    | GradientMismatch | ReportConfirmed | OfferStripes
+    | GradientMismatch | ReportConfirmed | BatchStarted | OfferStripes
     | Stop
 )  # fmt: skip
 FromService = (

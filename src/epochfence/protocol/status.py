@@ -134,7 +134,7 @@ class Status(Message, frozen=True, omit_defaults=False):
     suggestions: tuple[str, ...] = ()
     """Settings that would make the job faster."""
     planned_contributor_count: int = 0
-    """The contributors of a step while no group is down."""
+    """The batches of the first step if no group is down."""
     inputs: dict[str, str] = field(default_factory=dict)
     """The job's inputs, without those that describe the layout."""
     run_number: int = 0

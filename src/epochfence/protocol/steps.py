@@ -1,5 +1,6 @@
 """The values that a training program gets from its Replica."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 
@@ -15,6 +16,10 @@ class Step:
     """The groups that contribute to this step, as the current epoch plans it."""
     consumed_batch_count: int
     """The batches in all earlier steps, and in the jobs that this one continues."""
+    batch_indexes: Sequence[int] = ()
+    """With `accumulate=True`, the batches to compute. Otherwise it has only `batch_index`."""
+    batch_count: int = 0
+    """The batches of all groups in this step."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -24,11 +29,17 @@ class SavedStep:
     checksum: str
     """The checksum of this rank's state, as hex."""
     batch_indexes: dict[int, int]
-    """The batch of each contributing group."""
+    """The lowest batch of each contributing group. Only a fixed global batch has others."""
     metrics: dict[str, float] = field(default_factory=dict)
-    """The mean of each metric over the contributors that submitted it, with their weights."""
+    """The mean of each metric over the batches that submitted it, with their weights."""
     metric_sums: dict[str, float] = field(default_factory=dict)
     """The sums, without weights."""
+    batch_lists: dict[int, tuple[int, ...]] = field(default_factory=dict)
+    """All batches of each contributing group."""
+
+    @property
+    def batch_count(self) -> int:
+        return sum(map(len, self.batch_lists.values()))
 
 
 @dataclass(frozen=True, slots=True)

@@ -12,6 +12,7 @@ from epochfence.quorum.membership import (
 )
 from epochfence.quorum.removal import require_epoch_change
 from epochfence.quorum.resizing import can_resize
+from epochfence.quorum.scheduling import find_better_shares
 from epochfence.quorum.state import Group, JobState, format_groups
 from epochfence.quorum.state.epoch_change import Hold
 from epochfence.quorum.state.group import get_backoff
@@ -164,9 +165,8 @@ def plan_hold(state: JobState) -> Hold | None:
     is_resizing = can_resize(state, [*members, *estimates])
     if not is_resizing:
         estimates = {g: s for g, s in estimates.items() if g.id < state.settings.group_count}
-    if state.change.causes or not (
-        estimates or is_resizing or is_leaving or _needs_other_holders(state, members)
-    ):
+    is_due = estimates or is_resizing or is_leaving or _needs_other_holders(state, members)
+    if state.change.causes or not (is_due or find_better_shares(state)):
         # The end of an `iter_steps` call admits no learner, and must not restart its delay.
         if state.change.causes or any(map(state.has_step_left, members)):
             state.change.cancel_due_change()
@@ -225,6 +225,8 @@ def resolve_hold(state: JobState) -> None:
         _start_drains(state, members)
         if _needs_other_holders(state, members):
             require_epoch_change(state, "the holders changed")
+        if find_better_shares(state):
+            require_epoch_change(state, "the groups' speeds differ")
         # An admission adds no cause: if the learner dies first, the epoch goes on.
         if state.change.causes or get_ready_learners(state) or is_resize_ready(state):
             return

@@ -5,7 +5,13 @@ from collections.abc import Iterator
 
 from epochfence.protocol.adoption import can_epoch_save, can_save_value
 from epochfence.protocol.records import CommitRecord, StepValue
-from epochfence.protocol.schedule import count_contributors, get_batch_index, get_batch_indexes
+from epochfence.protocol.schedule import (
+    compute_list_digest,
+    count_batches,
+    get_batch_indexes,
+    get_batch_list,
+    get_max_list_length,
+)
 from epochfence.protocol.service_messages import (
     Acknowledge,
     DescribeState,
@@ -43,15 +49,19 @@ def handle_acknowledge(state: JobState, group: Group, message: Acknowledge) -> N
     group.session.record_acknowledgement(message.apply_seconds, state.now)
     acknowledgement = message.acknowledgement
     step = acknowledgement.value.step
-    expected_batch = get_batch_index(state.schedule, step, group.id)
-    if acknowledgement.batch_index != expected_batch:
-        cause = f"used batch {acknowledgement.batch_index} in step {step}, not {expected_batch}"
+    indexes = get_batch_list(state.schedule, step, group.id)
+    expected = (next(iter(indexes), None), compute_list_digest(indexes))
+    if (acknowledgement.batch_index, acknowledgement.list_digest) != expected:
+        listed = ", ".join(map(str, indexes)) or None
+        cause = f"used batch {acknowledgement.batch_index} in step {step}, not {listed}"
         remove_member(state, group, cause)
         return
     state.attempt.record_result(group.id, acknowledgement.value)
     state.checkpoints.record_sizes(update_bytes=message.update_bytes)
     state.checkpoints.record_apply_time(step, message.apply_seconds)
     group.steps.record_step(message)
+    if state.schedule.batch_counts:
+        group.steps.record_speed(len(indexes))
     if state.change.causes:
         state.request_advance()
     review_results(state)
@@ -115,7 +125,8 @@ def _commit_step(state: JobState, value: StepValue) -> None:
     state.history.save_step(record, state.now)
     state.append_record(record)
     state.count_events(Counter.COMMITS)
-    state.count_events(Counter.CONTRIBUTED_BATCHES, count_contributors(state.schedule, value.step))
+    state.count_events(Counter.CONTRIBUTED_BATCHES, count_batches(state.schedule, value.step))
+    state.suspicion.record_list_length(get_max_list_length(state.schedule, value.step))
     for group_id in state.epoch.groups:
         state.groups[group_id].record_commit(record)
     state.attempt.start_step()

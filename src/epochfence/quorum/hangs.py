@@ -4,8 +4,8 @@ A group reports how long it has been in the program's code, so no epoch change a
 the service resets that evidence.
 """
 
-from epochfence.protocol.schedule import get_batch_index, get_batch_indexes
-from epochfence.quorum.quarantine import record_fault
+from epochfence.protocol.schedule import get_max_list_length, list_contributors
+from epochfence.quorum.quarantine import find_computed_batch, record_fault
 from epochfence.quorum.removal import remove_member
 from epochfence.quorum.state import Group, JobState
 from epochfence.quorum.state.group import Role
@@ -30,16 +30,23 @@ def _get_finished_seconds(group: Group) -> float:
     return max(session.heartbeat.last_compute_seconds, busy_seconds)
 
 
+def _get_list_growth(state: JobState) -> float:
+    """Return the factor by which a ramp or a failure has lengthened the longest list."""
+    if not (state.epoch and (saved_length := state.suspicion.saved_list_length)):
+        return 1.0
+    return max(1.0, get_max_list_length(state.schedule, state.saved_step + 1) / saved_length)
+
+
 def _get_slowest_computation(state: JobState) -> float:
     """The groups' last computations count too, since this term may not have saved them."""
     reported = map(_get_finished_seconds, state.get_members())
-    return max([state.suspicion.get_slowest_computation(), *reported])
+    return max([state.suspicion.get_slowest_computation(), *reported]) * _get_list_growth(state)
 
 
 def _get_expected_computation(state: JobState, waiting: set[int]) -> float:
     """Return the longest time that this step may take, judged by the groups that have ended it."""
     acknowledgers = state.attempt.tally.acknowledgers
-    contributors = get_batch_indexes(state.schedule, state.saved_step + 1)
+    contributors = set(list_contributors(state.schedule, state.saved_step + 1))
     sessions = {g: state.groups[g].session for g in waiting | acknowledgers if g in contributors}
     if not any(session.heartbeat.last_compute_seconds for session in sessions.values()):
         return _get_slowest_computation(state)
@@ -54,7 +61,9 @@ def _get_expected_computation(state: JobState, waiting: set[int]) -> float:
     # After a restart of the service, the other groups' last computations are the only history.
     is_known = state.suspicion.get_slowest_computation() > 0
     usual = (
-        state.suspicion.get_tolerated_computation() if is_known else _get_slowest_computation(state)
+        state.suspicion.get_tolerated_computation() * _get_list_growth(state)
+        if is_known
+        else _get_slowest_computation(state)
     )
     return max(usual, *finished)
 
@@ -67,7 +76,7 @@ def _find_blocking_groups(state: JobState, members: list[Group], waiting: set[in
         return []
     # Spares compute nothing and always wait, so they say nothing about the job's speed.
     member_ids = {group.id for group in members}
-    voters = member_ids.intersection(get_batch_indexes(state.schedule, step))
+    voters = member_ids.intersection(list_contributors(state.schedule, step))
     voters = voters if len(voters) > 1 else member_ids
     # Once the all-reduce has ended for most, a group that is still in it is the one that lags.
     has_minimum_finished = len(member_ids & acknowledged) >= state.settings.min_replicas
@@ -103,8 +112,9 @@ def _find_hung_batches(state: JobState) -> set[int]:
 def _remove_repeated_hangs(state: JobState, waiting: set[int], hung_batches: set[int]) -> None:
     """A group that is late on one of `hung_batches` is hung, however few groups wait or remain."""
     excluded = waiting | state.attempt.tally.acknowledgers | state.suspicion.suspects
-    for group_id, index in get_batch_indexes(state.schedule, state.saved_step + 1).items():
-        group = state.groups[group_id]
+    schedule, step = state.schedule, state.saved_step + 1
+    for group_id in list_contributors(schedule, step):
+        group, index = state.groups[group_id], find_computed_batch(state, schedule, step, group_id)
         if index not in hung_batches or group_id in excluded or not group.is_member:
             continue
         if not state.is_extended(group) and _is_late(state, group, _get_slowest_computation(state)):
@@ -137,7 +147,7 @@ def _remove_busy_group(state: JobState, group: Group, seconds: float, role: Role
     # long in a first computation, whose batch would meanwhile hang one successor after another.
     has_failed = role is Role.HUNG or not group.session.gradient_layouts
     if role is Role.LATE:
-        batch_index = get_batch_index(state.schedule, state.saved_step + 1, group.id)
+        batch_index = find_computed_batch(state, state.schedule, state.saved_step + 1, group.id)
         state.suspicion.record_late_batch(group.id, None if has_failed else batch_index)
     else:
         _extend_start_limit(state, group)

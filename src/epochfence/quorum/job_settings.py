@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from epochfence.quorum.settings import read_recorded_values
 from epochfence.quorum.state import JobState
 
 
@@ -9,17 +10,18 @@ def record_settings(state: JobState) -> None:
     """Start an epoch change if the job's record lacks the settings in force."""
     job, run_id = state.job, state.settings.run_id
     values = state.options.get_recorded_values()
-    if job is None or (job.settings, job.run_id) == (values, run_id):
+    recorded = read_recorded_values(job) if job else {}
+    if job is None or (recorded, job.run_id) == (values, run_id):
         return
     if job.settings:
-        previous = {**job.settings, "run_id": job.run_id}
+        previous = {**recorded, "run_id": job.run_id}
         changes = ", ".join(
             f"{name} from {previous.get(name)!r} to {value!r}"
             for name, value in {**values, "run_id": run_id}.items()
             if previous.get(name) != value
         )
         cause = f"the service's options change {changes}"
-        state.add_notice(cause, is_warning=job.settings != values)
+        state.add_notice(cause, is_warning=recorded != values)
         state.change.add_cause(cause)
     elif not state.change.causes or any(group.has_reported for group in state.get_members()):
         return  # A new or upgraded job records them with the epoch that starts its run.

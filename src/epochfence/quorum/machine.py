@@ -327,6 +327,8 @@ class QuorumMachine:
                 links.handle_probe_result(state, group, message)
             case messages.ReduceFailed():
                 commit.handle_reduce_failure(state, group, message)
+            case messages.BatchStarted():
+                state.suspicion.record_started_batch(group.id, message.step, message.batch_index)
             case messages.GradientRejected():
                 rejections.handle_rejected_gradient(state, group, message)
             case messages.StateModified():

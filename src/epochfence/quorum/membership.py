@@ -1,22 +1,12 @@
 """Epoch changes: choose the groups, have the proposal synced, then start the epoch."""
 
-import heapq
-from collections.abc import Collection
-
 from msgspec.structs import replace
 
-from epochfence.protocol.planning import close_final_gaps, plan_schedule
 from epochfence.protocol.records import (
     STRIPE_COPY_COUNT,
     EpochRecord,
     Fork,
     JobRecord,
-    Schedule,
-)
-from epochfence.protocol.schedule import (
-    create_initial_schedule,
-    parse_batch_position,
-    record_checkpoint_positions,
 )
 from epochfence.protocol.service_messages import Directive, Propose, Resize
 from epochfence.protocol.status import RESIZE_CAUSE
@@ -30,6 +20,7 @@ from epochfence.quorum.quorums import (
 from epochfence.quorum.recovery import review_job_id
 from epochfence.quorum.removal import require_epoch_change, send_exclusion
 from epochfence.quorum.resizing import can_resize, resize_job
+from epochfence.quorum.scheduling import plan_next_schedule
 from epochfence.quorum.state import Counter, Group, JobState, format_groups
 from epochfence.quorum.state.epoch_change import Proposal
 from epochfence.quorum.state.group import Role
@@ -142,48 +133,6 @@ def _get_earliest_change(state: JobState, members: list[Group]) -> float:
             earliest, state.change.arrivals.get_deadline(quiet_seconds, ARRIVAL_LIMIT_SECONDS)
         )
     return earliest
-
-
-def _get_previous_schedule(state: JobState) -> Schedule:
-    if state.epoch and (state.commit or state.is_adopted_step_claimed):
-        return state.schedule
-    assert state.job is not None
-    return create_initial_schedule(parse_batch_position(state.job.origin.batch_position))
-
-
-def plan_next_schedule(
-    state: JobState,
-    group_ids: tuple[int, ...],
-    admitted: Collection[int] = (),
-    job: JobRecord | None = None,
-) -> Schedule:
-    first_step = max(1, state.saved_step + 1)
-    is_adopted = state.commit is not None and state.adopted is not None
-    previous = _get_previous_schedule(state)
-    min_replicas = (job or state.settings).min_replicas
-    schedule = plan_schedule(
-        quarantine.apply_faults(state, previous, first_step + is_adopted, len(group_ids)),
-        first_step,
-        group_ids,
-        lookahead=state.settings.batch_lookahead,
-        min_contributors=min_replicas,
-        contributor_limit=state.options.contributors,
-        admitted=admitted,
-        rejected=state.attempt.rejected_groups,
-        is_first_row_fixed=is_adopted,
-        requeued=state.change.requeued_batches,
-    )
-    final_steps = (state.groups[group_id].session.final_step for group_id in group_ids)
-    schedule = close_final_gaps(
-        schedule,
-        heapq.nlargest(min_replicas, final_steps)[-1],
-        min_contributors=min(min_replicas, len(schedule.contributors)),
-        failed=quarantine.list_deferred_batches(state, previous, schedule),
-        is_first_row_fixed=is_adopted,
-    )
-    table = state.checkpoints
-    snapshots = (state.commit and state.commit.checkpoint, table.complete, table.newest)
-    return record_checkpoint_positions(schedule, previous, (s.step for s in snapshots if s))
 
 
 def _create_record(state: JobState, groups: list[Group], resize: Resize | None) -> EpochRecord:

@@ -2,11 +2,13 @@
 
 from msgspec.structs import replace
 
+from epochfence.protocol.batch_counts import get_max_batch_count
+from epochfence.protocol.fixed_planning import ATTEMPTS_PER_STEP
 from epochfence.protocol.records import BatchFault, FailedBatch, Schedule
 from epochfence.protocol.schedule import (
     find_suspect,
-    get_batch_index,
     get_batch_indexes,
+    get_batch_list,
     list_quarantined_batches,
 )
 from epochfence.protocol.service_messages import CommandResult, LogWarning, RequeueBatches
@@ -36,6 +38,15 @@ def describe_batch(batch: FailedBatch) -> str:
     )
 
 
+def find_computed_batch(state: JobState, schedule: Schedule, step: int, group: int) -> int | None:
+    """Return the batch that `group` computes in `step`, unless it may be any of a list."""
+    indexes = get_batch_list(schedule, step, group)
+    if len(indexes) == 1:
+        return indexes[0]
+    index = state.suspicion.get_started_batch(group, step)
+    return index if index in indexes else None
+
+
 def record_fault(state: JobState, group: Group, fault: BatchFault) -> bool:
     """Return whether the batch of `group` has failed on another group, which excuses this one."""
     if not (group.is_member and state.epoch and state.commit):
@@ -44,10 +55,13 @@ def record_fault(state: JobState, group: Group, fault: BatchFault) -> bool:
     schedule = state.schedule
     # A process may also exit in the speculative computation of the following step.
     for step in range(state.saved_step + 1, state.saved_step + 2 + (fault == "exited")):
-        suspect = find_suspect(schedule, get_batch_index(schedule, step, group.id))
+        index = find_computed_batch(state, schedule, step, group.id)
+        suspect = find_suspect(schedule, index)
         if suspect and suspect.is_blocking:
             state.change.delay_until(state.now + BLOCKED_RETRY_SECONDS)
         if suspect and set(suspect.groups) != {group.id}:
+            return True
+        if index in schedule.isolated and len(schedule.contributors) > 1 and not suspect:
             return True
     return False
 
@@ -57,26 +71,30 @@ def apply_faults(state: JobState, schedule: Schedule, step: int, group_count: in
     suspects = {batch.batch_index: batch for batch in schedule.suspects}
     for hung_index, hung_groups in state.suspicion.list_hung_batches().items():
         suspects.setdefault(hung_index, FailedBatch(hung_index, hung_groups, step - 1, "hung"))
+    max_batch_count = get_max_batch_count(schedule.batch_counts, step)
     if sum(batch.step == step for batch in suspects.values()) > max(
-        MIN_SUSPECTS_PER_STEP, 4 * group_count
+        MIN_SUSPECTS_PER_STEP, 4 * max(group_count, max_batch_count)
     ):
         # Every batch fails in this step, so the state or the program is at fault.
         suspects = {i: b for i, b in suspects.items() if b.step != step or b.is_blocking}
     quarantined = list(schedule.quarantined)
     capacity = MAX_FAILED_SHARE * schedule.next_index - len(suspects)
     capacity = min(max(MIN_CAPACITY, capacity), MAX_CAPACITY)
-    required_group_count = min(
-        ATTEMPT_COUNT, group_count, state.settings.contributors or group_count
-    )
+    required_group_count = min(ATTEMPT_COUNT, group_count, max_batch_count or group_count)
     faults = state.change.batch_faults
     if list(faults.values()).count("exited") > MAX_CONCURRENT_EXITS:
         faults = {group: fault for group, fault in faults.items() if fault != "exited"}
     for group, fault in faults.items():
-        if (index := get_batch_index(schedule, step, group)) is None:
+        if (index := find_computed_batch(state, schedule, step, group)) is None:
+            # Isolation finds no outlier, and would repeat a hang within this step.
+            if fault in ("outlier", "hung"):
+                for each in get_batch_list(schedule, step, group):
+                    suspects[each] = FailedBatch(each, (group,), step, fault)
             continue
         previous = suspects.get(index)
         # An attempt is evidence against its batch only if other batches complete that step.
-        if previous and previous.step >= step:
+        step_attempt_count = ATTEMPTS_PER_STEP if schedule.batch_counts else 1
+        if previous and previous.step >= step and len(previous.groups) >= step_attempt_count:
             if fault == "hung":  # The next first row must still avoid the adjacent batches.
                 suspects[index] = replace(previous, fault=fault)
             continue

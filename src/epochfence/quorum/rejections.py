@@ -5,17 +5,17 @@ it discard one. So a recovery that misses a revision saves nothing that contradi
 """
 
 from epochfence.protocol.records import ScheduleRevision
-from epochfence.protocol.schedule import get_batch_index, get_batch_indexes
+from epochfence.protocol.schedule import list_contributors
 from epochfence.protocol.service_messages import GradientRejected
 from epochfence.quorum.commit import can_number_attempt, get_retry_delay, start_attempt
 from epochfence.quorum.membership import (
     LOSS_LIMIT_SECONDS,
     LOSS_QUIET_SECONDS,
     get_ready_learners,
-    plan_next_schedule,
 )
-from epochfence.quorum.quarantine import announce_quarantine, record_fault
+from epochfence.quorum.quarantine import announce_quarantine, find_computed_batch, record_fault
 from epochfence.quorum.removal import remove_member, require_epoch_change
+from epochfence.quorum.scheduling import plan_next_schedule
 from epochfence.quorum.state import Counter, Group, JobState
 from epochfence.quorum.state.epoch_change import Hold
 
@@ -29,14 +29,15 @@ def handle_rejected_gradient(state: JobState, group: Group, message: GradientRej
     state.count_events(Counter.REJECTED_GRADIENTS)
     state.attempt.record_rejection(group.id, state.now)
     cause = f"had {'an outlying' if message.is_outlier else 'a non-finite'} gradient in step {step}"
-    state.add_notice(f"{cause}, on batch {get_batch_index(state.schedule, step, group.id)}", group)
+    index = find_computed_batch(state, state.schedule, step, group.id)
+    state.add_notice(f"{cause}, on {'its list' if index is None else f'batch {index}'}", group)
     state.add_incident("rejected_gradient", cause, group)
     if not record_fault(state, group, "outlier" if message.is_outlier else "non_finite"):
         group.steps.set_rejection_count(group.steps.rejected_gradient_count + 1)
     members, settings = state.get_members(), state.settings
     suspects = [member for member in members if member.steps.rejected_gradient_count]
-    required_count = min(settings.min_replicas, settings.contributors or settings.min_replicas)
-    contributors = get_batch_indexes(state.schedule, step)
+    required_count = min(settings.min_replicas, len(state.schedule.contributors))
+    contributors = list_contributors(state.schedule, step)
     is_scarce = len(members) - len(suspects) < required_count
     if is_scarce or state.attempt.rejected_groups.issuperset(contributors):
         # The data or the shared state is at fault, or no removal would leave enough gradients.

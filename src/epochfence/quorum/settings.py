@@ -2,17 +2,19 @@
 
 import math
 from dataclasses import dataclass, replace
+from functools import cached_property
 from typing import Any
 
 from epochfence.errors import ConfigurationError
-from epochfence.protocol.records import MAX_GROUP_COUNT, JobRecord
+from epochfence.protocol.batch_counts import parse_batch_counts
+from epochfence.protocol.records import MAX_GROUP_COUNT, BatchCounts, JobRecord, SettingValue
 
 MAX_RETAINED_CHECKPOINTS = 64
-RETENTION_SETTINGS = ("retained_checkpoints", "retention_interval")
-"""A default could delete checkpoints, so a service without these options inherits them."""
+INHERITED_SETTINGS = ("retained_checkpoints", "retention_interval", "batches_per_step")
+"""A service without these options has the stored job's, since a default could delete checkpoints
+or change the experiment."""
 RECORDED_SETTINGS = (
-    *RETENTION_SETTINGS,
-    "contributors",
+    *INHERITED_SETTINGS,
     "heartbeat_timeout",
     "progress_timeout",
     "link_timeout",
@@ -27,12 +29,20 @@ def get_majority(group_count: int) -> int:
     return group_count // 2 + 1
 
 
+def read_recorded_values(job: JobRecord) -> dict[str, SettingValue]:
+    """Version 0.5.0 has recorded a fixed global batch as `contributors`."""
+    values = dict(job.settings)
+    if "contributors" in values:
+        values["batches_per_step"] = str(values.pop("contributors") or 0)
+    return values
+
+
 @dataclass(frozen=True)
 class QuorumSettings:
     group_count: int
     min_replicas: int
-    contributors: int | None = None
-    """The most groups that contribute to a step. Other groups of the epoch are spares."""
+    batches_per_step: str = "0"
+    """The fixed global batch as `COUNT,STEP:COUNT,...`. With 0, each group has one batch."""
     heartbeat_timeout: float = 1.0
     """Seconds of silence after which a group that blocks a step is removed."""
     progress_timeout: float = 30.0
@@ -55,16 +65,16 @@ class QuorumSettings:
     """The names of the fields that yield to a stored job's record."""
 
     def __post_init__(self) -> None:
+        parse_batch_counts(self.batches_per_step)
         integer_ranges = {
             "groups": (self.group_count, 1, MAX_GROUP_COUNT),
             "min_replicas": (self.min_replicas, 1, self.group_count),
-            "contributors": (self.contributors, 1, self.group_count),
             "batch_lookahead": (self.batch_lookahead, 2, 1024),
             "checkpoint_interval": (self.checkpoint_interval, 1, 1 << 20),
             "retained_checkpoints": (self.retained_checkpoints, 0, MAX_RETAINED_CHECKPOINTS),
         }
         for name, (value, minimum, maximum) in integer_ranges.items():
-            if value is not None and not minimum <= value <= maximum:
+            if not minimum <= value <= maximum:
                 raise ConfigurationError(f"{name}={value} is outside {minimum}..{maximum}")
         for name in ("heartbeat_timeout", "progress_timeout", "link_timeout", "retention_interval"):
             if not 0 < getattr(self, name) < math.inf:
@@ -74,10 +84,14 @@ class QuorumSettings:
                 f"reconfiguration_hold={self.reconfiguration_hold} is not a non-negative number"
             )
 
-    def get_recorded_values(self) -> dict[str, int | float | None]:
+    @cached_property
+    def batch_counts(self) -> BatchCounts:
+        return parse_batch_counts(self.batches_per_step)
+
+    def get_recorded_values(self) -> dict[str, SettingValue]:
         return {name: getattr(self, name) for name in RECORDED_SETTINGS}
 
-    def get_copied_values(self) -> dict[str, int | float | None]:
+    def get_copied_values(self) -> dict[str, SettingValue]:
         """Return those that a standby copies from the working service."""
         size = {"group_count": self.group_count, "min_replicas": self.min_replicas}
         return {**self.get_recorded_values(), **size}
@@ -88,11 +102,10 @@ class QuorumSettings:
             "retained_checkpoints": min(
                 max(self.retained_checkpoints, retained_count), MAX_RETAINED_CHECKPOINTS
             ),
-            **job.settings,
+            **read_recorded_values(job),
             "min_replicas": job.min_replicas,
         }
         values = {name: recorded[name] for name in self.inherited_settings if name in recorded}
         if "min_replicas" in values:
-            contributors = values.get("contributors") or 0
-            values["group_count"] = max(self.group_count, job.group_count, contributors)
+            values["group_count"] = max(self.group_count, job.group_count)
         return replace(self, **values)

@@ -3,6 +3,7 @@
 from collections.abc import Collection
 from datetime import UTC, datetime
 
+from epochfence.protocol.batch_counts import get_batch_count
 from epochfence.protocol.inputs import LAYOUT_PREFIX
 from epochfence.protocol.records import HealProgress, RestorePoint
 from epochfence.protocol.schedule import (
@@ -383,7 +384,8 @@ def create_status(state: JobState) -> Status:
         suggestions=suggest_compression(state, step_seconds),
         retained_checkpoints=tuple(map(_create_checkpoint_status, state.restore_points.points)),
         retention_candidate_step=point.step if (point := state.restore_points.candidate) else None,
-        planned_contributor_count=state.settings.contributors or state.settings.group_count,
+        planned_contributor_count=get_batch_count(state.settings.batch_counts, 1)
+        or state.settings.group_count,
         inputs={
             name: value
             for name, value in (job.inputs if job else {}).items()

@@ -1,5 +1,6 @@
 """Decides how a group that has never computed prepares for its first step."""
 
+from epochfence.protocol.batch_counts import get_batch_count
 from epochfence.protocol.schedule import (
     count_batches_before,
     count_contributors,
@@ -31,6 +32,7 @@ def plan_warmup(state: JobState) -> Warmup | None:
         count_batches_before(schedule, step),
         select_warmup_batch(schedule, step),
         next((entry for entry in batches if not find_suspect(schedule, entry[1])), None),
+        get_batch_count(schedule.batch_counts, step),
     )
 
 

@@ -8,8 +8,8 @@ from typing import Any
 from msgspec import Struct
 
 from epochfence.protocol.rank_messages import RankCommand, RankReply
-from epochfence.protocol.records import Address, Schedule, Snapshot, Stripe
-from epochfence.protocol.schedule import get_batch_indexes
+from epochfence.protocol.records import Address, BatchLists, Schedule, Snapshot, Stripe
+from epochfence.protocol.schedule import count_batches, get_batch_lists, list_contributors
 from epochfence.protocol.service_messages import StateModified
 from epochfence.state.manifest import UpdateLink
 
@@ -37,7 +37,12 @@ class ReduceGradient(Struct, frozen=True):
     may_be_outlier: bool = False
 
     def find_contributors(self) -> frozenset[int]:
-        return frozenset(get_batch_indexes(self.schedule, self.step))
+        return frozenset(list_contributors(self.schedule, self.step))
+
+    @property
+    def batch_count(self) -> int:
+        """The divisor of the mean, since each contributor submits the sum of its batches."""
+        return count_batches(self.schedule, self.step)
 
 
 class ReduceRows(Struct, frozen=True):
@@ -107,8 +112,8 @@ class SaveState(Struct, frozen=True):
     schedule: Schedule
 
     @property
-    def batch_indexes(self) -> dict[int, int]:
-        return get_batch_indexes(self.schedule, self.step)
+    def batch_lists(self) -> BatchLists:
+        return get_batch_lists(self.schedule, self.step)
 
 
 class RestoreState(Struct, frozen=True):

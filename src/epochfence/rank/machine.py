@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol.records import ScheduleRevision, StepValue
-from epochfence.protocol.schedule import count_contributors
+from epochfence.protocol.schedule import count_batches
 from epochfence.protocol.service_messages import CheckpointWritten
 from epochfence.rank import effects as work
 from epochfence.rank.effects import Completion, RankEffect
@@ -267,7 +267,7 @@ class RankMachine:
             command.step,
             self.head.checksums[self._rank],
             self.head.update_checksums[self._rank],
-            count_contributors(self.epoch.schedule, command.step),
+            count_batches(self.epoch.schedule, command.step),
             command.group_sum,
         )
         update, self._update = self._update, None

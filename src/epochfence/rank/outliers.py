@@ -21,9 +21,9 @@ def compute_moments(magnitude: float, may_be_outlier: bool) -> tuple[float, floa
     return (1.0, magnitude, square) if magnitude >= MIN_MAGNITUDE else (0.0, 0.0, 0.0)
 
 
-def find_outlier(means: Array, contributor_count: int) -> float | None:
+def find_outlier(means: Array, divisor: int) -> float | None:
     """Return the largest magnitude if it is OUTLIER_RATIO times the mean of the others."""
-    count, total, squares = (mean * contributor_count for mean in means.tolist())
+    count, total, squares = (mean * divisor for mean in means.tolist())
     # Beside an outlier, the other squares are negligible.
     largest, other_count = math.sqrt(squares), round(count) - 1
     is_outlier = other_count > 0 and largest * other_count >= OUTLIER_RATIO * (total - largest)

@@ -65,7 +65,9 @@ class StateWorker:
     def execute_task(self, task: work.ApplyUpdate | work.SaveState | work.RestoreState) -> None:
         """Runs on the training thread."""
         if isinstance(task, work.SaveState):
-            saved = SavedStep(task.step, task.epoch, task.checksum, task.batch_indexes)
+            lists = task.batch_lists
+            lowest = {group: indexes[0] for group, indexes in lists.items()}
+            saved = SavedStep(task.step, task.epoch, task.checksum, lowest, batch_lists=lists)
             self._callbacks.on_saved(saved)
             return
         self._threads.wait_for_readers()

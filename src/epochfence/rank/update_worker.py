@@ -183,12 +183,13 @@ class UpdateWorker:
             contributors,
             gradients.layout_digest,
             inputs,
+            divisor=effect.batch_count,
         )
         spans = self._collective.finished_spans
         self._catalog.publish_reduction(effect.step, update, spans)
 
         def finish_reduce() -> None:
-            if (magnitude := find_outlier(means, len(contributors))) is None:
+            if (magnitude := find_outlier(means, effect.batch_count)) is None:
                 if gradients.sparse.slots:
                     self._threads.run_in_pool(select_rows)
                 else:
@@ -224,6 +225,7 @@ class UpdateWorker:
             rows.layout_digest,
             rows.inputs,
             phase=ROW_PHASE,
+            divisor=effect.batch_count,
         )
         on_success = partial(finish_reduce, self._collective.finished_spans)
         self._await_reduction(future, effect.request_id, rows.inputs, on_success)

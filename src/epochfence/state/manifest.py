@@ -39,6 +39,7 @@ class UpdateLink(Record, frozen=True, array_like=True):
     previous_checksum: str
     """The checksum of the update of `step - 1`; empty at step 1."""
     contributor_count: int
+    """The batches in the mean."""
     group_sum: float | None = None
 
 

@@ -99,10 +99,10 @@ class StepMetrics:
                 )
                 self._totals[name] = (total + excess, not (is_fraction or excess))
 
-    def compute_sums(self, contributor_count: int) -> dict[str, float]:
+    def compute_sums(self, batch_count: int) -> dict[str, float]:
         """A sum of integers is exact."""
         return {
-            name: float(round(mean * contributor_count) if is_integer else mean * contributor_count)
+            name: float(round(mean * batch_count) if is_integer else mean * batch_count)
             for name, (mean, is_integer) in self._totals.items()
         }
 

@@ -237,15 +237,16 @@ class Workload:
         return {GRADIENT_NAME: self._gradient}
 
     def compute_compressed_mean(
-        self, rows: Collection[Collection[int]], step_index: int
+        self, rows: Collection[Collection[tuple[int, ...]]], step_index: int
     ) -> dict[str, Array]:
-        """Each of `rows` has the batch indexes of one quantized partial sum."""
+        """Each of `rows` has the batch lists of one quantized partial sum."""
         gradients, fingerprint = {GRADIENT_NAME: self._gradient}, self._sample_state()
         compression = self.settings.gradient_compression
         buffer = GradientBuffer(describe_gradients(gradients, compression=compression))
 
-        def encode_batch(batch_index: int) -> Array:
-            _repeat_period(self._create_period(batch_index, fingerprint), self._gradient)
+        def encode_list(indexes: tuple[int, ...]) -> Array:
+            periods = [self._create_period(index, fingerprint) for index in indexes]
+            _repeat_period(np.array(periods, np.float32).sum(axis=0), self._gradient)
             buffer.store_gradients(gradients, step_index)
             return buffer.segments[0].copy()
 
@@ -253,14 +254,16 @@ class Workload:
             buffer.encodings[0].sum_operands(operands, total := np.empty_like(operands[0]), divisor)
             return total
 
-        encoded_rows = [list(map(encode_batch, row)) for row in rows]
+        encoded_rows = [list(map(encode_list, row)) for row in rows]
         operands = (
             encoded_rows[0]
             if len(rows) == 1
             else list(map(sum_operands, filter(None, encoded_rows)))
         )
         update = buffer.create_update(step_index)
-        update.segments[0][:] = sum_operands(operands, sum(map(len, rows)))
+        update.segments[0][:] = sum_operands(
+            operands, sum(len(each) for row in rows for each in row)
+        )
         return update.gradients
 
     def _sample_state(self) -> int:

@@ -57,9 +57,10 @@ def find_unequal_index(packed: Array) -> int | None:
     return None
 
 
-def create_divisor_probe(group: int) -> Array:
+def create_divisor_probe(group: int, batch_index: int) -> Array:
     """Return 64 pseudorandom integers below 256, whose means reveal the all-reduce's divisor."""
-    return np.frombuffer(hashlib.blake2b(b"%d" % group).digest(), np.uint8).astype(np.float64)
+    seed = b"%d %d" % (group, batch_index)
+    return np.frombuffer(hashlib.blake2b(seed).digest(), np.uint8).astype(np.float64)
 
 
 def find_divisor(probe_means: Array) -> int:

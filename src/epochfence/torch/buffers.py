@@ -130,7 +130,7 @@ class ModelBuffers:
         self, model: nn.Module, group: int = 0, reductions: BufferReductions | None = None
     ) -> None:
         self._priority = (MAX_GROUP_COUNT - group).to_bytes(PRIORITY_BYTES, "big")
-        self._model = model
+        self._model, self._group = model, group
         self._names = self._list_names()
         by_id: dict[int, _Buffer] = {}
         for prefix, module in model.named_modules():
@@ -161,7 +161,6 @@ class ModelBuffers:
         self._compared = [
             b for b in integers if b.name not in declared and b.owners[0][1] != NORM_COUNTER_NAME
         ]
-        self._divisor_probe = create_divisor_probe(group) * FLOAT_SCALE
 
     def load_buffers(self, copies: list[tuple[_Buffer, Array]] | None = None) -> None:
         """Overwrite the model's buffers with the state, or with a result of `copy_buffers`."""
@@ -228,7 +227,7 @@ class ModelBuffers:
         values = [buffer.get_live_array().copy() for buffer in self._buffers]
         return list(zip(map(replace, self._buffers), values, strict=True))
 
-    def collect_changes(self) -> dict[str, Array]:
+    def collect_changes(self, batch_index: int) -> dict[str, Array]:
         changed = [b for b in self._large if not b.is_summed and b.has_changed()]
         if self._sent_large_names is None:
             self._sent_large_names = {buffer.name for buffer in changed}
@@ -244,7 +243,7 @@ class ModelBuffers:
             if buffer.is_summed
         }
         if changes:
-            changes[DIVISOR_KEY] = self._divisor_probe
+            changes[DIVISOR_KEY] = create_divisor_probe(self._group, batch_index) * FLOAT_SCALE
         if self._compared:
             changes[INTEGER_DIGESTS_KEY] = pack_digests(
                 [

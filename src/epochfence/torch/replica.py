@@ -5,6 +5,7 @@ import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
+from dataclasses import replace
 from functools import partial
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Self, SupportsFloat, Unpack
@@ -23,6 +24,7 @@ from epochfence.member.settings import SettingKeywords, load_settings
 from epochfence.protocol.steps import JobRollback, SavedStep, Step
 from epochfence.state.memory import Array
 from epochfence.state.metrics import Metrics, validate_weight
+from epochfence.torch.accumulation import Accumulation
 from epochfence.torch.batch_digests import BATCH_DIGESTS_KEY, BatchVerifier
 from epochfence.torch.buffer_reductions import BufferReductions
 from epochfence.torch.constructor_values import ConstructorValues
@@ -193,6 +195,9 @@ class Replica:
         if pipeline_mesh is not None:
             self._seed_key += f"stage {pipeline_mesh.get_local_rank()}"
         self._contribution: dict[str, Array] | None = None
+        self._batch_index = 0
+        """That of the batch in progress."""
+        self._accumulation: Accumulation | None = None
         self._optimizer_guard = StepCallGuard(optimizers, lambda: training.is_updating)
         self._resources = ExitStack()
         self._resources.callback(self._close_loaders)
@@ -352,8 +357,8 @@ class Replica:
             self._record_expected_values()
             raise
 
-    def _begin_step(self, steps: Iterator[Step], final_step: int) -> Step | None:
-        self._contribution = self._weight = None
+    def _begin_step(self, steps: Iterator[Step], final_step: int, accumulate: bool) -> Step | None:
+        self._contribution = self._weight = self._accumulation = None
         self._stream.begin_step()
         self._dropout_guard.end_observation()
         self._iterator_id = id(steps)
@@ -393,8 +398,12 @@ class Replica:
             record = self._find_saved_batch_record() if step.index <= final_step else ""
             self._verifier.begin_step(step.batch_index, record, is_inside_loop)
             self._step_index = 0 if is_discarded else step.index
-            self._seed_step(step)
+            self._batch_index = step.batch_index
+            self._seed_batch()
             self._dropout_guard.begin_observation()
+            if accumulate:
+                self._accumulation = Accumulation(self._state, step.batch_indexes)
+                step = replace(step, batch_indexes=self._accumulation)
         return step
 
     def _find_saved_batch_record(self) -> str:
@@ -403,16 +412,20 @@ class Replica:
             return ""
         return str(self._state.hyperparameters.program_values.get(BATCH_DIGESTS_KEY, ""))
 
-    def _seed_step(self, step: Step) -> None:
-        seed_generators(derive_seed("step", self._seed, step.batch_index, self._seed_key))
+    def _seed_batch(self) -> None:
+        seed_generators(derive_seed("step", self._seed, self._batch_index, self._seed_key))
 
-    def iter_steps(self, final_step: int) -> Iterator[Step]:
+    def iter_steps(self, final_step: int, *, accumulate: bool = False) -> Iterator[Step]:
         """Yield the steps to compute, until step `final_step` is saved and the model equals it.
 
+        With `accumulate`, call `backward` or `accumulate_gradients` for each of
+        `Step.batch_indexes`, and then `submit_gradients`.
         The iterator can be resumed after a StepRefusedError.
         """
-        steps = self._core.iter_steps(final_step)
-        begin_step = partial(self._refusal.record_errors()(self._begin_step), steps, final_step)
+        steps = self._core.iter_steps(final_step, accumulate=accumulate)
+        begin_step = partial(
+            self._refusal.record_errors()(self._begin_step), steps, final_step, accumulate
+        )
         self._verifier.has_epochs = False
         self._loaders.begin_loop(max(self._ended_final_step, self._submitted_index) + 1)
         weakref.finalize(begin_step, self._record_break, id(steps))
@@ -498,9 +511,12 @@ class Replica:
         return self.extend_deadline(SEEK_TIMEOUT_SECONDS) if is_in_loop else nullcontext()
 
     def iter_batches(
-        self, loader: BatchLoader | DataLoader[Any], steps: int
+        self, loader: BatchLoader | DataLoader[Any], steps: int, *, accumulate: bool = False
     ) -> Iterator[tuple[Step, Any]]:
-        """Yield the steps of `iter_steps(steps)`, each with its batch."""
+        """Yield the steps of `iter_steps(steps)`, each with its batch.
+
+        With `accumulate`, each comes with an iterator over the batches of its `batch_indexes`.
+        """
         if isinstance(loader, DataLoader):
             loader = self.create_loader(loader)
         if not isinstance(loader, BatchLoader):
@@ -511,20 +527,71 @@ class Replica:
         self._loaders.record_iteration(loader)
         loader.begin_iteration()
 
-        def load_batch(step: Step) -> tuple[Step, Any]:
+        def load_batch(step: Step, batch_index: int) -> Any:
             forecast = self.predict_batch_indexes(step.index + 1, loader.prefetch_count)
-            batch = loader.load_batch(step.batch_index, forecast)
-            self._seed_step(step)  # Loading, and starting workers, uses this process's generators.
-            return step, batch
+            batch = loader.load_batch(batch_index, forecast)
+            self._seed_batch()  # Loading, and starting workers, uses this process's generators.
+            return batch
 
-        return map(load_batch, self.iter_steps(steps))
+        def load_step(step: Step) -> tuple[Step, Any]:
+            if accumulate:
+                return step, _iter_loaded(partial(load_batch, step), step.batch_indexes)
+            return step, load_batch(step, step.batch_index)
 
-    def backward(self, loss: torch.Tensor, *, weight: SupportsFloat | None = None) -> None:
-        """Run the step's last backward pass, and all-reduce each gradient once it is finished."""
+        return map(load_step, self.iter_steps(steps, accumulate=accumulate))
+
+    def backward(
+        self,
+        loss: torch.Tensor,
+        *,
+        weight: SupportsFloat | None = None,
+        metrics: Metrics | None = None,
+    ) -> None:
+        """Run the step's last backward pass, and all-reduce each gradient once it is finished.
+
+        With `accumulate=True`, run a batch's last one, and call `accumulate_gradients`.
+        """
+        if self._accumulation is not None:
+            self._core._check_accumulation()
+            torch.autograd.backward(loss)
+            self.accumulate_gradients(metrics=metrics, weight=weight)
+            return
+        if metrics is not None:
+            raise ConfigurationError("without accumulate=True, pass metrics to submit_gradients")
         if weight is not None:
             self._core.set_gradient_weight(weight)
             self._weight = validate_weight(weight)
         self._stream.run_backward(loss)
+
+    def accumulate_gradients(
+        self, *, metrics: Metrics | None = None, weight: SupportsFloat | None = None
+    ) -> None:
+        """Take the parameters' gradients as those of the next entry of `Step.batch_indexes`.
+
+        The next batch gets its own random numbers, and the buffers that this one began with.
+        """
+        self._core._check_accumulation()
+        assert self._accumulation is not None
+        with self._refusal.record_errors():
+            self._check_batch(metrics, weight)
+            contribution = self._state.collect_batch_changes(self._batch_index)
+            is_empty = not contribution[PRESENCE_KEY].any()
+            self._core.accumulate_gradients(
+                contribution, metrics=metrics, weight=weight, is_empty=is_empty
+            )
+        self._state.gradients.release_submitted()
+        self._batch_index = self._accumulation.end_batch()
+        self._seed_batch()
+
+    def _check_batch(self, metrics: Metrics | None, weight: SupportsFloat | None) -> None:
+        self._dropout_guard.check_masks()
+        self._stream.check_unmodified()
+        self._unsharded.check_gradients()
+        self._agreement.check_step(
+            self._weight if weight is None else validate_weight(weight),
+            has_metrics=metrics is not None,
+            is_warmup=self._step_index == 0,
+        )
 
     def submit_gradients(
         self, *, metrics: Metrics | None = None, weight: SupportsFloat | None = None
@@ -545,7 +612,10 @@ class Replica:
         if self._clipped_stages is not None:
             parameters = self._state.gradients.dense_parameters
             arrays[DUPLICATES_KEY] = find_duplicate_weights(parameters, self._clipped_stages)
-        contribution = self._state.collect_contribution() | arrays
+        if self._accumulation is None:
+            contribution = self._state.collect_contribution(self._batch_index) | arrays
+        else:
+            contribution = self._state.collect_step_changes() | arrays
         if assigned := self._state.hyperparameters.proposals.assigned_options:
             self._core._record_assignments(
                 {f"param_groups[{i}][{k!r}]": v for i, k, v in assigned if isinstance(v, float)}
@@ -557,14 +627,11 @@ class Replica:
     def _submit_gradients(self, metrics: Metrics | None, weight: SupportsFloat | None) -> None:
         self._check_program()
         if self._contribution is None:
-            self._dropout_guard.check_masks()
-            self._stream.check_unmodified()
-            self._unsharded.check_gradients()
-            self._agreement.check_step(
-                self._weight if weight is None else validate_weight(weight),
-                has_metrics=metrics is not None,
-                is_warmup=self._step_index == 0,
-            )
+            if self._accumulation is None:
+                self._check_batch(metrics, weight)
+            else:
+                self._core._check_complete_list(metrics, weight)
+                self._accumulation.check_end()
             self._constructor_values.report_unassigned_differences()
             contribution = self._collect_contribution(is_warmup=self._step_index == 0)
             if contribution.get(OVERFLOW_KEY):
@@ -574,7 +641,7 @@ class Replica:
             if self._phase is LoopPhase.COMPUTING:  # Otherwise the core refuses this call.
                 self._phase = LoopPhase.WAITING
             self._values_at_break = {}
-        is_empty = not self._contribution[PRESENCE_KEY].any()
+        is_empty = not np.any(self._contribution.get(PRESENCE_KEY, True))
         with self._guard_refusal():
             self._core.submit_gradients(
                 self._contribution, metrics=metrics, weight=weight, is_empty=is_empty
@@ -621,6 +688,12 @@ class Replica:
                 yield step_index
         finally:
             self._expected_values = expected
+
+
+def _iter_loaded(load_batch: Callable[[int], Any], batch_indexes: Iterable[int]) -> Iterator[Any]:
+    """Unlike `map`, this begins to iterate `batch_indexes` only when the program does."""
+    for batch_index in batch_indexes:
+        yield load_batch(batch_index)
 
 
 def _refuse_loading(*_: object) -> None:

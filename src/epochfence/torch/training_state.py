@@ -145,6 +145,9 @@ class TrainingState:
         for parameter in self._optimized.values():
             parameter.grad = None
 
+    def has_gradients(self) -> bool:
+        return any(parameter.grad is not None for parameter in self._optimized.values())
+
     def describe_inputs(self, rank: int) -> dict[str, str]:
         """Return digests of what is not saved, and so must be equal in every group and run."""
         values = {
@@ -156,7 +159,6 @@ class TrainingState:
 
     def describe_assignable(self, *, includes_flags: bool) -> dict[str, object]:
         """Return the values that a loop may change inside a step only, by their descriptions."""
-        has_gradient = any(p.grad is not None for p in self._optimized.values())
         return {
             **self.buffers.compute_digests(),
             **{
@@ -169,7 +171,7 @@ class TrainingState:
             **{f"state[{n!r}]": text for n, text in self.hyperparameters.format_objects().items()},
             **({"param_groups": self.hyperparameters.format_options()} if includes_flags else {}),
             **({REQUIRES_GRAD_KEY: self._flags.read_flags()} if includes_flags else {}),
-            **({GRADIENT_DESCRIPTION: has_gradient} if includes_flags else {}),
+            **({GRADIENT_DESCRIPTION: self.has_gradients()} if includes_flags else {}),
         }
 
     def describe_small_state(self) -> object:
@@ -223,12 +225,30 @@ class TrainingState:
     def _has_hooks_or_containers(self) -> bool:
         return bool(self.optimizers.containers) or any(map(has_step_hooks, self.optimizers.members))
 
-    def collect_contribution(self) -> dict[str, Any]:
+    def collect_contribution(self, batch_index: int = 0) -> dict[str, Any]:
         """Take the gradients from the parameters, and add the step's other changes."""
+        self._check_step()
+        self._check_gradients()
+        return self._collect_small_state() | self._collect_batch(batch_index)
+
+    def collect_batch_changes(self, batch_index: int) -> dict[str, Any]:
+        """Take the part of a contribution that each batch of a list has."""
+        self.check_unmodified()
+        self._check_gradients()
+        return self._collect_batch(batch_index)
+
+    def collect_step_changes(self) -> dict[str, Any]:
+        """Take the part of a contribution that the batches of a list share."""
+        self._check_step()
+        return self._collect_small_state()
+
+    def _check_step(self) -> None:
         self.check_unmodified()
         refuse_omitted_containers(self.optimizers)
         if self.hyperparameters.is_initial:
             self._flags.check_first_step()
+
+    def _check_gradients(self) -> None:
         for name, parameter in self._unowned.items():
             if parameter.grad is not None and self._has_hooks_or_containers():
                 raise ConfigurationError(
@@ -245,14 +265,22 @@ class TrainingState:
         for step in self._steps:
             for name in sorted(step.sparse.names):
                 step.sparse.check_gradient(name, self._optimized[name].grad)
+
+    def _collect_small_state(self) -> dict[str, Any]:
         contribution: dict[str, Any] = self.hyperparameters.collect_proposals()
+        contribution[REQUIRES_GRAD_KEY] = self._flags.pack_flags()
+        contribution[FORMAT_KEY] = np.zeros(1, np.float32)
+        return contribution
+
+    def _collect_batch(self, batch_index: int) -> dict[str, Any]:
+        contribution: dict[str, Any] = {}
         if self.loss_scaling:
             contribution[OVERFLOW_KEY] = self.loss_scaling.discard_overflow(
                 self._optimized.values()
             )
-        contribution |= self.gradients.collect_gradients() | self.buffers.collect_changes()
-        contribution[REQUIRES_GRAD_KEY] = self._flags.pack_flags()
-        contribution[FORMAT_KEY] = np.zeros(1, np.float32)
+        contribution |= self.gradients.collect_gradients() | self.buffers.collect_changes(
+            batch_index
+        )
         self.clear_gradients()
         return contribution
 

@@ -1,6 +1,7 @@
 """What the service knows of one replica group."""
 
 import math
+from collections import deque
 from enum import Enum, auto
 
 from msgspec.structs import replace
@@ -11,6 +12,7 @@ from epochfence.quorum.state.departure import Departure, DepartureEvent
 from epochfence.quorum.state.heal import HealState
 from epochfence.quorum.state.run import GroupRun
 
+SPEED_SAMPLE_COUNT = 16
 STABLE_SECONDS = 120.0
 FAILURES_WITHOUT_BACKOFF = 2
 MAX_BACKOFF_SECONDS = 600.0
@@ -144,6 +146,12 @@ class StepStatistics:
         self.is_first_computation = False
         self.slowest_rank = 0
         self.rejected_gradient_count = 0
+        self.batch_seconds = deque[float](maxlen=SPEED_SAMPLE_COUNT)
+        """The time per batch in its recent steps with a fixed global batch."""
+
+    def record_speed(self, batch_count: int) -> None:
+        if batch_count and self.compute_seconds and not self.is_first_computation:
+            self.batch_seconds.append(self.compute_seconds / batch_count)
 
     def record_step(self, message: Acknowledge) -> None:
         self.compute_seconds, self.slowest_rank = message.compute_seconds, message.slowest_rank

@@ -98,14 +98,12 @@ class JobState:
 
     def adopt_size(self, job: JobRecord) -> None:
         self.options = self.options.inherit_values(job, len(self.restore_points.points))
-        contributors = self.options.contributors
         # A given run id is newer than the record: the next run of a job has another one.
         recorded_run_id = job.run_id if "run_id" in self.options.inherited_settings else ""
         self.settings = dataclasses.replace(
             self.options,
             group_count=job.group_count,
             min_replicas=job.min_replicas,
-            contributors=contributors and min(contributors, job.group_count),
             run_id=self.options.run_id or recorded_run_id,
         )
         self.add_groups(job.group_count)

@@ -43,6 +43,10 @@ class Suspicion:
         """By group, the batch of its last exclusion as late."""
         self._hung_batches: dict[int, int] = {}
         """Those of `_late_batches` whose computation then exceeded the progress timeout."""
+        self._started_batches: dict[int, tuple[int, int | None]] = {}
+        """By group, the step and the batch of its last BatchStarted."""
+        self.saved_list_length = 0
+        """The most batches of one group in the last step that this term has saved."""
         self._modifications: dict[int, tuple[str, set[int]]] = {}
         """By group, its last digest and the contributors that have not reported the same."""
         self._program_error = ("", set[int]())
@@ -97,6 +101,16 @@ class Suspicion:
 
     def record_false_exclusion(self, busy_seconds: float) -> None:
         self.tolerated_seconds = max(self.tolerated_seconds, 2 * busy_seconds)
+
+    def record_list_length(self, length: int) -> None:
+        self.saved_list_length = length
+
+    def record_started_batch(self, group: int, step: int, batch_index: int | None) -> None:
+        self._started_batches[group] = (step, batch_index)
+
+    def get_started_batch(self, group: int, step: int) -> int | None:
+        started_step, batch_index = self._started_batches.get(group, (step, None))
+        return batch_index if started_step == step else None
 
     def record_late_batch(self, group: int, batch_index: int | None) -> None:
         self._late_batches[group] = batch_index

@@ -26,6 +26,7 @@ class ComputationInputs(Record, frozen=True):
     batch_index: int
     contributor_count: int
     consumed_batch_count: int
+    fixed_batch_count: int = 0
 
 
 class ResultSample(Record, frozen=True):
@@ -42,10 +43,12 @@ class RawSample:
 
     tensors: dict[str, Array] = field(default_factory=dict)
     assignments: Mapping[str, float] = field(default_factory=dict)
+    is_complete: bool = False
+    """The first batch of a list has been sampled, and the sum is ignored."""
 
     def add_gradients(self, gradients: Gradients, names: list[str] | None) -> None:
         """Copy elements of the tensors in `names`, or of all tensors if it is None."""
-        if not isinstance(gradients, Mapping):  # The submission reports this error.
+        if self.is_complete or not isinstance(gradients, Mapping):  # The submission reports that.
             return
         for name in _list_numeric_tensors(gradients) if names is None else names:
             if (value := gradients.get(name)) is not None:

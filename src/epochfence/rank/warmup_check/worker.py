@@ -74,6 +74,11 @@ class WarmupCheckWorker:
         if self._is_enabled:
             self.get_sample(command).add_gradients(gradients, self._tensor_names)
 
+    def add_first_batch(self, gradients: Gradients, command: ranks.Compute) -> None:
+        """A warm-up computes one batch, so it is compared with the first one of a list."""
+        self.add_gradients(gradients, command)
+        self.get_sample(command).is_complete = True
+
     def finish_sample(self, gradients: Gradients, command: ranks.Compute) -> None:
         if not self._is_enabled:
             return
@@ -139,7 +144,7 @@ class WarmupCheckWorker:
                 _log_skipped_check("the initial state of this process is not the job's step 0")
             else:
                 counts = inputs.contributor_count, inputs.consumed_batch_count
-                warmup = Warmup(*counts, inputs.batch_index)
+                warmup = Warmup(*counts, inputs.batch_index, None, inputs.fixed_batch_count)
             is_comparable = fetched is not None and not self._has_partial_warmups
             self._send_reply(ranks.CalibrationPlanned(command.request_id, warmup, is_comparable))
 
@@ -193,7 +198,7 @@ class WarmupCheckWorker:
 
 
 def _describe_inputs(command: ranks.Compute, state_checksum: str) -> ComputationInputs:
-    counts = command.contributor_count, command.consumed_batch_count
+    counts = command.contributor_count, command.consumed_batch_count, command.fixed_batch_count
     return ComputationInputs(state_checksum, command.step, command.batch_index, *counts)
 
 

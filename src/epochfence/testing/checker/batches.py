@@ -1,16 +1,18 @@
 """P8: the batches of each saved step, from the epoch records and from what members did."""
 
+import heapq
 import sys
 from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass
+from itertools import chain, islice
 from typing import NamedTuple
 
 from epochfence.testing.checker.completeness import is_loss_explained
 from epochfence.testing.checker.evidence import Epoch, Evidence, ReportedBatches
 from epochfence.testing.checker.messages import Schedule
 
-Batches = dict[int, int]
+Batches = dict[int, tuple[int, ...]]
 MAX_LISTED_BATCHES = 8
 QUARANTINE_ATTEMPT_COUNT = 3
 
@@ -45,17 +47,50 @@ def _list_fresh(schedule: Schedule, offset: int, count: int) -> list[int]:
     return fresh
 
 
+def _list_rows(schedule: Schedule) -> list[Batches]:
+    rows: list[Batches] = [{g: (index,) for g, index in row.items()} for row in schedule.rows]
+    return [*schedule.batch_lists, *rows]
+
+
+def _count_batches(schedule: Schedule, first_step: int, end_step: int) -> int:
+    """Return the size of a range of steps that have no explicit rows."""
+    total = 0
+    for start, count in reversed(schedule.batch_counts or [(0, len(schedule.contributors))]):
+        total += count * len(range(max(start, first_step), end_step))
+        end_step = min(start, end_step)
+    return total
+
+
+def _list_lengths(schedule: Schedule, count: int) -> list[int]:
+    """After one batch each, if there are enough, the earliest finish times get the batches."""
+    shares = schedule.shares or [1] * len(schedule.contributors)
+    minimum = int(count >= len(shares))
+    lengths, remaining = [minimum] * len(shares), count - minimum * len(shares)
+    finish_times = (
+        (length / share, index)
+        for index, share in enumerate(shares)
+        for length in range(minimum + 1, minimum + 1 + remaining)
+    )
+    for _, index in heapq.nsmallest(remaining, finish_times):
+        lengths[index] += 1
+    return lengths
+
+
 def _assign_batches(schedules: list[Schedule], step: int) -> Batches:
     """Explicit rows come first. Later steps assign `returned`, then count up from `next_index`."""
     schedule = schedules[bisect_right(schedules, step, lo=1, key=lambda s: s.first_step) - 1]
-    row_index = step - schedule.first_step
-    if row_index < len(schedule.rows):
-        return schedule.rows[row_index] if row_index >= 0 else {}
-    start = (row_index - len(schedule.rows)) * len(schedule.contributors)
-    returned = schedule.returned[start : start + len(schedule.contributors)]
+    pool_step = schedule.first_step + len(schedule.batch_lists) + len(schedule.rows)
+    if step < pool_step:
+        return _list_rows(schedule)[step - pool_step] if step >= schedule.first_step else {}
+    start, count = (
+        _count_batches(schedule, pool_step, step),
+        _count_batches(schedule, step, step + 1),
+    )
+    returned = schedule.returned[start : start + count]
     offset = max(0, start - len(schedule.returned))
-    fresh = _list_fresh(schedule, offset, len(schedule.contributors) - len(returned))
-    return dict(zip(schedule.contributors, [*returned, *fresh], strict=True))
+    pool = chain(returned, _list_fresh(schedule, offset, count - len(returned)))
+    lengths = zip(schedule.contributors, _list_lengths(schedule, count), strict=False)
+    return {group: tuple(sorted(islice(pool, length))) for group, length in lengths if length}
 
 
 @dataclass(frozen=True)
@@ -74,7 +109,7 @@ class _EarlierBatches:
 
 
 def _list_scheduled(schedule: Schedule) -> list[int]:
-    return [*(index for row in schedule.rows for index in row.values()), *schedule.returned]
+    return [*(i for row in _list_rows(schedule) for i in chain(*row.values())), *schedule.returned]
 
 
 def _find_earlier_batches(evidence: Evidence, schedule: Schedule) -> _EarlierBatches:
@@ -129,8 +164,12 @@ def _check_pool(
         )
 
 
+def _format_list(indexes: tuple[int, ...] | None) -> str:
+    return ", ".join(map(str, indexes or [None]))
+
+
 def _check_adopted_gradients(
-    evidence: Evidence, step: int, group_size: int, group: int, index: int
+    evidence: Evidence, step: int, group_size: int, group: int, indexes: tuple[int, ...]
 ) -> None:
     for rank in range(group_size):
         members, time = evidence.members.get((group, rank), []), evidence.get_saved_time(step)
@@ -138,9 +177,10 @@ def _check_adopted_gradients(
             gradient
             for member in members
             for gradient in member.contributions.get(step, ())
-            if gradient.batch_index == index and gradient.is_finished
+            if gradient.batch_indexes == indexes and gradient.is_finished
         ]
-        subject = f"adopted step {step} counts batch {index}, but rank {rank} of group {group}"
+        subject = f"adopted step {step} counts batch {_format_list(indexes)}"
+        subject += f", but rank {rank} of group {group}"
         files = [member.file for member in members if member.committed_step < step]
         if gradients and all(gradient.is_intact is False for gradient in gradients):
             evidence.add_violation("P2", f"{subject} computed it on corrupt state")
@@ -162,20 +202,24 @@ def _check_contribution(evidence: Evidence, assignment: _Assignment, group: int)
             evidence.counts["unverified_adopted_batches"] += 1
     if group not in epoch.groups:
         return
-    indexes = {
+    acknowledged = {
         sent.batch_index
         for leader in evidence.find_participants(epoch, group, 0)
         for sent in leader.acknowledgements.get(key, ())
-    } | {
-        application.gradient.batch_index if application.gradient else None
+    }
+    # An acknowledgement names the lowest batch of a list.
+    lists: set[tuple[int, ...]]
+    lists = {() if i is None else (i,) for i in acknowledged - {expected[0] if expected else None}}
+    lists |= {
+        application.gradient.batch_indexes if application.gradient else ()
         for rank in range(epoch.group_size)
         for member in evidence.find_participants(epoch, group, rank)
         for application in member.applications.get(key, ())
         if application.attempt is not None
-    }
-    for index in indexes - {expected}:
-        text = f"group {group} put batch {index} into step {step}, expected {expected}"
-        evidence.add_violation("P8", text)
+    } - {expected or ()}
+    for indexes in lists:
+        text = f"group {group} put batch {_format_list(indexes)} into step {step}"
+        evidence.add_violation("P8", f"{text}, expected {_format_list(expected)}")
 
 
 def _list_assignments(
@@ -189,6 +233,12 @@ def _list_assignments(
                 epoch.has_adopted(commit.value),
             )
             assignments.append(_Assignment(step, epoch, is_adopted, assigned))
+            schedule, count = epoch.record.schedule, sum(map(len, assigned.values()))
+            expected = _count_batches(schedule, step, step + 1)
+            if schedule.batch_counts and not is_adopted and count != expected:
+                evidence.add_violation(
+                    "P8", f"step {step} has {count} batches, expected {expected}"
+                )
             if not is_adopted and (outsiders := sorted(assigned.keys() - set(epoch.groups))):
                 text = f"counts batches of groups {outsiders} outside epoch {epoch.number}"
                 evidence.add_violation("P8", f"step {step} {text}")
@@ -198,7 +248,7 @@ def _list_assignments(
 def _expand_runs(reported: ReportedBatches) -> Batches:
     if isinstance(reported, dict):
         return reported
-    return {group + n: index + n for group, index, length in reported for n in range(length)}
+    return {group + n: (index + n,) for group, index, length in reported for n in range(length)}
 
 
 def _find_batches(evidence: Evidence, step: int, scheduled: list[_Assignment]) -> Batches | None:
@@ -228,7 +278,7 @@ def check_batches(evidence: Evidence) -> list[Batches]:
         assignments += scheduled
         if (batches := _find_batches(evidence, step, scheduled)) is None:
             break
-        for index in batches.values():
+        for index in chain(*batches.values()):
             if index in used:
                 text = f"batch {index} is in saved steps {used[index]} and {step}"
                 evidence.add_violation("P8", text)

@@ -18,7 +18,7 @@ from epochfence.testing.checker.files import HistoryFile
 from epochfence.testing.checker.messages import Json, Snapshot, Stripe, Term, Value
 from epochfence.testing.checker.report import Gap, Promise, TransferSummary, Violation
 
-ReportedBatches = messages.BatchRuns | dict[int, int]
+ReportedBatches = messages.BatchRuns | dict[int, tuple[int, ...]]
 KeyT = TypeVar("KeyT")
 NumberT = TypeVar("NumberT", int, float)
 
@@ -47,7 +47,8 @@ class SentAcknowledgement(msgspec.Struct, gc=False):
 
 class RecordedGradient(msgspec.Struct, gc=False):
     step: int
-    batch_index: int
+    batch_indexes: tuple[int, ...]
+    """They ascend, and include those of the computations that this one continues."""
     is_intact: bool | None
     """None while a required verification of the state has no result."""
     is_finished: bool = False

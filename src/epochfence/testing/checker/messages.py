@@ -77,6 +77,9 @@ class Schedule(Record, frozen=True):
     next_index: int
     quarantined: tuple[FailedBatch, ...] = ()
     skipped: tuple[tuple[int, int], ...] = ()
+    batch_lists: tuple[dict[int, tuple[int, ...]], ...] = ()
+    batch_counts: tuple[tuple[int, Annotated[int, msgspec.Meta(ge=1, le=1 << 20)]], ...] = ()
+    shares: tuple[Annotated[int, msgspec.Meta(ge=1)], ...] = ()
 
 
 class AdoptedStep(Record, frozen=True):
@@ -210,6 +213,8 @@ class Compute(Request, frozen=True):
     batch_index: int
     is_warmup: bool = False
     verifies_state: bool = False
+    further_batch_indexes: tuple[int, ...] = ()
+    continues_sum: bool = False
 
 
 class Reduce(Request, frozen=True):
@@ -306,10 +311,12 @@ class SavedStep(Record, frozen=True):
     batch_runs: BatchRuns | None = None
     batch_indexes: dict[int, int] | None = None
     """Format 1 has this instead of `batch_runs`."""
+    batch_lists: dict[int, tuple[int, ...]] | None = None
+    """A step in which a group has several batches has this instead."""
 
     def __post_init__(self) -> None:
-        if (self.batch_runs is None) == (self.batch_indexes is None):
-            raise ValueError("expected exactly one of batch_runs and batch_indexes")
+        if (self.batch_runs, self.batch_indexes, self.batch_lists).count(None) != 2:
+            raise ValueError("expected exactly one of batch_runs, batch_indexes and batch_lists")
 
 
 # From an operator to the service.

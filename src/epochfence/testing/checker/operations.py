@@ -45,7 +45,7 @@ class Branch:
         }
         return view
 
-    def check_skipped_batches(self, batches: list[dict[int, int]]) -> None:
+    def check_skipped_batches(self, batches: list[dict[int, tuple[int, ...]]]) -> None:
         """Exactly the batches that the operator named are left out."""
         evidence = self._evidence
         ancestors = {
@@ -63,7 +63,8 @@ class Branch:
                     text = f"epoch {epoch.number} skips batch {index}, which no rollback named"
                     evidence.add_absence("P8", text)
         if self.epochs and (own_commands := _list_rollback_commands(evidence, self.epochs[0])):
-            used = [index for row in batches[own_commands[0].step + 1 :] for index in row.values()]
+            rows = batches[own_commands[0].step + 1 :]
+            used = [index for row in rows for indexes in row.values() for index in indexes]
             ranges = [range(*command.skipped_batches) for command in own_commands]
             if all(any(index in skipped for index in used) for skipped in ranges):
                 text = (

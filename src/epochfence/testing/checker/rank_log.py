@@ -138,8 +138,15 @@ class RankReader:
         is_verified = command.verifies_state or (
             self._member.file.protocol >= messages.VERIFYING_PROTOCOL
         )
+        indexes = [command.batch_index, *command.further_batch_indexes]
+        continued = next(reversed(self._requested_gradients.values()), None)
+        if command.continues_sum:
+            if continued and continued.step == command.step and continued.is_finished:
+                indexes += continued.batch_indexes
+            else:
+                self._add_violation("P8", f"continued a sum of step {command.step} that it lacks")
         gradient = RecordedGradient(
-            command.step, command.batch_index, None if is_verified else True
+            command.step, tuple(sorted(indexes)), None if is_verified else True
         )
         self._requested_gradients[command.request_id] = gradient
         gradient.is_stale = command.step - 1 != (self._applied_step or self._member.saved_step)
@@ -164,7 +171,7 @@ class RankReader:
         """The all-reduce may begin during the computation, but cannot end before it."""
         self._is_reduced = True
         if (gradient := self._contribution) and not gradient.is_finished:
-            text = f"contributed batch {gradient.batch_index} to step {gradient.step}"
+            text = f"contributed batch {gradient.batch_indexes[0]} to step {gradient.step}"
             self._add_violation("P8", f"{text} without a finished, finite gradient")
 
     def _start_apply(self, command: messages.Apply) -> None:
@@ -248,6 +255,5 @@ class RankReader:
         self._announced_step = step
         self._evidence.announced_states[step, member.rank, saved.checksum] = member
         self._evidence.counts["saved_step_callbacks"] += 1
-        self._evidence.add_reported_batches(
-            member.epoch, step, saved.batch_runs or saved.batch_indexes or ()
-        )
+        lists = saved.batch_lists or {g: (i,) for g, i in (saved.batch_indexes or {}).items()}
+        self._evidence.add_reported_batches(member.epoch, step, saved.batch_runs or lists or ())

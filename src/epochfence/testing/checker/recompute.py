@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from concurrent.futures import Executor
 from functools import partial
+from itertools import chain
 
 from epochfence.collective.plans import split_rows
 from epochfence.collective.topology import MAX_SINGLE_LEVEL_GROUPS
@@ -29,7 +30,7 @@ def _iter_possible_means(
 ) -> Iterator[dict[str, Array]]:
     """A compressed mean depends on the rows of the epoch that reduced it."""
     if workload.settings.gradient_compression is None:
-        yield workload.compute_mean_gradients(batches.values())
+        yield workload.compute_mean_gradients(list(chain(*batches.values())))
         return
     for groups in filter(set(batches).issubset, memberships):
         rows = split_rows(groups, 1 if len(groups) <= MAX_SINGLE_LEVEL_GROUPS else 2)
@@ -85,6 +86,6 @@ def check_states(
             evidence.add_violation(
                 "P1",
                 f"rank {rank} of saved step {step} differs from the state recomputed from "
-                f"batches {sorted(steps[step].values())}",
+                f"batches {sorted(chain(*steps[step].values()))}",
             )
     evidence.counts["recomputed_steps"] = min(correct_counts)

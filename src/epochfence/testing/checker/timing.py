@@ -18,7 +18,7 @@ def summarize_steps(evidence: Evidence, batches: list[Batches]) -> list[StepSumm
         # Clocks of different machines may disagree about the order.
         time = max(time, evidence.announced_at.get(step, evidence.logged_at.get(step, time)))
         epoch = min(commit.epoch for commit in evidence.commits[step])
-        summaries.append(StepSummary(step, time, epoch, len(assigned)))
+        summaries.append(StepSummary(step, time, epoch, sum(map(len, assigned.values()))))
     return summaries
 
 

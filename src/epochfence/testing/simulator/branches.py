@@ -2,13 +2,13 @@
 
 from dataclasses import dataclass, field
 
-from epochfence.protocol.records import EpochRecord, StepValue
+from epochfence.protocol.records import BatchLists, EpochRecord, StepValue
 
 
 @dataclass
 class Branch:
     saved: dict[int, StepValue] = field(default_factory=dict)
-    saved_batches: dict[int, dict[int, int]] = field(default_factory=dict)
+    saved_batches: dict[int, BatchLists] = field(default_factory=dict)
     saving_epochs: dict[int, EpochRecord] = field(default_factory=dict)
     """The last epoch that saved each step."""
     corrupt_steps: set[int] = field(default_factory=set)
@@ -29,7 +29,7 @@ class Branch:
         for step in range(kept_step + 1, self.saved_step + 1):
             del self.saved[step]
             self.corrupt_steps.discard(step)
-            self.used_batches.difference_update(self.saved_batches.pop(step, {}).values())
+            self.used_batches.difference_update(*self.saved_batches.pop(step, {}).values())
 
     def create_fork(self, step: int, skipped_batches: set[int]) -> "Branch":
         fork = Branch(

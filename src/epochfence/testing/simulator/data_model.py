@@ -43,9 +43,8 @@ def apply_update(state: str, update: str) -> str:
 
 @dataclass
 class SimulatedGradient:
-    batch_index: int
-    state: str
-    """The state that it was computed from, or WITHDRAWN_STATE."""
+    states: dict[int, str]
+    """By batch of the sum, the state that it was computed from, or WITHDRAWN_STATE."""
     stage: str = ""
     """The Replica that computed it had this stage."""
     is_released: bool = False

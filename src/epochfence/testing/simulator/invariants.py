@@ -1,14 +1,17 @@
 """Safety checks on what the simulated processes write, send and execute."""
 
 from collections.abc import Collection
+from itertools import chain
 
 from msgspec.structs import replace
 
 from epochfence.protocol.adoption import has_same_update
+from epochfence.protocol.batch_counts import get_batch_count
 from epochfence.protocol.records import (
     NO_STEP,
     STRIPE_COPY_COUNT,
     Acknowledgement,
+    BatchLists,
     CommitRecord,
     EpochRecord,
     Fork,
@@ -22,7 +25,11 @@ from epochfence.protocol.records import (
     TransferRecord,
     find_newest_revision,
 )
-from epochfence.protocol.schedule import find_pending_batches, list_quarantined_batches
+from epochfence.protocol.schedule import (
+    compute_list_digest,
+    find_pending_batches,
+    list_quarantined_batches,
+)
 from epochfence.protocol.service_messages import Refusal, Resize, RollBackJob
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.testing.simulator import data_model
@@ -52,7 +59,7 @@ def _list_commands(job: JobRecord) -> set[Resize | RollBackJob]:
 class Invariants:
     def __init__(self, settings: QuorumSettings, disks: list[list[Disk]]) -> None:
         self._settings = settings
-        self.contributor_limits = {settings.contributors}
+        self.batch_counts = {settings.batch_counts}
         """The option of each service that has started."""
         self._disks = disks
         """By group and rank."""
@@ -74,7 +81,7 @@ class Invariants:
         self.used_batches: set[int] = set()
         self._ended_transfer_ids: set[str] = set()
         self._acknowledgements: set[tuple[int, Acknowledgement]] = set()
-        self._inputs: dict[tuple[int, int], dict[int, dict[int, int]]] = {}
+        self._inputs: dict[tuple[int, int], dict[int, BatchLists]] = {}
         """The batch of each contributor, by epoch and step, then by schedule revision."""
         self._revisions: dict[tuple[Term, int, int], ScheduleRevision] = {}
         self._origins: dict[tuple[int, tuple[str, ...]], int] = {}
@@ -204,14 +211,18 @@ class Invariants:
         self,
         epoch: int,
         step: int,
-        batches: dict[int, int],
+        batches: BatchLists,
         contributors: Collection[int],
         revision: int = 0,
     ) -> None:
         require(set(batches) == set(contributors), "P1", f"step {step} has contributors {batches}")
         minimum = (self.epochs[epoch].job if epoch in self.epochs else self._settings).min_replicas
-        is_enough = len(batches) >= min(filter(None, (minimum, *self.contributor_limits)))
-        require(is_enough, "P5", f"step {step} has only {len(batches)} gradients")
+        count = sum(map(len, batches.values()))
+        is_valid = any(
+            count == get_batch_count(counts, step) if counts else count >= minimum
+            for counts in self.batch_counts
+        )
+        require(is_valid, "P5", f"step {step} has {count} gradients")
         expected = self._inputs.setdefault((epoch, step), {}).setdefault(revision, batches)
         require(batches == expected, "P8", f"step {step} of epoch {epoch} has two assignments")
 
@@ -235,7 +246,7 @@ class Invariants:
         require(is_current, "P2", f"{name} reduces step {step} without saved step {step - 1}")
 
     def check_announced_commit(
-        self, name: str, epoch: int, value: StepValue, batch_indexes: dict[int, int]
+        self, name: str, epoch: int, value: StepValue, batch_indexes: BatchLists
     ) -> None:
         branch = self.get_branch(epoch)
         require(branch.saved.get(value.step) == value, "P1", f"{name} was told of unsaved {value}")
@@ -351,7 +362,7 @@ class Invariants:
         return any(f.parent_epoch == epoch.job.fork_epoch and step <= f.parent_step for f in forks)
 
     def _check_repeated_commit(
-        self, commit: CommitRecord, epoch: EpochRecord, batches: dict[int, int]
+        self, commit: CommitRecord, epoch: EpochRecord, batches: BatchLists
     ) -> None:
         """Check a step that a later `epoch` saves again, because its commit record was lost."""
         step, branch = commit.value.step, self.get_branch(commit.epoch)
@@ -360,7 +371,9 @@ class Invariants:
         if step and batches != (used := branch.saved_batches[step]):
             # A forced recovery may reach equal bytes from the same batches on other groups.
             is_forced = epoch.job.generation > branch.saving_epochs[step].job.generation
-            if not (is_forced and sorted(batches.values()) == sorted(used.values())):
+            if not (
+                is_forced and sorted(chain(*batches.values())) == sorted(chain(*used.values()))
+            ):
                 raise InvariantError("P8", f"step {step} used {used}, and then {batches}")
             branch.saved_batches[step] = batches
         branch.saving_epochs[step] = epoch
@@ -368,21 +381,23 @@ class Invariants:
         self._check_durability(commit, epoch)
 
     def _check_acknowledgements(
-        self, commit: CommitRecord, epoch: EpochRecord, batches: dict[int, int]
+        self, commit: CommitRecord, epoch: EpochRecord, batches: BatchLists
     ) -> None:
         for group in epoch.groups:
-            expected = Acknowledgement(
-                commit.value, commit.epoch, commit.attempt, batches.get(group)
-            )
+            indexes = batches.get(group, ())
+            order, first_index = (commit.epoch, commit.attempt), next(iter(indexes), None)
+            digest = compute_list_digest(indexes)
+            expected = Acknowledgement(commit.value, *order, first_index, list_digest=digest)
             is_acknowledged = (group, expected) in self._acknowledgements
             require(is_acknowledged, "P1", f"group {group} did not send {expected}")
 
     def _check_value(
-        self, branch: Branch, value: StepValue, batches: dict[int, int], is_compared: bool
+        self, branch: Branch, value: StepValue, batches: BatchLists, is_compared: bool
     ) -> None:
         base, step = branch.saved[value.step - 1], value.step
+        indexes = list(chain(*batches.values()))
         for rank, state in enumerate(base.checksums):
-            gradients = (data_model.compute_gradient(state, batch) for batch in batches.values())
+            gradients = (data_model.compute_gradient(state, batch) for batch in indexes)
             update = data_model.compute_update(step, state, base.update_checksums[rank], gradients)
             is_intact = value.update_checksums[rank] == update
             require(is_intact, "P1", f"step {step} has a wrong update on rank {rank}")
@@ -391,7 +406,7 @@ class Invariants:
                 branch.corrupt_steps.add(step)
             else:
                 require(is_expected, "P1", f"step {step} has a wrong state on rank {rank}")
-        for batch_index in batches.values():
+        for batch_index in indexes:
             require(
                 batch_index not in branch.used_batches, "P8", f"batch {batch_index} is repeated"
             )

@@ -20,6 +20,12 @@ FIRST_FILE_COPY_SEED = 10**10
 """Lower seeds copy disks at the block level, which no leader detects."""
 
 
+def _select_batch_counts(seed: int, count: int) -> str:
+    """Half of the fixed global batches have spares or lists of one, and a quarter have a ramp."""
+    choices = (f"{count}", f"{count}", f"{3 * count + 1}", f"{count},6:{2 * count + 3}")
+    return choices[seed // 7 % 4] if count else "0"
+
+
 class Job:
     def __init__(self, world: World) -> None:
         self.world, random = world, world.random
@@ -28,7 +34,9 @@ class Job:
         self.settings = QuorumSettings(
             group_count,
             get_majority(group_count) if is_majority else random.randint(1, group_count),
-            contributors=random.choice((None, None, None, random.randint(1, group_count))),
+            _select_batch_counts(
+                world.seed, random.choice((0, 0, 0, random.randint(1, group_count)))
+            ),
             progress_timeout=3.0,
             link_timeout=random.choice((0.5, 2.0)),
             reconfiguration_hold=random.choice((0.0, 0.5, 2.0)),
@@ -39,6 +47,8 @@ class Job:
         )
         self.group_size = random.choice((1, 1, 1, 2, 2, 3))
         self.compute_seconds = random.choice((0.03, 0.1, 0.1, 0.3, 1.2))
+        self.slowdowns: dict[int, float] = {}
+        """By group, a factor of its computations' duration."""
         self.copy_speed = random.choice((1, 2, 10))
         self.update_seconds = random.choice((0.0, 0.0, 0.2, 0.6))
         """The time to send one update, in an all-reduce or a download."""

@@ -16,7 +16,7 @@ from epochfence.rank.machine import RankMachine
 from epochfence.rank.runner import RankRunner
 from epochfence.rank.trainer_queue import TrainerQueue
 from epochfence.testing.simulator import data_model
-from epochfence.testing.simulator.invariants import InvariantError
+from epochfence.testing.simulator.invariants import InvariantError, require
 from epochfence.testing.simulator.leader import LeaderShell
 from epochfence.testing.simulator.peers import HealModel, ReduceModel, copy_stripe
 from epochfence.testing.simulator.program import select_program
@@ -50,6 +50,8 @@ class MemberProcess(Process):
         self.recent_updates: deque[str] = deque(maxlen=2)
         self._gradient: data_model.SimulatedGradient | None = None
         """Of the current computation, once it has stored a part."""
+        self._sum: dict[int, str] = {}
+        """The `states` of the last computation that keeps its sum."""
         self.epoch: ranks.EnterEpoch | None = None
         self._followed_epoch = 0
         """That of the last EnterEpoch or Heal."""
@@ -197,7 +199,7 @@ class MemberProcess(Process):
             case work.SaveState():
                 assert self.machine.head is not None
                 self.job.invariants.check_announced_commit(
-                    self.name, effect.epoch, self.machine.head, effect.batch_indexes
+                    self.name, effect.epoch, self.machine.head, effect.batch_lists
                 )
                 self.saved_state, self.saved_step = effect.checksum, effect.step
                 self._queue.put_item(effect)
@@ -267,12 +269,23 @@ class MemberProcess(Process):
             self.check_contribution(command.step)
 
         is_last_rank = self.rank == self.job.group_size - 1
-        fault = self.job.bad_batches.get(command.batch_index) if is_last_rank else None
+        faults = [self.job.bad_batches.get(i) for i in command.batch_list] if is_last_rank else []
+        # A crash or a hang ends the list early.
+        length, fault = next(
+            ((n, f) for n, f in enumerate(faults, 1) if f in ("exited", "hung")),
+            (len(command.batch_list), next(filter(None, faults), None)),
+        )
+        require(self._sum or not command.continues_sum, "P8", f"{self.name} has no sum to continue")
+        states = (self._sum if command.continues_sum else {}).copy()
+        is_repeated = not states.keys().isdisjoint(command.batch_list)
+        require(not is_repeated, "P8", f"{self.name} adds a batch to its sum twice")
+        states |= dict.fromkeys(command.batch_list, state)
+        self._sum = states if command.keeps_sum else {}
 
         def submit_partial_gradient() -> None:
             can_store = self._has_layout and self._queue.is_base_saved(command)
-            if can_store and not self.is_hung:
-                self._store_gradient(command, state)
+            if can_store and not (self.is_hung or command.keeps_sum):
+                self._store_gradient(command, states)
 
         def submit_gradient() -> None:
             if not self._queue.is_discarded(command):
@@ -284,7 +297,7 @@ class MemberProcess(Process):
                 self._verification = work.VerificationEnded(command.request_id, is_intact)
                 seconds_to_verify = self.world.draw_delay() * (20 if self.on_verified else 1)
                 self.schedule_action(seconds_to_verify, self._finish_verification)
-                self._store_gradient(command, state)
+                self._store_gradient(command, states)
                 self.complete(
                     work.GradientStored(command.request_id, is_finite, seconds, "gradient")
                 )
@@ -300,20 +313,22 @@ class MemberProcess(Process):
             self.run_trainer()
 
         seconds = self.job.compute_seconds * self.world.random.uniform(0.8, 1.2)
+        seconds *= length * self.job.slowdowns.get(self.group, 1)
+        seconds /= max(1, command.fixed_batch_count // self.job.size.min_replicas)
         seconds += FIRST_COMPUTATION_SECONDS * (not self._has_computed) * (self.world.seed % 2)
         for _ in range(self.job.partial_submission_count):
             self.schedule_action(seconds * self.world.random.random(), submit_partial_gradient)
         self.schedule_action(seconds, finish_compute)
 
-    def _store_gradient(self, command: ranks.Compute, state: str) -> None:
+    def _store_gradient(self, command: ranks.Compute, states: dict[int, str]) -> None:
         """Store a part of the gradient, sometimes after withdrawing the earlier parts."""
         if self._gradient and self.world.random.random() < self.job.withdrawal_probability:
             self.world.log_event("WITHDRAW", self.name)
-            self._gradient.state = data_model.WITHDRAWN_STATE
+            self._gradient.states = dict.fromkeys(states, data_model.WITHDRAWN_STATE)
             self._gradient = None
         if self._gradient is None and not command.is_warmup:
             stage = self._program.stages[-1] if self._program.stages else ""
-            self._gradient = data_model.SimulatedGradient(command.batch_index, state, stage)
+            self._gradient = data_model.SimulatedGradient(states, stage)
             self.complete(work.GradientStarted(command.request_id, self._gradient))
 
     def _finish_verification(self) -> None:

@@ -140,7 +140,6 @@ class Operations:
             options,
             group_count=max(size.group_count, self._min_group_option),
             min_replicas=size.min_replicas,
-            contributors=options.contributors and min(options.contributors, size.group_count),
         )
 
     def release_group(self, group: int) -> None:

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol.records import Address, HealProgress, Snapshot, StepValue
-from epochfence.protocol.schedule import get_batch_indexes
+from epochfence.protocol.schedule import list_contributors
 from epochfence.protocol.service_messages import (
     AbortTransfers,
     Follow,
@@ -138,14 +138,18 @@ class ReduceModel:
         epoch = member.machine.epoch
         assert epoch is not None
         inputs = {group: value for group, (_, value) in self._participants.items() if value}
-        expected = set(get_batch_indexes(epoch.schedule, step))
+        expected = set(list_contributors(epoch.schedule, step))
         head = member.machine.head
         assert head is not None
         base, previous = head.checksums[member.rank], head.update_checksums[member.rank]
-        gradients = (data_model.compute_gradient(g.state, g.batch_index) for g in inputs.values())
+        gradients = (
+            data_model.compute_gradient(state, index)
+            for gradient in inputs.values()
+            for index, state in gradient.states.items()
+        )
         update = data_model.compute_update(step, base, previous, gradients)
         member.job.links[update] = data_model.SimulatedUpdateLink(step, base, previous)
-        batches = {group: gradient.batch_index for group, gradient in inputs.items()}
+        batches = {group: tuple(sorted(gradient.states)) for group, gradient in inputs.items()}
         stages = (gradient.stage for gradient in inputs.values())
         member.job.stage_checks.check_gradients(epoch.epoch, step, stages)
         member.job.invariants.record_inputs(

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 
+from epochfence.protocol.batch_counts import get_max_batch_count
 from epochfence.protocol.records import STRIPE_COPY_COUNT
 from epochfence.protocol.schedule import get_remaining_pool, list_quarantined_batches
 from epochfence.protocol.service_messages import Resize
@@ -91,7 +92,8 @@ def _choose_healthy_groups(job: Job, injector: FaultInjector, sizes: list[Resize
 def _wait_for_deferred_batches(job: Job, groups: list[int]) -> None:
     """Run the steps to which the last epoch has assigned the batches of failed attempts."""
     schedule = job.invariants.get_schedule()
-    step_count = len(schedule.rows) + len(schedule.returned) // len(schedule.contributors)
+    step_count = len(schedule.batch_lists) + len(schedule.rows)
+    step_count += len(schedule.returned) // len(schedule.contributors)
     while job.invariants.saved_step < schedule.first_step + step_count:
         wait_for_steps(job, groups, 1)
 
@@ -175,7 +177,9 @@ def _check_convergence(job: Job, groups: list[int]) -> None:
     require(len(invariants.epochs) == epoch_count, "P6", "epochs keep changing without a fault")
     _wait_for_repair(job, groups)
     _wait_for_deferred_batches(job, groups)
-    invariants.check_no_batch_is_skipped(len(job.members) * (job.settings.batch_lookahead + 1))
+    batch_count = get_max_batch_count(job.settings.batch_counts, 1)
+    window = max(len(job.members), batch_count) * (job.settings.batch_lookahead + 1)
+    invariants.check_no_batch_is_skipped(window)
 
 
 def check_liveness(job: Job, groups: list[int], injector: FaultInjector | None = None) -> None:

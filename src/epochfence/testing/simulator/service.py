@@ -40,7 +40,7 @@ class ServiceProcess(Process):
         if job.has_standbys and index > 0:
             standby = StandbySettings(get_service_address(index), job.get_quorum())
         self.options = options = job.operations.choose_service_options()
-        job.invariants.contributor_limits.add(options.contributors)
+        job.invariants.batch_counts.add(options.batch_counts)
         self.machine = ServiceMachine(options, self._log, service_id, job.world.now, standby)
         self._queried: set[Address] = set()
         self._connections: dict[int, Endpoint] = {}

@@ -1,0 +1,59 @@
+"""Gives each batch of a list the same buffers, so that no result depends on the assignment."""
+
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+from epochfence.errors import create_unsaved_change_error
+from epochfence.torch.training_state import GRADIENT_DESCRIPTION, TrainingState
+
+
+class Accumulation(Sequence[int]):
+    """The `batch_indexes` of a step. What precedes the first read of an entry is its prologue."""
+
+    def __init__(self, state: TrainingState, batch_indexes: Sequence[int]) -> None:
+        self._state, self._batch_indexes = state, tuple(batch_indexes)
+        self._finished_count = 0
+        self._buffers = state.buffers.copy_buffers()
+        self._is_in_prologue = True
+        self._expected_digests: dict[str, int] = {}
+
+    def _end_prologue(self) -> None:
+        if self._is_in_prologue:
+            self._is_in_prologue, self._buffers = False, self._state.buffers.copy_buffers()
+
+    def __len__(self) -> int:
+        return len(self._batch_indexes)
+
+    def __getitem__(self, index: Any) -> Any:
+        self._end_prologue()
+        return self._batch_indexes[index]
+
+    def __iter__(self) -> Iterator[int]:
+        self._end_prologue()
+        return iter(self._batch_indexes)
+
+    def __repr__(self) -> str:
+        return repr(self._batch_indexes)
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return tuple, (self._batch_indexes,)
+
+    def end_batch(self) -> int:
+        """Restore the buffers, and return the next batch index, or the last one at the end."""
+        self._is_in_prologue = False
+        self._state.buffers.load_buffers(self._buffers)
+        self._finished_count += 1
+        if self._finished_count == len(self):
+            self._expected_digests = self._state.buffers.compute_digests()
+        return self._batch_indexes[min(self._finished_count, len(self) - 1)]
+
+    def check_end(self) -> None:
+        """Raise if the program has changed after the last batch what only a batch contributes."""
+        digests = self._state.buffers.compute_digests()
+        changed = [name for name, value in digests.items() if self._expected_digests[name] != value]
+        if changed or self._state.has_gradients():
+            raise create_unsaved_change_error(
+                f"{changed[0] if changed else GRADIENT_DESCRIPTION} changed after the step's last "
+                "batch was accumulated, so no update records it; change it before that batch's "
+                "replica.backward() or accumulate_gradients()"
+            )

@@ -1,0 +1,66 @@
+"""A member of a job with a fixed global batch. Arguments: a directory and `lists` or `single`."""
+
+import os
+import signal
+import sys
+from pathlib import Path
+
+import torch
+import torch.distributed as dist
+from torch import nn
+from torch.distributed.fsdp import fully_shard
+
+from epochfence.torch import Replica
+
+FINAL_STEP = 12
+FATAL_STEP = 5
+SAMPLES = torch.linspace(-1, 1, 400, dtype=torch.float64).reshape(100, 4).sin()
+
+
+class Model(nn.Sequential):
+    def __init__(self):
+        torch.manual_seed(0)
+        super().__init__(nn.Linear(4, 6), nn.BatchNorm1d(6), nn.Dropout(0.2), nn.Linear(6, 1))
+        self.register_buffer("batch_count", torch.tensor(0))
+        self.register_buffer("temperature", torch.tensor(1.0))
+        self.double()
+
+    def forward(self, samples):
+        self.batch_count += 1
+        return (super().forward(samples) * self.temperature - 1).square().mean()
+
+
+def run_member(directory, accumulate):
+    group, rank = (int(os.environ[f"EPOCHFENCE_{name}"]) for name in ("GROUP", "RANK"))
+    model, marker = Model(), directory / f"started-{group}-{rank}"
+    is_first_run = not marker.exists()
+    marker.touch()
+    if os.environ["EPOCHFENCE_GROUP_SIZE"] == "2":
+        address = f"file://{directory}/rendezvous-{group}-{is_first_run}"
+        dist.init_process_group("gloo", address, rank=rank, world_size=2)
+        fully_shard(model, mesh=dist.device_mesh.init_device_mesh("cpu", (2,)))
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.05, momentum=0.9)
+    scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
+    options = {"max_grad_norm": 1.0, "buffer_reductions": {"batch_count": "sum"}}
+    with Replica(model, optimizer, scheduler, **options) as replica:
+        loader = replica.create_loader(SAMPLES, 5, num_workers=group % 2)
+        for step, loaded in replica.iter_batches(loader, FINAL_STEP, accumulate=accumulate):
+            model.temperature.fill_(1 + step.index / 10)
+            batches = loaded if accumulate else [loaded]
+            for batch, index in zip(batches, step.batch_indexes, strict=True):
+                if group == 1 and is_first_run and step.index == FATAL_STEP:
+                    os.kill(os.getpid(), signal.SIGKILL)
+                loss = model(batch)
+                metrics = {"loss": loss.item()}
+                replica.backward(
+                    loss, weight=1 + index % 3, metrics=metrics if accumulate else None
+                )
+            replica.submit_gradients(metrics=None if accumulate else metrics)
+    state = {k: getattr(v, "full_tensor", v.clone)() for k, v in model.state_dict().items()}
+    torch.save(state | {"loss": replica.metrics["loss"]}, directory / f"state-{group}-{rank}.pt")
+    if dist.is_initialized():
+        dist.destroy_process_group()
+
+
+if __name__ == "__main__":
+    run_member(Path(sys.argv[1]), sys.argv[2] == "lists")
