@@ -58,6 +58,8 @@ and so on replaced it with the initial weights at a resume. A rank now records t
 
 **Cost.** Sampling takes 1.6 to 1.7 µs per step for one tensor, and 7.3 to 8.4 µs for 8 of 300 (three runs of 2,000 calls,
 warm caches). The digest of the sources and the two computations are paid once per start.
+In a job of one group with eight small tensors, the median step took 3.86, 4.60 and 5.14 ms with the check, and 3.96, 4.84 and
+4.50 ms without it, in alternating runs of 600 steps on a loaded machine. The difference is below that noise.
 
 ## epochfence verify
 
