@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from epochfence.group import steps as group_steps
 from epochfence.group.heal import HealDriver
 from epochfence.protocol.rank_messages import RankPosition
-from epochfence.quorum import commit, membership, removal, transfers
+from epochfence.quorum import commit, removal, scheduling, transfers
 from epochfence.quorum.state import Counter, Group, JobState
 from epochfence.rank.state_worker import StateWorker
 from epochfence.state import GradientBuffer, Shard
@@ -84,7 +84,7 @@ def skip_batch() -> None:
         schedule = original(*arguments, **keywords)
         return replace(schedule, next_index=schedule.next_index + 1)
 
-    wrap_function(membership, "plan_schedule", plan_with_gap)
+    wrap_function(scheduling, "plan_schedule", plan_with_gap)
 
 
 def drop_rejected_batch() -> None:
@@ -100,7 +100,7 @@ def drop_rejected_batch() -> None:
         return replace(schedule, quarantined=())
 
     wrap_function(group_steps.StepDriver, "_is_gradient_rejected", reject_once)
-    wrap_function(membership, "plan_schedule", plan_without_batch)
+    wrap_function(scheduling, "plan_schedule", plan_without_batch)
 
 
 def start_epoch_with_open_transfer() -> None:
