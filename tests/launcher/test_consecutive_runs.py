@@ -529,8 +529,13 @@ def check_exit(command):
     check_promise(command.process.returncode == 0, command.stderr)
 
 
-@pytest.mark.parametrize("flag", ["same-update", "change-update", "raise-in-replay"])
-@pytest.mark.parametrize("naming", ["share-name", "own-names"])
+@pytest.mark.parametrize(
+    ("flag", "naming"),
+    [
+        ("same-update", "share-name"),
+        *((flag, "own-names") for flag in ("same-update", "change-update", "raise-in-replay")),
+    ],
+)
 def test_repeated_stage_saves_a_claimed_step_only_if_it_reproduces_it(workspace, flag, naming):
     workspace.set_flag(flag)
     workspace.set_flag(naming)

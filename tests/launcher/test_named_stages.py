@@ -120,7 +120,7 @@ def test_repeated_command_with_another_update_needs_a_name(workspace, is_named):
     remove_flag(workspace, "change-all-updates")
     launcher = workspace.start_command(*options, *create_command([5]))
     assert (launcher.wait_for_exit() == 0) == is_named, launcher.stderr
-    assert is_named or "give each command a stage=NAME" in launcher.stderr
+    assert is_named or "give each command its own stage=NAME" in launcher.stderr
     assert len(list_loop_ends(workspace, 5)) == 1 + is_named
 
 

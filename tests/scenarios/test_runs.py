@@ -125,6 +125,7 @@ SCRIPTS = {
         name-stages 0,1 a
         start A,0,1
         wait-finished 0,1 5
+        name-stages 0,1 a,b
         start-run 0,1 30
         wait A saved_step=10
         hold 0,1 A Acknowledge
@@ -133,12 +134,14 @@ SCRIPTS = {
         release 0,1
         reset-counts
         start A
+        name-stages 0 a
         start-run 0 5
         change-update 0
         wait-sent 0 A Leave
         sleep 2
         expect-sent 0 A Acknowledge 0
         expect A ended_run_count=1
+        name-stages 0 a,b
         start-run 0 30
         wait-finished 0,1 30
     """,

@@ -129,7 +129,9 @@ def test_repeated_command_with_another_update_does_not_end_below_the_claimed_ste
         start A
         start-run 0,1 5
         change-update 0,1
+        reset-counts
         sleep 30
+        expect-sent 0,1 A Acknowledge 0
     """)
     for (member,) in runner.job.members:
         assert member.is_refused and member.finished_step is None

@@ -98,14 +98,12 @@ class GroupContext:
         """The ranks that have not got the Finish of `finished_step` yet."""
         self.final_step = NO_STEP
         self.finished_step = NO_STEP
-        self._is_finish_outdated = False
-        """This is `Finish.has_other_update` of `finished_step`."""
         self.stop = Stop()
         self.has_computed = self.knows_saved_step = False
         self.stage_end_step: int | None = None
         """Once the job or a rank has left the earliest rank's stage, this limits `final_step`."""
         self.has_other_update = False
-        """Its `apply_update`, or that of too many groups, has not reproduced a later stage."""
+        """The `apply_update` of an ended stage has not reproduced the steps of a later one."""
         self.compute_times = ComputeTimes()
         self.stall_reason: str | None = None
         """The service's last one."""
@@ -132,11 +130,10 @@ class GroupContext:
         if self.stage_end_step is not None:
             self.stage_end_step, self.final_step = 0, min(self.final_step, 0)
 
-    def finish_at(self, step: int, *, has_later_steps: bool = False) -> None:
+    def finish_at(self, step: int) -> None:
         """End the ranks' iteration if their state, saved step `step`, is far enough."""
         if self.finished_step < self.final_step <= step:
             self.finished_step = step
-            self._is_finish_outdated = has_later_steps and self.has_other_update
             self.broadcast_finish()
 
     def broadcast_finish(self) -> None:
@@ -151,8 +148,7 @@ class GroupContext:
         if receivers and step != NO_STEP:
             limits = (self.stop.step, self.stage_end_step)
             is_stopped = any(limit is not None and limit <= step for limit in limits)
-            finish = Finish(step, is_stopped, self._is_finish_outdated)
-            self.effects.append(SendToRanks(receivers, finish))
+            self.effects.append(SendToRanks(receivers, Finish(step, is_stopped)))
 
     def record_computation(self, replies: list[Computed]) -> None:
         self.has_computed = True

@@ -3,7 +3,7 @@
 from epochfence.group.context import Gather, GroupContext
 from epochfence.group.warmup_check import CheckPhase, WarmupCheck, create_warmup_command
 from epochfence.protocol import rank_messages as ranks
-from epochfence.protocol.records import NO_STEP, Checksums, StepValue, TransferRecord
+from epochfence.protocol.records import Checksums, StepValue, TransferRecord
 from epochfence.protocol.service_messages import (
     Follow,
     OpenTransfer,
@@ -21,7 +21,6 @@ class HealDriver:
         self._context = context
         self._opening: OpenTransfer | None = None
         self._id_number = self._min_final_step = 0
-        self._stage_start_step = NO_STEP
         self._has_replay_mismatch = False
         self._warmup_request: Warmup | None = None
         """The service's request that came with the newest target."""
@@ -75,7 +74,6 @@ class HealDriver:
         self._newest_target, self._warmup_request = message.target, message.warmup
         self._is_target_saved = message.checkpoint is not None
         self._min_final_step = message.min_final_step
-        self._stage_start_step = min(message.stage_start_step, message.target.step)
         self._discard_stale_positions(message.target)
 
     def _discard_stale_positions(self, new_target: StepValue) -> None:
@@ -146,7 +144,6 @@ class HealDriver:
                 opening.gradient_layouts[rank] if opening.gradient_layouts else "",
                 id_number=opening.id_number,
                 is_job_running=opening.warmup is not None,
-                stage_start_step=self._stage_start_step,
                 has_stage_ended=context.stage_end_step is not None,
             )
             context.send_command(rank, command)
@@ -202,18 +199,11 @@ class HealDriver:
         self._context.broadcast_command(command)
         return True
 
-    @property
-    def _skips_claimed_step(self) -> bool:
-        context = self._context
-        if context.stage_end_step is not None:
-            return True
-        return context.has_other_update and 0 <= context.final_step <= self._stage_start_step
-
     def advance(self) -> None:
         context, newest = self._context, self._newest_target
         if not self._rollback.is_complete:
             return
-        min_final_step = 0 if self._skips_claimed_step else self._min_final_step
+        min_final_step = self._min_final_step if context.stage_end_step is None else 0
         final_step = max(context.final_step, min_final_step)
         if self._opening and newest and not context.is_finished:
             if not self._is_started:
@@ -236,8 +226,7 @@ class HealDriver:
             and is_at_target
             and self._target.step >= min_final_step
         ):
-            last_step = max(newest.step if newest else NO_STEP, self._min_final_step)
-            context.finish_at(self._target.step, has_later_steps=self._target.step < last_step)
+            context.finish_at(self._target.step)
         self._report_position(checksums)
 
     def _report_position(self, checksums: Checksums) -> None:
@@ -252,7 +241,6 @@ class HealDriver:
             self._is_ready,
             max(position.replay_seconds for position in self._positions.values()),
             is_mixed=not (is_initial or is_at_target),
-            has_other_update=self._context.has_other_update,
         )
         if position != self._reported and self._context.is_synchronized:
             self._reported = position

@@ -273,8 +273,6 @@ class GroupMachine:
                 context.broadcast_command(message)
             case messages.EndStage():
                 self._end_stage(message)
-            case messages.SkipClaimedStep():
-                context.has_other_update = True
             case messages.Stop():
                 self._handle_stop(message)
             case messages.PendingDrain():
@@ -430,7 +428,7 @@ class GroupMachine:
         if type(reply) in _STEP_REPLIES and type(role) is StepDriver and not self._is_broken:
             if role.gather_reply(rank, reply, now):
                 if role.has_stage_mismatch:
-                    self._break_group(f"repeats a stage with another update than step {role.step}")
+                    self._refuse_other_update(role.step)
                 self._advance_role()
             return
         if type(reply) is ranks.StateVerified and reply.is_intact:
@@ -487,6 +485,14 @@ class GroupMachine:
             case _ if self.role and not self._is_broken:
                 self.role.handle_reply(rank, reply)
         self._advance_role()
+
+    def _refuse_other_update(self, step: int) -> None:
+        self._break_group(f"repeats a command with another update than step {step}")
+        reason = (
+            f"apply_update does not reproduce step {step}, which a later command may have saved; "
+            "resume with that command, or give each command its own stage=NAME"
+        )
+        self.context.broadcast_command(Refusal(reason, is_fatal=True))
 
     def _collect_digests(self, rank: int, reply: messages.TensorDigests) -> None:
         self._digests[rank] = reply.digests

@@ -456,7 +456,7 @@ class StepDriver:
         )
         if self._is_step_of_later_stage and value != self._get_adopted_value():
             # Equal acknowledgements of this result could outvote the right one.
-            self.has_stage_mismatch = self._context.has_other_update = True
+            self.has_stage_mismatch = True
         elif value.step and not all(value.update_checksums):
             self._start_rollback()
             self._phase = AttemptPhase.COMPUTING

@@ -228,18 +228,11 @@ class HealSession:
             self._fetcher.close()
             self._spool.discard_through(math.inf)
 
-    @property
-    def _is_replay_optional(self) -> bool:
-        """A restarted program repeats earlier stages, which may have another `apply_update`."""
-        command, final_step = self._command, self._learner.get_final_step()
-        last_step = min(command.stage_start_step, command.snapshot.step)
-        return command.has_stage_ended or 0 <= final_step <= last_step
-
     def _request_snapshot_target(self) -> bool:
-        """Return False unless the iteration can end without a replay."""
+        """Return False unless the iteration of an ended stage can end without a replay."""
         with self._changed:
             command = self._command
-            if not (self._is_replay_optional and command.snapshot.step < self._history.target.step):
+            if not (command.has_stage_ended and command.snapshot.step < self._history.target.step):
                 return False
             if not self._stopped.is_set():
                 self._learner.reply(RankPosition(*self._shard.position, has_replay_mismatch=True))
@@ -265,7 +258,8 @@ class HealSession:
             details = describe_differences(self._learner.environment, self._command.environment)
             raise ReplayMismatchError(
                 f"{error} ({self._mismatch_count} mismatches). apply_update must be deterministic "
-                f"and read only its arguments. {details}"
+                "and read only its arguments. If another command saved these steps, resume with "
+                f"that one, or give each command its own stage=NAME. {details}"
             )
         logger.warning("%s; restarting from the snapshot", error)
 
@@ -363,7 +357,7 @@ class HealSession:
             try:
                 self._learner.apply_update(update)
             except Exception as error:
-                if not self._is_replay_optional:
+                if not self._command.has_stage_ended:
                     raise
                 text = f"apply_update raised {error!r} in the replay of step {update.link.step}"
                 raise ChecksumMismatchError(text) from error

@@ -438,11 +438,6 @@ class Replica:
         command = self._executor.trainer.run_until_step(remove=remove)
         self._is_calibrating = isinstance(command, Compute) and command.is_calibration
         if isinstance(command, Finish):
-            if command.has_other_update and not self._stage:
-                raise RefusedError(
-                    f"apply_update cannot rebuild the job's steps after step {command.step}; "
-                    "resume with the command that saved them, or give each command a stage=NAME"
-                )
             self._confirmed_step = command.step
         elif command.is_warmup:
             self._confirmed_step = command.step - 1

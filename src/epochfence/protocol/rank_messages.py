@@ -7,7 +7,6 @@ the leader ignores replies to commands that it has superseded.
 
 from epochfence.protocol.inputs import Declaration, ReplacementNotice
 from epochfence.protocol.records import (
-    NO_STEP,
     Address,
     Fork,
     HealProgress,
@@ -166,7 +165,6 @@ class Heal(Message, frozen=True):
     gradient_layout: str = ""
     id_number: int = 0
     is_job_running: bool = False
-    stage_start_step: int = NO_STEP
     has_stage_ended: bool = False
     """The job has left the stage of this Replica, whatever its `final_step`."""
 
@@ -201,8 +199,6 @@ class Finish(Message, frozen=True):
     step: int
     is_stopped: bool = False
     """A stop has lowered the final step, so later iterations are empty too."""
-    has_other_update: bool = False
-    """The job has later steps, which this Replica's `apply_update` cannot rebuild."""
 
 
 class LogStack(Message, frozen=True):

@@ -297,8 +297,6 @@ class Position(Message, frozen=True):
     replay_seconds: float = 0.0
     is_mixed: bool = False
     """The ranks may hold parts of different initial states, so this cannot become step 0."""
-    has_other_update: bool = False
-    """Its `apply_update` has failed to reproduce a step of a later stage."""
 
 
 class LinksProbed(Message, frozen=True):
@@ -463,13 +461,8 @@ class OpenTransfer(Message, frozen=True):
     id_number: int = 0
     min_final_step: int = 0
     """The iteration does not end below this step, which may have been saved."""
-    stage_start_step: int = NO_STEP
     offers: tuple[StripeOffer, ...] = ()
     """These disks are sources too, since too few members hold the state."""
-
-
-class SkipClaimedStep(Message, frozen=True):
-    """Too few groups can reproduce that step, so an earlier stage's iteration ends below it."""
 
 
 class EndStage(Message, frozen=True):
@@ -690,5 +683,5 @@ FromService = (
     | AbortTransfers | WriteCheckpoint | Retain | DescribeState | Release | Status | LauncherStatus
     | ConfirmReport | CommandResult | SnapshotGrant | PrepareSource | ProbeLinks | LogWarning
     | Stop | PackedProposal | RestorePoints | CopyCheckpoint | PendingDrain
-    | SkipClaimedStep | EndStage
+    | EndStage
 )  # fmt: skip

@@ -31,7 +31,6 @@ from epochfence.quorum import (
     recovery,
     rejections,
     restore_points,
-    runs,
     sessions,
     stages,
     status,
@@ -178,7 +177,6 @@ class QuorumMachine:
             inputs.review_declarations(state)
             initial_state.choose_initial_state(state)
             membership.review_adopted_step(state)
-            runs.review_claimed_step(state)
             stopping.advance_stop(state)
             stages.advance_stages(state)
             operations.advance_operation(state)
@@ -304,7 +302,6 @@ class QuorumMachine:
                 if group.role is Role.LATE:
                     state.suspicion.record_false_exclusion(group.session.longest_busy_seconds)
                 group.record_position(message)
-                state.run_end.record_update_kind(group.id, is_other=message.has_other_update)
                 state.run_start.record_position(state.now)
                 if state.is_at_head(group):
                     state.change.arrivals.record_change(state.now)

@@ -7,8 +7,6 @@ or the group's program has already closed a Replica in it.
 
 from msgspec.structs import replace
 
-from epochfence.protocol.service_messages import SkipClaimedStep
-from epochfence.quorum.removal import remove_member
 from epochfence.quorum.state import Group, JobState
 
 
@@ -107,21 +105,6 @@ def defer_new_stages(state: JobState) -> None:
     if not any(group.run.has_requested_stop for group in groups):
         for group in groups:
             _assign_run(state, group, state.run_end.number + 1)
-
-
-def review_claimed_step(state: JobState) -> None:
-    """End the iterations of earlier stages once too few groups can save the claimed step."""
-    if state.min_final_step <= state.saved_step or state.commit is None:
-        return
-    unable = state.run_end.groups_with_other_update
-    able = [group for group in state.configured_groups if group.id not in unable]
-    if len(able) >= state.settings.min_replicas:
-        return
-    for group in able:
-        if group.has_reported and state.is_in_earlier_stage(group) and state.has_step_left(group):
-            cause = f"repeats a stage, and too few groups reproduce step {state.min_final_step}"
-            remove_member(state, group, cause, is_failure=False)
-            state.send_message([group], SkipClaimedStep())
 
 
 def start_next_run(state: JobState) -> None:

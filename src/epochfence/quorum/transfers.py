@@ -216,7 +216,6 @@ def _announce_transfer(state: JobState, group: Group) -> None:
         state.declarations.gradient_layouts,
         id_number=state.job.id_number,
         min_final_step=state.min_final_step,
-        stage_start_step=state.stage_start_step,
         offers=_list_needed_offers(state),
     )
     state.send_message([group], message)

@@ -273,8 +273,6 @@ class JobState:
             return True
         is_iterating = session.final_step >= 0 and not session.heartbeat.has_finished_iteration
         is_claimed = self.min_final_step > self.saved_step
-        if group.position and group.position.has_other_update and self.is_in_earlier_stage(group):
-            return False
         return is_iterating and is_claimed
 
     def get_members(self) -> list[Group]:

@@ -41,8 +41,6 @@ class RunEnd:
         self.closed_step = NO_STEP
         """The highest final step of the run's closed Replicas, even if their closes end nothing."""
         self.admits_later_runs = False
-        self.groups_with_other_update: set[int] = set()
-        """Those whose last position has `has_other_update`, even if they have exited since."""
 
     @property
     def has_ended(self) -> bool:
@@ -83,12 +81,6 @@ class RunEnd:
 
     def record_closed_step(self, step: int) -> None:
         self.closed_step = max(self.closed_step, step)
-
-    def record_update_kind(self, group_id: int, *, is_other: bool) -> None:
-        if is_other:
-            self.groups_with_other_update.add(group_id)
-        else:
-            self.groups_with_other_update.discard(group_id)
 
     def set_later_run_admission(self, is_admitted: bool) -> None:
         self.admits_later_runs = is_admitted

@@ -164,6 +164,7 @@ class MemberProcess(Process):
         if isinstance(command, ScheduleRevision):
             self.revision_attempt = command.attempt
             self.job.invariants.check_revision(command)
+        self.is_refused |= isinstance(command, messages.Refusal)
         self._runner.execute_command(command)
         self.run_trainer()
 
@@ -401,10 +402,6 @@ class MemberProcess(Process):
 
     def _finish(self, finish: ranks.Finish) -> None:
         self.job.invariants.check_final_state(self.name, self.rank, finish.step, self.saved_state)
-        if finish.has_other_update and not self._program.stages:
-            self.is_refused = True
-            self.kill()
-            return
         if finish.step < self._target_step and not finish.is_stopped:
             return  # It belongs to an earlier call.
 
