@@ -7,10 +7,9 @@ from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
-from jobs.known_issues import check_promise, parametrize_trigger
 
 from epochfence.member.program import ProgramRecorder
-from epochfence.system.program_file import ProgramFile
+from epochfence.system.program_file import ClosePosition, ProgramFile
 
 SCRIPT = """
 import contextlib, json, os, pathlib, sys, time
@@ -18,8 +17,9 @@ import numpy as np
 from epochfence import RefusedError, Replica
 
 is_first_start = os.environ["EPOCHFENCE_RESTART_COUNT"] == "0"
+stage = "next" if "rename-stage" in sys.argv and not is_first_start else "training"
 for final_steps in [[3, 5]] if is_first_start else json.loads(sys.argv[1]):
-    with Replica({"weights": np.zeros(4)}, lambda *_: None, stage="training") as replica:
+    with Replica({"weights": np.zeros(4)}, lambda *_: None, stage=stage) as replica:
         for final_step in final_steps:
             with contextlib.suppress(*[RefusedError] * ("catch-refusal" in sys.argv)):
                 for step in replica.iter_steps(final_step):
@@ -51,27 +51,36 @@ def test_job_with_a_refused_loop_is_not_reported_as_finished(workspace, flag):
     assert "the job finished" not in log
 
 
-@pytest.mark.parametrize("stages", [[[3, 5], [5, 10]], [[10]], [[0, 10]]], ids=str)
+@pytest.mark.parametrize("stages", [[[10]], [[0, 10]]], ids=str)
+def test_restart_that_skips_the_last_call_is_refused(workspace, stages):
+    assert run_job(workspace, stages)[:2] == (8, 5)
+
+
+@pytest.mark.parametrize("stages", [[[10]], [[0, 10]]], ids=str)
 def test_restart_trains_the_next_stage(workspace, stages):
-    assert run_job(workspace, stages)[:2] == (0, 10)
+    assert run_job(workspace, stages, "rename-stage")[:2] == (0, 10)
+
+
+def test_restart_trains_the_next_replica_of_its_stage(workspace):
+    assert run_job(workspace, [[3, 5], [5, 10]])[:2] == (0, 10)
 
 
 def test_restart_continues_a_replica_that_raised_between_two_loops(workspace):
     assert run_job(workspace, [[3, 5, 10]], "raise-before-close")[:2] == (0, 10)
 
 
-@parametrize_trigger("scope", "group", "rank", "a sibling may wait in its next Replica")
+@pytest.mark.parametrize("scope", ["group", "rank"])
 def test_restarted_ranks_do_not_train_beyond_their_close(workspace, scope):
     options = ("--group-size=2", f"--restart-scope={scope}")
     result = run_job(workspace, [[3, 5, 10]], options=options)[:2]
-    check_promise(result == (8, 5), result)
+    assert result == (8, 5)
 
 
 @pytest.mark.parametrize(("finished_step", "is_refused"), [(5, True), (6, False)])
 def test_close_that_the_job_has_passed_refuses_no_loop(finished_step, is_refused):
     with closing(ProgramFile()) as file:
-        file.reset_state((0, 5))
+        file.reset_state(ClosePosition(0, 5, None))
         settings = SimpleNamespace(program_file_path=file.path, quorum=(), data_directory=None)
         recorder = ProgramRecorder(settings)
         recorder.update_state(finished_step=finished_step)
-        assert recorder.has_closed_before_restart(5) == is_refused
+        assert recorder.find_previous_close(None) == (5 if is_refused else None)

@@ -138,3 +138,18 @@ def test_restarted_rank_passes_a_stage_that_its_sibling_has_left(workspace, rank
     assert launcher.wait_for_exit() == 0, launcher.stderr
     assert max(event.index for event in workspace.get_events("computing", stage=0)) == 5
     assert list_loop_ends(workspace, 30) == [30] * 2
+
+
+@pytest.mark.parametrize("end", ["stop-0", "break-stage-0-at-5-0"])
+def test_restart_passes_a_stage_whose_successor_has_not_started_its_loop(workspace, end):
+    for flag in (end, "hold-loop-30-0"):
+        workspace.set_flag(flag)
+    launcher = workspace.start_command("run", "--data-dir=data", *create_command([25], [30]))
+    pid = workspace.wait_for_event("opened", final_steps=[30]).pid
+    os.kill(pid, signal.SIGSTOP)
+    for flag in (end, "hold-loop-30-0"):
+        remove_flag(workspace, flag)
+    os.kill(pid, signal.SIGKILL)
+    assert launcher.wait_for_exit() == 0, launcher.stderr
+    assert not workspace.get_events("computing", stage=0, restart_count=1)
+    assert list_loop_ends(workspace, 30) == [30]

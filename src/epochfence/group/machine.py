@@ -175,7 +175,7 @@ class GroupMachine:
             context.finished_step = NO_STEP  # After a rollback, this iteration may end below it.
 
     def _get_stage_end_step(self) -> int | None:
-        if self.ranks.has_mixed_stages:
+        if self.ranks.is_repeating_stage:
             return 0
         if (end := self._stage_end) is None or (end.stage,) != self.ranks.get_stages()[-1:]:
             return None

@@ -137,6 +137,11 @@ class RankTable:
     def has_mixed_stages(self) -> bool:
         return len({entry.stage for entry in self._ranks.values()}) > 1
 
+    @property
+    def is_repeating_stage(self) -> bool:
+        """A rank is in a stage that its previous process or another rank has left."""
+        return self.has_mixed_stages or any(e.join.has_left_stage for e in self._ranks.values())
+
     def find_advanced_ranks(self) -> frozenset[int]:
         """Return the ranks with a later stage than another, or a later Replica and final step."""
         entries = self._ranks.values()

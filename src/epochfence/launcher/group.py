@@ -37,7 +37,7 @@ from epochfence.system.memory_file import (
     create_memory_file,
     get_descriptor_path,
 )
-from epochfence.system.program_file import ProgramFile, ProgramState
+from epochfence.system.program_file import ClosePosition, ProgramFile, ProgramState
 
 logger = logging.getLogger(__name__)
 CHECK_SECONDS = 0.05
@@ -381,18 +381,18 @@ class GroupSupervisor:
             return Outcome.ABANDONED
         return None
 
-    def _find_close_position(self, program: ProgramState) -> tuple[int, int] | None:
+    def _find_close_position(self, program: ProgramState) -> ClosePosition | None:
         """Return the program's last close, unless a saved step or another run has followed it."""
-        settings, status = self._settings, self._watcher.status
+        status = self._watcher.status
         positions = filter(None, (program.close_position, program.previous_close_position))
-        position = max(positions, default=None)
-        # A sibling may wait in its next Replica, whose run cannot start without this rank.
-        has_siblings = settings.restart_scope is RestartScope.RANK and settings.group_size > 1
-        if position is None or status is None or has_siblings:
+        position = max(
+            positions, key=lambda each: (each.replica_index, each.final_step), default=None
+        )
+        if position is None or status is None:
             return None
         has_ended = status.run_number < status.ended_run_count
         is_last_run = has_ended or status.run_number == program.left_run_number
-        return position if is_last_run and position[1] == self._watcher.saved_step else None
+        return position if is_last_run and position.final_step == self._watcher.saved_step else None
 
     async def _run_ranks(self) -> str | None:
         """Run the ranks once. Return the cause of the failure, or None."""

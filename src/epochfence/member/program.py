@@ -4,7 +4,12 @@ from msgspec.structs import replace
 
 from epochfence.errors import ConfigurationError
 from epochfence.protocol.member_settings import MemberSettings
-from epochfence.system.program_file import ProgramState, read_program_state, write_program_state
+from epochfence.system.program_file import (
+    ClosePosition,
+    ProgramState,
+    read_program_state,
+    write_program_state,
+)
 
 MAX_STAGE_LENGTH = 64
 _local_states: dict[object, ProgramState] = {}
@@ -51,16 +56,19 @@ class ProgramRecorder:
             self.update_state(stages=(stages := (*stages, stage)))
         return stages
 
-    def record_close_position(self, final_step: int) -> None:
+    def record_close_position(self, final_step: int, stage: str | None) -> None:
         if (state := self.read_state()).finished_step == final_step:
-            self.update_state(close_position=(state.closed_replica_count, final_step))
+            position = ClosePosition(state.closed_replica_count, final_step, stage)
+            self.update_state(close_position=position)
 
-    def has_closed_before_restart(self, final_step: int) -> bool:
-        """Return whether the previous process closed the open Replica after `final_step`."""
+    def find_previous_close(self, stage: str | None) -> int | None:
+        """Return the step on which the previous process closed the open Replica, if it did."""
         state = self.read_state()
-        if (state.finished_step or 0) > final_step:  # The job has passed that close.
-            return False
-        return state.previous_close_position == (state.closed_replica_count, final_step)
+        if (close := state.previous_close_position) is None or stage in state.left_stages:
+            return None
+        is_same = (close.replica_index, close.stage) == (state.closed_replica_count, stage)
+        has_job_passed = (state.finished_step or 0) > close.final_step
+        return close.final_step if is_same and not has_job_passed else None
 
     def count_closed_replica(self) -> None:
         self.update_state(closed_replica_count=self.read_state().closed_replica_count + 1)

@@ -197,6 +197,7 @@ class Replica:
                 releases,
                 previous.closed_replica_count,
                 stages,
+                self._stage in previous.left_stages,
             )
             resources.callback(runtime.close)
             self._program.update_state(
@@ -228,7 +229,7 @@ class Replica:
         with self._resources:
             is_clean = error is None or (isinstance(error, SystemExit) and not error.code)
             if is_clean and not runtime.executor.trainer.has_failed:
-                self._program.record_close_position(runtime.executor.final_step)
+                self._program.record_close_position(runtime.executor.final_step, self._stage)
                 self._leave_job(runtime)
                 release = runtime.executor.release
                 is_drained = self._has_requested_drain or bool(release and release.is_drain)
@@ -389,14 +390,15 @@ class Replica:
 
         Yielding no step instead could let an unfinished program exit with 0.
         """
-        step = runtime.executor.final_step
-        if final_step > step and self._program.has_closed_before_restart(step):
+        step = self._program.find_previous_close(self._stage)
+        if step is not None and final_step > step:
             self._program.update_state(refused_after_step=step)
             self._leave_job(runtime)  # A second failure is final only after a close.
             self._record_close(runtime)
             raise RefusedError(
                 f"final_step={final_step} exceeds step {step}, on which the program closed this "
-                "Replica before its restart; to train further, repeat the command"
+                "Replica before its restart; to train further, repeat the command, or give the "
+                "next Replica its own stage=NAME"
             )
 
     def _get_next_step(self, final_step: int, accumulate: bool) -> Step | None:

@@ -37,6 +37,7 @@ class MemberRuntime:
         previous_releases: Mapping[int, Release],
         closed_replica_count: int,
         stages: tuple[str, ...],
+        has_left_stage: bool,
     ) -> None:
         raise_file_limit()
         self._settings = settings
@@ -84,6 +85,7 @@ class MemberRuntime:
                 previous_releases,
                 closed_replica_count,
                 stages,
+                has_left_stage,
             )
             if self.client.history:
                 resources.callback(self.client.history.close)

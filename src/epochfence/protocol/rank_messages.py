@@ -276,6 +276,8 @@ class Join(Message, frozen=True):
     """The Replicas that its program has closed since its start."""
     stages: tuple[str, ...] = ()
     """Its program has opened these stages in this order. The last one is that of this Replica."""
+    has_left_stage: bool = False
+    """Its program had already opened a later stage before its restart."""
 
 
 class RankHeartbeat(Message, frozen=True):

@@ -88,11 +88,12 @@ class MemberClient:
         previous_releases: Mapping[int, Release] = MappingProxyType({}),
         closed_replica_count: int = 0,
         stages: tuple[str, ...] = (),
+        has_left_stage: bool = False,
     ) -> None:
         """Rank 0 needs `memory`. `on_heartbeat` gets the receiver of this member's heartbeats."""
         self._settings, self._executor, self._on_heartbeat = settings, executor, on_heartbeat
         self.process_id, self._closed_replica_count = secrets.randbits(62), closed_replica_count
-        self._stages = stages
+        self._stages, self._has_left_stage = stages, has_left_stage
         has_launcher = settings.launcher_id is not None
         has_job = executor.describe_rank().job_id is not None
         # A launcher knows whether its job has finished, and a new member has no job.
@@ -248,6 +249,7 @@ class MemberClient:
             stored_group=self._stored_group,
             closed_replica_count=self._closed_replica_count,
             stages=self._stages,
+            has_left_stage=self._has_left_stage,
         )
 
     async def _accept_client(self, client: socket.socket, channel: int) -> None:

@@ -8,12 +8,19 @@ import os
 import zlib
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
 from epochfence.system.memory_file import create_memory_file, get_descriptor_path, open_memory_file
 
 _FILE_NAME = "epochfence-program"
+
+
+class ClosePosition(NamedTuple):
+    replica_index: int
+    final_step: int
+    stage: str | None
 
 
 class ProgramState(msgspec.Struct, frozen=True):
@@ -45,9 +52,11 @@ class ProgramState(msgspec.Struct, frozen=True):
     """The program has opened Replicas with these stages since its start, in this order."""
     closed_replica_count: int = 0
     """Since the program's start."""
-    close_position: tuple[int, int] | None = None
-    """The last Replica's index and `final_step`, if a close without an error began on it."""
-    previous_close_position: tuple[int, int] | None = None
+    left_stages: tuple[str, ...] = ()
+    """The program had opened another stage after each of these before its restart."""
+    close_position: ClosePosition | None = None
+    """This is set once a close without an error has begun after a completed `iter_steps` call."""
+    previous_close_position: ClosePosition | None = None
     """The `close_position` before the restart, beyond which that Replica must not train."""
     refused_after_step: int | None = None
     """The step of `previous_close_position`, once `iter_steps` has refused a higher one."""
@@ -68,10 +77,14 @@ class ProgramFile:
         self._state = _decode_state(data) or self._state
         return self._state
 
-    def reset_state(self, close_position: tuple[int, int] | None) -> None:
+    def reset_state(self, close_position: ClosePosition | None) -> None:
         """Prepare a restart of the program."""
-        number = self.read_state().left_run_number
-        state = ProgramState(left_run_number=number, previous_close_position=close_position)
+        previous = self.read_state()
+        state = ProgramState(
+            left_run_number=previous.left_run_number,
+            left_stages=tuple(dict.fromkeys((*previous.left_stages, *previous.stages[:-1]))),
+            previous_close_position=close_position,
+        )
         write_program_state(self.path, state)
 
     def close(self) -> None:
