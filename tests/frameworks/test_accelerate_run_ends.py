@@ -2,6 +2,8 @@
 
 import atexit
 from contextlib import suppress
+from functools import partial
+from itertools import islice
 
 import pytest
 from frameworks.script_job import ScriptJob
@@ -52,3 +54,17 @@ def leave_block(script, exit_code):
 def test_end_of_join_job_decides_whether_the_run_ends(tmp_path, exit_code, run_count):
     ScriptJob(tmp_path, leave_block).run_groups(exit_code=exit_code)
     assert ScriptJob(tmp_path, count_ended_runs).run_groups() == [run_count]
+
+
+def end_loop_by_wrapper(script, wrapper):
+    training = Training(script)
+    limit_epochs = {"zip": partial(zip, range(1)), "islice": lambda epochs: islice(epochs, 1)}
+    for _ in limit_epochs[wrapper](training.iter_epochs(2)):
+        training.run_epoch()
+    atexit._run_exitfuncs()
+
+
+@pytest.mark.parametrize("wrapper", ["zip", "islice"])
+def test_wrapper_that_ends_before_the_epochs_ends_the_run(tmp_path, wrapper):
+    ScriptJob(tmp_path, end_loop_by_wrapper).run_groups(wrapper=wrapper)
+    assert ScriptJob(tmp_path, count_ended_runs).run_groups() == [1]

@@ -14,14 +14,15 @@ from typing import Any
 
 
 def is_leaving_loop(frame: FrameType | None) -> bool:
-    """Return whether `frame` closes a generator by `break` or `return`, and not by an exception.
+    """Return whether `frame` closes a generator by leaving its loop, and not by an exception.
 
-    Only the former pop the iterator in an instruction of their own.
+    `break` and `return` pop the iterator in an instruction of their own. A wrapper that ends first,
+    such as `zip` or `islice`, is popped by the loop's instruction, which hides its own exceptions.
     """
     while frame and frame.f_code.co_flags & inspect.CO_GENERATOR:  # A wrapper, such as tqdm.
         frame = frame.f_back
     instruction = frame and dis.opname[frame.f_code.co_code[frame.f_lasti]]
-    return instruction in ("POP_TOP", "POP_ITER")
+    return instruction in ("POP_TOP", "POP_ITER", "FOR_ITER", "END_FOR")
 
 
 def _list_exit_bindings() -> list[tuple[dict[str, Any], str]]:
