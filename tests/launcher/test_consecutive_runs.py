@@ -153,7 +153,7 @@ def test_crash_between_two_replicas_is_restarted_when_the_next_run_starts(worksp
 def test_crash_between_two_replicas_is_reported_if_the_restart_is_too_late(workspace):
     for group in range(3):
         workspace.set_flag(f"hold-open-100-{group}")
-    launcher = workspace.start_command(*RUN, *create_command([50], [100]))
+    launcher = workspace.start_command(*RUN, "--close-timeout=5", *create_command([50], [100]))
     wait_for_events(workspace, "closed", 3)
     workspace.set_flag("hold-open-50-0")
     os.kill(workspace.wait_for_event("closed", group=0).pid, signal.SIGKILL)
@@ -177,7 +177,7 @@ def test_crash_before_the_loop_of_a_second_replica_is_restarted(workspace):
 def test_exception_directly_after_the_loop_is_reported(workspace):
     workspace.set_flag("raise-after-loop-0")
     workspace.set_flag("hold-loop-50-0")
-    launcher = workspace.start_command(*RUN, *create_command([50]))
+    launcher = workspace.start_command(*RUN, "--close-timeout=5", *create_command([50]))
     workspace.wait_for_event("opened", group=0)
     for name in ("hold-open-50-0", "hold-step-50-1", "hold-step-50-2"):
         workspace.set_flag(name)

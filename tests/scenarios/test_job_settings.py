@@ -2,6 +2,7 @@
 
 import pytest
 from msgspec.structs import replace
+from scenarios.runner import ScenarioRunner
 from scenarios.scripted_job import COMMIT, ScriptedJob, create_epoch, create_report
 from scenarios.test_restore_points import create_points
 
@@ -102,3 +103,21 @@ def test_default_deletes_no_checkpoint_of_a_job_without_recorded_settings(
     job.acknowledge_step()
     job.run_for(1)
     assert len(job.get_status().retained_checkpoints) == min(point_count, expected_limit)
+
+
+@pytest.mark.parametrize("close_timeout", [5, 20])
+def test_close_timeout_limits_the_wait_for_a_learner(close_timeout):
+    options = f"final_step=30 checkpoint_interval=4 copy_speed=0.001 close_timeout={close_timeout}"
+    ScenarioRunner(0).run_script(f"""
+        job group_count=3 min_replicas=2 {options}
+        start A,0,1,2
+        save-steps A 0,1,2
+        lose-disk 2
+        wait A saved_step=20
+        start 2
+        wait A is_finished=True
+        sleep {close_timeout - 1}
+        expect-sent A 0 Release 0
+        sleep 2
+        expect-sent A 0 Release 1
+    """)

@@ -18,8 +18,6 @@ from epochfence.quorum import checkpoints, runs, transfers
 from epochfence.quorum.removal import remove_member
 from epochfence.quorum.state import Group, JobState
 
-LINGER_SECONDS = 60.0
-"""How long a leaving group serves learners and exports, and waits for restarting groups."""
 LATE_CAUSE = "arrived after the job had finished"
 DRAIN_SILENCE_SECONDS = 5.0
 
@@ -291,7 +289,7 @@ def advance_departures(state: JobState) -> None:
         # Replicas of earlier stages would wait for each other.
         if group.run.number == state.run_end.number and not state.is_in_earlier_stage(group):
             is_awaited |= is_stage_expected
-        timeout = LINGER_SECONDS if is_stored else LAST_CHECKPOINT_TIMEOUT_SECONDS
+        timeout = state.settings.close_timeout if is_stored else LAST_CHECKPOINT_TIMEOUT_SECONDS
         is_needed = state.is_at_head(group) and (
             not is_stored or (is_awaited and not group.departure.is_drain)
         )

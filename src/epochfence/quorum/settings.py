@@ -7,7 +7,13 @@ from typing import Any
 
 from epochfence.errors import ConfigurationError
 from epochfence.protocol.batch_counts import parse_batch_counts
-from epochfence.protocol.records import MAX_GROUP_COUNT, BatchCounts, JobRecord, SettingValue
+from epochfence.protocol.records import (
+    LAST_CHECKPOINT_TIMEOUT_SECONDS,
+    MAX_GROUP_COUNT,
+    BatchCounts,
+    JobRecord,
+    SettingValue,
+)
 
 MAX_RETAINED_CHECKPOINTS = 64
 INHERITED_SETTINGS = ("retained_checkpoints", "retention_interval", "batches_per_step")
@@ -19,6 +25,7 @@ RECORDED_SETTINGS = (
     "progress_timeout",
     "link_timeout",
     "reconfiguration_hold",
+    "close_timeout",
     "batch_lookahead",
     "checkpoint_interval",
 )
@@ -51,6 +58,8 @@ class QuorumSettings:
     """Seconds for which two groups in an all-reduce may report each other as unreachable."""
     reconfiguration_hold: float = 1.0
     """Seconds for which a voluntary epoch change waits for open transfers."""
+    close_timeout: float = 60.0
+    """A closing group waits this many seconds for learners, exports and restarting groups."""
     batch_lookahead: int = 4
     """Unsaved steps for which a continuing group keeps its batches across an epoch change."""
     checkpoint_interval: int = 256
@@ -82,6 +91,11 @@ class QuorumSettings:
         if not 0 <= self.reconfiguration_hold < math.inf:
             raise ConfigurationError(
                 f"reconfiguration_hold={self.reconfiguration_hold} is not a non-negative number"
+            )
+        if not 0 < self.close_timeout <= LAST_CHECKPOINT_TIMEOUT_SECONDS:
+            raise ConfigurationError(
+                f"close_timeout={self.close_timeout} is not a positive number up to "
+                f"{LAST_CHECKPOINT_TIMEOUT_SECONDS:g}"
             )
 
     @cached_property
