@@ -188,8 +188,7 @@ def store_head(state: JobState) -> bool:
     elif table.last_written == head:
         commit = replace(commit, has_head_checkpoint=True)
     if commit != state.commit:
-        state.history.amend_commit(commit)
-        state.append_record(commit)
+        state.amend_commit(commit)
     return table.write is None
 
 
@@ -259,7 +258,7 @@ def _may_all_groups_close(state: JobState) -> bool:
     """Return whether a resumed run that has no step left may end by the closes of all groups."""
     groups = runs.list_open_groups(state)
     is_active = runs.has_steps_left(state, groups) or any(group.is_member for group in groups)
-    return bool(groups) and not (is_active or state.run_end.stop.is_requested)
+    return bool(groups) and not is_active and state.run_end.is_running
 
 
 def advance_departures(state: JobState) -> None:

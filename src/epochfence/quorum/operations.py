@@ -53,7 +53,7 @@ def _is_in_effect(state: JobState, command: Resize | RollBackJob) -> bool:
 
 def _find_error(state: JobState, command: Resize | RollBackJob) -> str | None:
     assert state.job is not None
-    if state.run_end.stop.is_requested:
+    if not state.run_end.is_running:
         return RUN_ENDED_REASON
     if isinstance(command, Resize):
         if 1 <= command.min_replicas <= command.group_count <= MAX_GROUP_COUNT:

@@ -49,7 +49,7 @@ def _select_run(state: JobState, group: Group, reported_number: int | None) -> i
     if group.run.number is not None:
         return group.run.number
     has_left = hello.left_run_number is not None and hello.left_run_number >= end.number
-    is_over = end.has_ended or (end.stop.is_requested and not list_open_groups(state))
+    is_over = end.has_ended or (end.is_stop_pending and not list_open_groups(state))
     return end.number + (has_left or is_over)
 
 
@@ -81,7 +81,7 @@ def assign_runs(state: JobState) -> None:
                 _evaluate_report(state, group)
             if is_in_later_run(state, group):
                 later_groups.append(group)
-    if end.stop.is_requested or not later_groups:
+    if not end.is_running or not later_groups:
         # A stop waits for a step that may have been saved, and that step may need these groups.
         needs_step = state.commit is None or state.is_adopted_step_claimed
         end.set_later_run_admission(end.is_stop_pending and needs_step)
@@ -122,15 +122,13 @@ def start_next_run(state: JobState) -> None:
             is_stopped=False,
             stage_start_step=state.saved_step,
         )
-        state.history.amend_commit(commit)
-        if not state.history.rollback:
-            state.append_record(commit)
+        state.amend_commit(commit)
     state.request_advance()
 
 
 def is_next_run_due(state: JobState) -> bool:
     end = state.run_end
-    if not end.stop.is_requested or (end.is_stop_pending and list_open_groups(state)):
+    if end.is_running or (end.is_stop_pending and list_open_groups(state)):
         return False
     # Only a commit can tell a silent group that its run has ended. Later runs help to save it.
     needs_step = state.commit is None or (end.is_stop_pending and state.is_adopted_step_claimed)

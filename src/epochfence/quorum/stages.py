@@ -48,10 +48,7 @@ def _enter_stage(state: JobState, program_stages: tuple[str, ...]) -> None:
     """The program's earlier stages end too, even those in which the job has saved no step."""
     assert state.commit is not None and program_stages[-1] not in state.stages
     stages = tuple(dict.fromkeys((*state.stages, *program_stages)))
-    commit = replace(state.commit, stages=stages, stage_start_step=state.saved_step)
-    state.history.amend_commit(commit)
-    if not state.history.rollback:
-        state.append_record(commit)
+    state.amend_commit(replace(state.commit, stages=stages, stage_start_step=state.saved_step))
     state.add_notice(f"stage {stages[-1]!r} starts at saved step {state.saved_step}")
 
 

@@ -11,12 +11,6 @@ from epochfence.quorum import checkpoints, departures, runs, transfers
 from epochfence.quorum.state import Group, JobState, format_groups
 
 
-def _request_stop(state: JobState, cause: str) -> None:
-    if not state.run_end.stop.is_requested:
-        state.run_end.set_stop(Stop(is_requested=True))
-        state.add_notice(f"stopping the job: {cause}")
-
-
 def _has_longer_iteration(state: JobState, group: Group) -> bool:
     """Return whether an open Replica of the current run has a higher final step than `group`."""
     final_step = group.session.final_step
@@ -40,7 +34,7 @@ def _is_repeating_earlier_run(state: JobState, group: Group, message: Leave) -> 
     if _has_longer_iteration(state, group):
         return True
     # The programs with a higher final step may be unreachable, or not be in their loops yet.
-    return final_step >= 0 and not (end.stop.is_requested or is_completed)
+    return final_step >= 0 and end.is_running and not is_completed
 
 
 def _record_close(state: JobState, group: Group, message: Leave) -> None:
@@ -120,10 +114,8 @@ def _can_end_run(state: JobState) -> bool:
 def _end_run(state: JobState) -> None:
     assert state.commit is not None
     end, step = state.run_end, state.saved_step
-    end.set_stop(Stop(is_requested=True, step=step))
-    commit = replace(state.commit, is_final=True, is_stopped=end.completed_step != step)
-    state.history.amend_commit(commit)
-    state.append_record(commit)
+    end.end_run(step)
+    state.amend_commit(replace(state.commit, is_final=True, is_stopped=end.completed_step != step))
     state.add_notice(f"the job stops at saved step {step}")
     departures.store_head(state)
 
@@ -147,8 +139,8 @@ def _is_stop_step_unreachable(state: JobState, group: Group, step: int | None) -
 def _announce_stop(state: JobState) -> None:
     end, receivers = state.run_end, []
     # Until step 0 is saved, this job may yield to a stored one, which has other run numbers.
-    if state.commit and end.stop.run_number is None:
-        end.set_stop(replace(end.stop, run_number=end.number))
+    if state.commit:
+        end.publish_number()
     for group in state.groups:
         run, known = group.run, group.run.known_stop
         if known is end.stop or known is None or not group.has_reported:
@@ -190,10 +182,10 @@ def record_iteration_end(state: JobState, group: Group) -> None:
 def advance_stop(state: JobState) -> None:
     end = state.run_end
     runs.assign_runs(state)
-    if not end.stop.is_requested and (cause := _find_stop_cause(state)):
-        _request_stop(state, cause)
-        end.set_later_run_admission(False)
-    if end.stop.is_requested:
+    if end.is_running and (cause := _find_stop_cause(state)):
+        end.request_stop()
+        state.add_notice(f"stopping the job: {cause}")
+    if not end.is_running:
         runs.defer_new_stages(state)
     if end.is_stop_pending and _can_end_run(state):
         _end_run(state)

@@ -337,6 +337,12 @@ class JobState:
             self.effects.append(Append(revision))
         self.effects.append(Append(record))
 
+    def amend_commit(self, commit: CommitRecord) -> None:
+        """Replace the last commit with one of the same step. A rollback logs it in its epoch."""
+        self.history.amend_commit(commit)
+        if not self.history.rollback:
+            self.append_record(commit)
+
     def send_message(self, groups: Iterable[Group], message: FromService) -> None:
         """Send to those of `groups` that have reported. The others are updated when they do."""
         connections = tuple(

@@ -1,6 +1,7 @@
 """The start and the end of a run."""
 
 import math
+from enum import Enum, auto
 
 from msgspec.structs import replace
 
@@ -27,6 +28,29 @@ class RunStart:
         self.requires_all_groups = True
 
 
+class RunPhase(Enum):
+    RUNNING = auto()
+    STOPPING = auto()
+    """The run ends at the next step boundary, or as soon as the job stalls."""
+    ENDED = auto()
+    """The last commit has `is_final`."""
+
+
+class RunEvent(Enum):
+    STOP_REQUEST = auto()
+    END = auto()
+    NEXT_START = auto()
+
+
+_TRANSITIONS = {
+    (RunPhase.RUNNING, RunEvent.STOP_REQUEST): RunPhase.STOPPING,
+    (RunPhase.STOPPING, RunEvent.END): RunPhase.ENDED,
+    (RunPhase.STOPPING, RunEvent.NEXT_START): RunPhase.RUNNING,  # No group of the run is left.
+    (RunPhase.ENDED, RunEvent.NEXT_START): RunPhase.RUNNING,
+}
+"""No other event may occur in a phase. The commit records each END and NEXT_START."""
+
+
 class RunEnd:
     """The state of `quorum.runs` and `quorum.stopping`."""
 
@@ -35,7 +59,9 @@ class RunEnd:
         """The current run."""
         self.first_number = 0
         """The first run that had not ended before this term."""
+        self.phase = RunPhase.RUNNING
         self.stop = Stop()
+        """The leaders of the run get this message, which follows from `phase`."""
         self.completed_step: int | None = None
         """The saved step at which a program closed its Replica after its final step."""
         self.closed_step = NO_STEP
@@ -44,11 +70,15 @@ class RunEnd:
 
     @property
     def has_ended(self) -> bool:
-        return self.stop.step is not None
+        return self.phase is RunPhase.ENDED
 
     @property
     def is_stop_pending(self) -> bool:
-        return self.stop.is_requested and self.stop.step is None
+        return self.phase is RunPhase.STOPPING
+
+    @property
+    def is_running(self) -> bool:
+        return self.phase is RunPhase.RUNNING
 
     def has_run_ended(self, number: int | None) -> bool:
         return number is not None and number < self.number + self.has_ended
@@ -62,18 +92,30 @@ class RunEnd:
     def recover_run(self, commit: CommitRecord) -> None:
         self.number, self.first_number = commit.run_number, commit.run_number + commit.is_final
         if commit.is_final:
-            self.stop = Stop(is_requested=True, step=commit.value.step)
+            self.request_stop()
+            self.end_run(commit.value.step)
             self.completed_step = None if commit.is_stopped else commit.value.step
 
-    def start_next_run(self) -> None:
-        self.number, self.stop, self.completed_step = self.number + 1, Stop(), None
-        self.closed_step = NO_STEP
+    def _handle_event(self, event: RunEvent, stop: Stop) -> None:
+        self.phase, self.stop = _TRANSITIONS[self.phase, event], stop
 
-    def set_stop(self, stop: Stop) -> None:
-        self.stop = stop
+    def request_stop(self) -> None:
+        self._handle_event(RunEvent.STOP_REQUEST, Stop(is_requested=True))
+        self.admits_later_runs = False
+
+    def end_run(self, step: int) -> None:
+        self._handle_event(RunEvent.END, Stop(is_requested=True, step=step))
+
+    def start_next_run(self) -> None:
+        self._handle_event(RunEvent.NEXT_START, Stop())
+        self.number, self.completed_step, self.closed_step = self.number + 1, None, NO_STEP
+
+    def publish_number(self) -> None:
+        if self.stop.run_number is None:
+            self.stop = replace(self.stop, run_number=self.number)
 
     def set_ended_groups(self, group_ids: frozenset[int]) -> None:
-        if not self.stop.is_requested and group_ids != self.stop.ended_groups:
+        if self.is_running and group_ids != self.stop.ended_groups:
             self.stop = replace(self.stop, ended_groups=group_ids)
 
     def record_completion(self, step: int) -> None:
