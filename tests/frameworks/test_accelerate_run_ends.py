@@ -4,6 +4,7 @@ import atexit
 from contextlib import suppress
 from functools import partial
 from itertools import islice
+from types import SimpleNamespace
 
 import pytest
 from frameworks.script_job import ScriptJob
@@ -68,3 +69,19 @@ def end_loop_by_wrapper(script, wrapper):
 def test_wrapper_that_ends_before_the_epochs_ends_the_run(tmp_path, wrapper):
     ScriptJob(tmp_path, end_loop_by_wrapper).run_groups(wrapper=wrapper)
     assert ScriptJob(tmp_path, count_ended_runs).run_groups() == [1]
+
+
+def train_stage(script, stage, max_steps):
+    options = {**script.options, "stage": stage}
+    training = Training(SimpleNamespace(group=script.group, options=options))
+    for _ in training.iter_epochs(3, max_steps=max_steps):
+        training.run_epoch()
+    return training.weight
+
+
+def test_ended_stage_trains_no_further_step(tmp_path):
+    job = ScriptJob(tmp_path, train_stage)
+    assert job.run_groups(stage="first", max_steps=10) == [10]
+    assert job.run_groups(stage="second", max_steps=20) == [20]
+    assert job.run_groups(stage="first", max_steps=30) == [20]
+    assert job.run_groups(stage="second", max_steps=30) == [30]
