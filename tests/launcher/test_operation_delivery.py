@@ -16,7 +16,7 @@ state = {"weights": np.zeros(1)}
 group = os.environ["EPOCHFENCE_GROUP"]
 for final_step in (5, 10**6):
     print_rollback = lambda rollback: print(f"group {group} rolled back", flush=True)
-    with Replica(state, lambda *_: None, on_rollback=print_rollback) as replica:
+    with Replica(state, lambda *_: None, on_rollback=print_rollback, stage="a") as replica:
         for step in replica.iter_steps(final_step):
             time.sleep(0.02)
             replica.submit_gradients(state)

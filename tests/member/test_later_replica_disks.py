@@ -9,6 +9,9 @@ from jobs.trainer import Trainer
 class StagedTrainer(Trainer):
     """Ends its first Replica on the flag "stop", and opens a second one."""
 
+    def create_replica(self, **keywords):
+        return super().create_replica(stage="training", **keywords)
+
     def run(self) -> None:
         directory = self.replica.settings.data_directory
         backup_path = self.directory / f"progress-{self.group}"
