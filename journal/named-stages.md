@@ -22,3 +22,29 @@ has entered. Groups store commits too, so the list survives the loss of the serv
 grows by the names, which are absent in a job without stages.
 
 **Tests.** `tests/scenarios/test_stages.py` and `tests/launcher/test_named_stages.py`. The simulator's `StageChecks` requires one stage per epoch, and no return to an earlier one.
+
+## Only a declared stage may have another update
+
+At first the inference from final steps stayed beside the names: a Replica whose final step was saved could end on a snapshot after a replay
+mismatch, and the service tracked which groups could reproduce a claimed step. Two Replicas with one name and different updates therefore still
+ended on an old step. That inference is deleted, with `SkipClaimedStep`. A job of 0.5.0 that was killed in a later stage pays for this: it has
+no recorded names, so its first start must omit the earlier Replicas.
+
+A crash between opening the next stage and its first loop still retrained the previous stage, since the job had not entered the next one. The
+launcher now passes the stages that a program has left to its restart. A repeated command cannot know them, and resumes the previous stage.
+
+## What remains inferred
+
+`RunEnd` has a phase and a transition table. These parts of the plan to declare the end of a run were not built:
+
+| Part | Reason |
+|---|---|
+| Separate log records for a run's start and end | The service's log may be lost, so the groups must store both facts. They already do in the amended commit, and a second record would repeat it. |
+| No use of final steps in `is_in_earlier_stage` | Consecutive commands without names, and a program that reopens one stage, still repeat Replicas whose closes must not end the run. |
+| No memory files, directory sample or 20 s and 90 s timers | They serve processes that start near the end of a run and cannot tell whether they belong to it or to the next. Stage names do not say that. Each command would have to declare a run id of its own. |
+
+## Random kills
+
+`tests/scenarios/test_stage_faults.py` kills groups and the service in a program of three stages. With a last stage of 30 steps, 2 of 600 seeds
+left one group waiting: its admission backoff outlasted that stage, and the simulator has no launcher for which closing groups would wait.
+That is the known case of a group that misses the end. With 210 steps, all 600 seeds passed. No seed violated an invariant.
