@@ -11,6 +11,7 @@ from epochfence.errors import ConfigurationError, EpochfenceError, RefusedError
 from epochfence.frameworks.preparation import get_preparation_lock
 from epochfence.frameworks.records import NO_JOB_ID
 from epochfence.member.settings import SettingKeywords, load_settings
+from epochfence.protocol.batch_counts import get_max_batch_count, parse_batch_counts
 from epochfence.protocol.records import Address, EpochRecord, HardState, get_lineage_id
 from epochfence.protocol.status import Status
 from epochfence.storage import RecordFile
@@ -21,6 +22,17 @@ WORLD_SIZE_INPUT = "world_size"
 EVALUATION_TIMEOUT_SECONDS = 3600.0
 _RETRY_SECONDS = 0.2
 _WARNING_SECONDS = 10.0
+
+
+def _check_batch_count(status: Status) -> None:
+    """A second batch of one group would repeat the hooks of the previous step, as after a fault."""
+    batch_count = get_max_batch_count(parse_batch_counts(status.batches_per_step), 1)
+    if batch_count > status.min_replicas:
+        raise ConfigurationError(
+            f"--batches-per-step {batch_count} exceeds --min-replicas {status.min_replicas}, but "
+            "under a framework a group computes one batch per step; raise --min-replicas, or "
+            "lower --batches-per-step and raise the framework's gradient accumulation"
+        )
 
 
 class JobOptions:
@@ -55,6 +67,7 @@ class JobOptions:
         self.get_service_address: Callable[[], Address | None] = lambda: None
         """That of the Replica's service. After a takeover, `quorum` begins with a lost one."""
         status = self._wait_for_status()
+        _check_batch_count(status)
         # A service without its log learns of the job only once the groups have joined.
         epoch = None if status.job_id else self.read_stored_epoch()
         job = epoch.job if epoch else status

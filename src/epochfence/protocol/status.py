@@ -135,6 +135,8 @@ class Status(Message, frozen=True, omit_defaults=False):
     """Settings that would make the job faster."""
     planned_contributor_count: int = 0
     """The batches of the first step if no group is down."""
+    batches_per_step: str = "0"
+    """The fixed global batch, as in the service's option."""
     inputs: dict[str, str] = field(default_factory=dict)
     """The job's inputs, without those that describe the layout."""
     run_number: int = 0
