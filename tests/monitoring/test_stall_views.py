@@ -178,6 +178,8 @@ def crash_repeatedly(create_job):
     (member,) = job.get_members(1)
     # The blocked computation is speculative, and a commit of the step before it resets the count.
     job.wait_for_step(job.block_trainer("compute", member) - 1)
+    # Each restart must block as a member, not in the calibration before its heal.
+    member.environment["EPOCHFENCE_WARMUP_CHECK"] = "false"
     for _ in range(3):
         epoch = job.require_status().epoch
         job.restart(member)
