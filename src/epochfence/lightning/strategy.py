@@ -17,6 +17,7 @@ from torch import Tensor
 from torch.utils._pytree import tree_unflatten
 from torch.utils.data import DataLoader
 
+from epochfence.errors import ConfigurationError
 from epochfence.frameworks.hook_writes import (
     StartHookGuard,
     skip_repeated_writes,
@@ -28,6 +29,7 @@ from epochfence.frameworks.options import JobOptions
 from epochfence.frameworks.output import OutputWriter
 from epochfence.lightning import checkpoints
 from epochfence.lightning.fit_loop import FitDriver
+from epochfence.lightning.gradient_reads import guard_gradient_reads
 from epochfence.lightning.refusals import refuse_feature, validate_trainer
 
 
@@ -78,17 +80,22 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         *,
         batch_independent_metrics: Collection[str] = (),
         idempotent_start_hooks: bool = False,
+        gradient_independent_state: bool = False,
         **options: Any,
     ) -> None:
-        """Both named keywords declare that a hook gives the same result when a fault repeats it.
+        """The named keywords declare that a hook gives the same result when a fault repeats it.
 
         `batch_independent_metrics` are names that a hook logs with `on_epoch` after the optimizer's
         step, and whose values depend on no batch, output or gradient. `idempotent_start_hooks` lets
         the hooks at the start of an epoch or a batch both read the weights and write files.
+        `gradient_independent_state` lets `on_train_batch_end` change state after reading gradients.
         """
         super().__init__("cpu")
         self._batch_independent_metrics = validate_metric_names(batch_independent_metrics)
         self._hook_guard = StartHookGuard(idempotent_start_hooks)
+        if not isinstance(gradient_independent_state, bool):
+            raise ConfigurationError(f"{gradient_independent_state=} is neither True nor False")
+        self._guards_gradient_reads = not gradient_independent_state
         self._options = JobOptions(options)
         self._sources: list[DataLoader[Any]] = []
         self._driver: FitDriver | None = None
@@ -194,7 +201,8 @@ class EpochfenceStrategy(SingleDeviceStrategy):
             clip_grad_by_norm=lambda _, max_norm: driver.loop.clip_mean_gradient(max_norm, ()),
             clip_grad_by_value=lambda *_: refuse_feature(True, "clipping by value", "clip by norm"),
         )
-        driver.run_job(self._sources[0])
+        with guard_gradient_reads(self._trainer) if self._guards_gradient_reads else nullcontext():
+            driver.run_job(self._sources[0])
         fit_loop.on_run_end()
 
     def on_train_batch_start(self, batch: Any, batch_idx: int) -> None:
