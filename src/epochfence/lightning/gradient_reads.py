@@ -19,7 +19,7 @@ HOOK_NAME = "on_train_batch_end"
 
 class _GradientReadDetector(TorchFunctionMode):
     def __init__(self, gradient_ids: set[int], describe_state: Callable[[], str]) -> None:
-        super().__init__()  # type: ignore[no-untyped-call]
+        super().__init__()
         self._gradient_ids, self._describe_state = gradient_ids, describe_state
         self.state_at_read: str | None = None
 
