@@ -15,6 +15,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
+from epochfence.checkpoint import uploaded
 from epochfence.checkpoint.file import (
     ExportInfo,
     create_tensor_views,
@@ -46,6 +47,7 @@ from epochfence.protocol.service_messages import (
     SnapshotGrant,
 )
 from epochfence.protocol.stripe_sources import select_sources
+from epochfence.protocol.uploads import UploadLocation
 from epochfence.state import Manifest, Shard
 from epochfence.state.manifest import split_chunks
 from epochfence.state.memory import Array, allocate_buffer
@@ -61,6 +63,7 @@ __all__ = [
     "ExportInfo",
     "export_from_disks",
     "export_from_service",
+    "export_from_upload",
     "export_periodically",
     "load_export",
 ]
@@ -345,6 +348,25 @@ def export_from_service(
         threading.Event(),
         is_weights_only=is_weights_only,
     )
+
+
+def export_from_upload(
+    checkpoint_url: str,
+    output: Path,
+    step: int | None = None,
+    *,
+    is_weights_only: bool = False,
+    parallel_rank_count: int = 1,
+) -> ExportInfo:
+    """Export the newest upload, or that of `step`. No job has to run."""
+    output = parse_local_path(output, "output")
+    _check_output(output)
+    upload = uploaded.find_upload(checkpoint_url, step)
+    info = uploaded.describe_upload(upload, is_weights_only=is_weights_only)
+    with _create_atomically(output) as directory:
+        location = UploadLocation(checkpoint_url, upload.name)
+        uploaded.write_rank_files(location, info, directory, parallel_rank_count)
+    return info
 
 
 def export_periodically(

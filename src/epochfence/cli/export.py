@@ -55,6 +55,15 @@ def export_step(
         list[Path] | None,
         typer.Option("--data-dir", help="A stopped job's data directory. May be repeated."),
     ] = None,
+    checkpoint_url: Annotated[
+        str | None, typer.Option(metavar="URL", help="Export an upload. No job has to run.")
+    ] = None,
+    step: Annotated[
+        int | None, typer.Option(help="With --checkpoint-url: this upload, not the newest.")
+    ] = None,
+    parallel_ranks: Annotated[
+        int, typer.Option(min=1, help="The ranks of an upload that are in memory at a time.")
+    ] = 1,
     apply_update: Annotated[
         str | None,
         typer.Option(
@@ -88,7 +97,7 @@ def export_step(
     token_file: options.TokenFileOption = None,
     log_format: options.LogFormatOption = options.LogFormat.TEXT,
 ) -> None:
-    """Write a saved step as safetensors, from a running job or a stopped job's disks."""
+    """Write a saved step as safetensors, from a running job, a stopped job's disks or an upload."""
     from epochfence.checkpoint import export
     from epochfence.monitoring.logs import configure_logging
     from epochfence.protocol.records import get_lineage_id, parse_addresses
@@ -98,6 +107,23 @@ def export_step(
     configure_logging(log_format.value)
     # The exception unwinds through the export, which removes its partial directory.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    if checkpoint_url is not None:
+        if data_directories or apply_update or allow_older or interval or every or job_id:
+            raise ConfigurationError(
+                "--checkpoint-url excludes --data-dir, --apply-update, --allow-older, --interval, "
+                "--every and --job-id"
+            )
+        info = export.export_from_upload(
+            checkpoint_url,
+            output,
+            step,
+            is_weights_only=is_weights_only,
+            parallel_rank_count=parallel_ranks,
+        )
+        _print_export(output, info)
+        return
+    if step is not None:
+        raise ConfigurationError("--step needs --checkpoint-url")
     if data_directories:
         if job_id is not None:
             raise ConfigurationError("--job-id needs a running job, not --data-dir")
@@ -115,7 +141,9 @@ def export_step(
         _print_export(output, info)
         return
     if quorum is None:
-        raise ConfigurationError("pass --quorum for a running job, or --data-dir for a stopped one")
+        raise ConfigurationError(
+            "pass --quorum for a running job, or --data-dir for a stopped one, or --checkpoint-url"
+        )
     if apply_update or allow_older:
         raise ConfigurationError("--apply-update and --allow-older need --data-dir")
     addresses, token = (

@@ -25,6 +25,10 @@ _DESCRIPTIONS = {
     "batch_lookahead": "Unsaved steps for which a group keeps its batches across an epoch change.",
     "checkpoint_interval": "The most steps between checkpoints.",
     "retained_checkpoints": "Checkpoints kept for `epochfence rollback`, with three copies each.",
+    "checkpoint_url": "Upload checkpoints to this s3://, gs:// or file:// URL. Default: the stored "
+    "job's; `none` ends its uploads.",
+    "upload_interval": "The seconds between uploads. Default: the stored job's, or 600.",
+    "retained_uploads": "The uploads that are kept. Default: the stored job's, or 3.",
     "retention_interval": "The time between two retained checkpoints; shorter in a young job.",
 }
 _OPTION_NAMES = {"batches_per_step": ("--batches-per-step", "--contributors")}

@@ -12,6 +12,7 @@ from epochfence.protocol.service_messages import (
     WriteCheckpoint,
 )
 from epochfence.protocol.stripe_sources import select_sources
+from epochfence.protocol.uploads import StripeUploaded, UploadStripe
 
 
 class GroupCheckpoints:
@@ -22,6 +23,7 @@ class GroupCheckpoints:
         self._write: tuple[int | None, int, Gather[CheckpointWritten]] | None = None
         """The session of the request, its id there, and the ranks' replies."""
         self._copy: tuple[int | None, int, Gather[StripeCopied]] | None = None
+        self._upload: tuple[int | None, int, Gather[StripeUploaded]] | None = None
         self._own_write: Gather[CheckpointWritten] | None = None
 
     def handle_request(self, message: WriteCheckpoint | CopyCheckpoint | RestorePoints) -> None:
@@ -48,6 +50,11 @@ class GroupCheckpoints:
             copy = ranks.CopyStripe(self._copy[2].request_id, message.snapshot, stripe, sources)
             context.send_command(rank, copy)
 
+    def start_upload(self, message: UploadStripe) -> None:
+        context = self._context
+        self._upload = (context.session, message.request_id, context.create_gather())
+        context.broadcast_command(replace(message, request_id=self._upload[2].request_id))
+
     def store_own_stripe(self, snapshot: Snapshot) -> bool | None:
         """Write the epoch's stripe without a request. Return the success, or None until it ends."""
         context, epoch = self._context, self._context.membership.epoch
@@ -66,12 +73,19 @@ class GroupCheckpoints:
     def cancel_write(self) -> None:
         self._write = None
 
-    def handle_reply(self, rank: int, reply: CheckpointWritten | StripeCopied) -> None:
+    def handle_reply(
+        self, rank: int, reply: CheckpointWritten | StripeCopied | StripeUploaded
+    ) -> None:
         context = self._context
         if isinstance(reply, CheckpointWritten) and self._write:
             session, checkpoint_id, written = self._write
             if written.add_reply(rank, reply.checkpoint_id, reply) and session == context.session:
                 context.send_message(CheckpointWritten(checkpoint_id))
+        elif isinstance(reply, StripeUploaded) and self._upload:
+            session, request_id, uploaded = self._upload
+            if uploaded.add_reply(rank, reply.request_id, reply) and session == context.session:
+                error = max(each.error for each in uploaded.get_replies())
+                context.send_message(StripeUploaded(request_id, error))
         elif isinstance(reply, StripeCopied) and self._copy:
             session, request_id, copied = self._copy
             if copied.add_reply(rank, reply.request_id, reply) and session == context.session:

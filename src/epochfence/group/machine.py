@@ -38,6 +38,7 @@ from epochfence.protocol.records import (
     RestorePoints,
 )
 from epochfence.protocol.service_messages import FromService, Leave, Ping, Refusal
+from epochfence.protocol.uploads import StripeUploaded, UploadStripe
 
 HEARTBEAT_SECONDS = 0.1
 PING_SECONDS = 0.5
@@ -269,6 +270,8 @@ class GroupMachine:
                 context.broadcast_command(message)
             case messages.WriteCheckpoint() | messages.CopyCheckpoint() | RestorePoints():
                 self._checkpoints.handle_request(message)
+            case UploadStripe():
+                self._checkpoints.start_upload(message)
             case messages.Retain() | messages.DescribeState() | messages.PrepareSource():
                 context.broadcast_command(message)
             case messages.EndStage():
@@ -466,7 +469,7 @@ class GroupMachine:
                 context.send_message(reply)
                 if self.role:
                     self.role.handle_reply(rank, reply)
-            case messages.CheckpointWritten() | messages.StripeCopied():
+            case messages.CheckpointWritten() | messages.StripeCopied() | StripeUploaded():
                 self._checkpoints.handle_reply(rank, reply)
             case messages.LinksProbed() if probes := self._probes:
                 if probes.add_reply(rank, probes.request_id, reply):

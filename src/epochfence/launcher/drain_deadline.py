@@ -8,6 +8,7 @@ from pathlib import Path
 
 logger = logging.getLogger(__name__)
 SCAN_TIMEOUT_SECONDS = 5.0
+POLL_SECONDS = 0.25
 MAX_EXTENDED_STEP_COUNT = 3
 """The regular checkpoints of a group that keeps training must not extend the timeout forever."""
 
@@ -27,9 +28,15 @@ def _scan_checkpoints(rank_directories: Sequence[Path]) -> FileVersions:
 
 
 async def wait_for_drain_deadline(
-    drain_timeout: float, rank_directories: Sequence[Path], get_saved_step: Callable[[], int]
+    drain_timeout: float,
+    rank_directories: Sequence[Path],
+    get_saved_step: Callable[[], int],
+    is_uploading: Callable[[], bool] = lambda: False,
 ) -> None:
-    """Return after the first period of `drain_timeout` in which no rank wrote to a checkpoint."""
+    """Return after the first period of `drain_timeout` in which no rank wrote to a checkpoint.
+
+    It lasts while `is_uploading` returns True. The service bounds that time.
+    """
 
     async def scan_checkpoints() -> FileVersions:
         with suppress(TimeoutError):
@@ -41,6 +48,11 @@ async def wait_for_drain_deadline(
     versions = await scan_checkpoints()
     while True:
         await asyncio.sleep(drain_timeout)
+        if is_uploading():
+            logger.info("extending the drain, since the last step is being uploaded")
+            while is_uploading():
+                await asyncio.sleep(POLL_SECONDS)
+            continue
         previous_versions, versions = versions, await scan_checkpoints()
         extended_steps.add(get_saved_step())
         if versions <= previous_versions or len(extended_steps) > MAX_EXTENDED_STEP_COUNT:

@@ -125,7 +125,11 @@ class Launcher:
         if not await self._has_service():
             return
         await self._watcher.refresh_status()
-        await wait_for_drains(self._watcher.get_all_states, lambda: len(self._signals) > 1)
+        await wait_for_drains(
+            self._watcher.get_all_states, lambda: len(self._signals) > 1, self._watcher.is_uploading
+        )
+        if error := self._find_upload_error():
+            logger.error("%s", error)
         await _cancel_tasks(self._background)
         settings, status = self._settings, self._find_final_status()
         if status is None or not (saved_step := status.saved_step):
@@ -248,6 +252,16 @@ class Launcher:
                 export = export_final_step(settings, final_status, outcome)
                 await self._wait_until(self._start_task(export).done)
         self._check_final_failures()
+        if watcher.is_job_finished and (error := self._find_upload_error()):
+            raise CommandError(error, ExitCode.FAILURE)
+
+    def _find_upload_error(self) -> str | None:
+        if (status := self._watcher.status) is None or not status.upload_error:
+            return None
+        return (
+            f"saved step {status.saved_step} is only on the data directories, so keep them and "
+            f"repeat the command: {status.upload_error}"
+        )
 
     async def _has_moved_groups(self, exited_at: float) -> bool:
         """Return whether the run continues with processes that this launcher has not started.
@@ -659,7 +673,12 @@ class Launcher:
             for path in group.list_rank_directories()
         ]
         deadline = asyncio.create_task(
-            wait_for_drain_deadline(settings.drain_timeout, directories, lambda: watcher.saved_step)
+            wait_for_drain_deadline(
+                settings.drain_timeout,
+                directories,
+                lambda: watcher.saved_step,
+                watcher.is_uploading,
+            )
         )
         drains = [
             asyncio.create_task(group.drain_ranks(timeout=None))

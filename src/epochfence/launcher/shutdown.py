@@ -18,12 +18,16 @@ POLL_SECONDS = 0.02
 
 
 async def wait_for_drains(
-    get_states: Callable[[], Set[GroupState]], is_interrupted: Callable[[], bool]
+    get_states: Callable[[], Set[GroupState]],
+    is_interrupted: Callable[[], bool],
+    is_uploading: Callable[[], bool] = lambda: False,
 ) -> None:
     """Return once no group is connected, or none has been draining for SIGNAL_SPREAD_SECONDS."""
     started_at = active_at = time.monotonic()
     while not is_interrupted():
         states, now = get_states(), time.monotonic()
+        if is_uploading():
+            started_at = active_at = now
         active_at = now if "draining" in states else active_at
         deadline = min(active_at + SIGNAL_SPREAD_SECONDS, started_at + MAX_DRAIN_SECONDS)
         if states.isdisjoint(CONNECTED_STATES) or now > deadline:
@@ -45,6 +49,7 @@ def cancel_on_signal(
             await wait_for_drains(
                 lambda: {group.state for group in get_status().group_details},
                 lambda: not signals.empty(),
+                lambda: bool((upload := get_status().upload) and upload.is_final),
             )
             serving.cancel()
 

@@ -92,6 +92,14 @@ class StatusWatcher:
             self.status is not None and self.status.has_epoch and group >= self.status.group_limit
         )
 
+    def is_uploading(self) -> bool:
+        """Return whether a recent status says that the leaving groups wait for an upload."""
+        is_recent = (
+            time.monotonic() - self.requested_at
+            < 3 * self.refresh_seconds + REQUEST_TIMEOUT_SECONDS
+        )
+        return self.status is not None and self.status.is_uploading and is_recent
+
     def get_all_states(self) -> frozenset[GroupState]:
         return self.status.all_states if self.status else frozenset()
 

@@ -30,7 +30,7 @@ COUNTER_DESCRIPTIONS = {
 
 
 def _list_gauges(status: Status, summary: Summary) -> list[tuple[str, float | None, str]]:
-    transfers, slowest = status.transfers, summary.slowest_groups
+    transfers, slowest, upload = status.transfers, summary.slowest_groups, status.upload
     sync_seconds = [g.sync_seconds for g in status.group_details if g.state in ACTIVE_STATES]
     return [
         ("term", status.term, "The term of the service."),
@@ -39,6 +39,13 @@ def _list_gauges(status: Status, summary: Summary) -> list[tuple[str, float | No
         ("saved_step", status.saved_step, "The last saved step."),
         ("saved_step_age_seconds", status.saved_step_age_seconds, "Time since the last commit."),
         ("checkpoint_step", status.checkpoint_step, "The step of the newest complete checkpoint."),
+        ("upload_step", upload.step if upload else None, "The step of the newest complete upload."),
+        (
+            "upload_age_seconds",
+            upload.age_seconds if upload else None,
+            "Time since that step was saved.",
+        ),
+        ("upload_failing", bool(upload.error) if upload else None, "1 while the uploads fail."),
         ("consumed_batches", status.batch_count, "Batches in all saved steps of the job."),
         ("quarantined_batches", len(status.quarantined_batches), "Batches that are left out."),
         ("step_seconds", status.step_seconds, "Median of the recent intervals between commits."),

@@ -17,6 +17,7 @@ from epochfence.protocol.status import (
     StallKind,
     Status,
     TransferStatus,
+    UploadStatus,
 )
 
 JobPhase = Literal[
@@ -109,6 +110,8 @@ def _iter_warnings(status: Status, phase: JobPhase, active_count: int) -> Iterat
         subject = "A client" if refusal.group is None else f"Group {refusal.group}"
         yield f"{subject} on {refusal.host} was refused: {refusal.reason}."
     yield from _iter_group_warnings(status)
+    if status.upload and status.upload.error:
+        yield f"Uploads fail: {status.upload.error}."
     if count := len(status.quarantined_batches):
         yield f"{count} batches quarantined; see `epochfence batches`."
     # With a single host, there is no other machine to compare it with.
@@ -124,7 +127,18 @@ def _iter_warnings(status: Status, phase: JobPhase, active_count: int) -> Iterat
             )
 
 
+def _describe_upload(upload: UploadStatus) -> str:
+    text = f"{upload.url} has no upload of this job"
+    if upload.step is not None:
+        age = format_duration(upload.age_seconds)
+        text = f"The newest upload in {upload.url} has step {upload.step}, and is {age} old"
+    running = "" if upload.running_step is None else f"; uploading step {upload.running_step}"
+    return f"{text}{running}."
+
+
 def _iter_notes(status: Status) -> Iterator[str]:
+    if status.upload:
+        yield _describe_upload(status.upload)
     if status.operation:
         yield f"In progress: {status.operation}."
     if status.parent_job_id:

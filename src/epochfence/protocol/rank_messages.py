@@ -43,6 +43,7 @@ from epochfence.protocol.service_messages import (
     TransferFailed,
     Warmup,
 )
+from epochfence.protocol.uploads import StripeUploaded, UploadStripe
 
 # Leader to rank.
 
@@ -376,10 +377,12 @@ RankCommand = (
     | CopyStripe | KeepStripes | ScheduleRevision | ProbeLinks | LogWarning
     | PlanCalibration | CompareWarmup | RecordRefusal
     | LogStack | PrepareSource | Release | Refusal | Ping | ReplacementNotice
+    | UploadStripe
 )  # fmt: skip
 RankReply = (
     Join | RankHeartbeat | KeepAlive | SetFinalStep | Computed | Reduced | ReduceError | Applied
     | RankPosition | StorageFailed | CheckpointWritten | TensorDigests | TransferFailed | Leave
     | Declaration | Stop | LinksProbed | ProcessExited | StateVerified | GradientMismatch
     | CalibrationPlanned | WarmupCompared | StripeCopied
+    | StripeUploaded
 )  # fmt: skip

@@ -112,6 +112,14 @@ def get_lineage_id(full_id: str) -> str:
     return re.sub(r"-r[0-9]+$", "", full_id)
 
 
+class StoreSettings(Record, frozen=True):
+    """How a job uses its object store or shared directory."""
+
+    url: str
+    upload_interval: float = 600.0
+    retained_uploads: int = 3
+
+
 class JobRecord(Record, frozen=True):
     job_id: str
     """Shared by all forks. Connections and disks check this one, and users see `full_id`."""
@@ -142,6 +150,7 @@ class JobRecord(Record, frozen=True):
     """By group, a later epoch that admitted it with a restarted disk, which may be a copy."""
     log_id: int = 0
     """That of the service which proposed the epoch."""
+    store: StoreSettings | None = None
 
     @property
     def fork_epoch(self) -> int:

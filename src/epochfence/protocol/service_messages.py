@@ -31,6 +31,7 @@ from epochfence.protocol.schedule import BatchPosition
 from epochfence.protocol.script_positions import ReportScriptPosition, ScriptPeers
 from epochfence.protocol.status import LauncherStatus, Status, Subscribe
 from epochfence.protocol.stripe_sources import OfferStripes, StripeOffer
+from epochfence.protocol.uploads import StripeUploaded, UploadStripe
 
 COMPRESSION_KEY = "gradient_compression"
 """The entry of `Report.environment` on which all groups of a run must agree."""
@@ -676,6 +677,7 @@ ToService = (
     | Resize | RollBackJob | StripeCopied | RequeueBatches | StateModified
     | GradientMismatch | ReportConfirmed | BatchStarted | OfferStripes
     | Stop
+    | StripeUploaded
 )  # fmt: skip
 FromService = (
     RequestVote | ServiceInfo | IncidentChanges | InputsAccepted | ReplacementNotice | ScriptPeers
@@ -684,4 +686,5 @@ FromService = (
     | ConfirmReport | CommandResult | SnapshotGrant | PrepareSource | ProbeLinks | LogWarning
     | Stop | PackedProposal | RestorePoints | CopyCheckpoint | PendingDrain
     | EndStage
+    | UploadStripe
 )  # fmt: skip

@@ -76,6 +76,18 @@ class CheckpointStatus(Record, frozen=True):
     """Its last repair found no source for a chunk."""
 
 
+class UploadStatus(Record, frozen=True):
+    url: str
+    step: int | None
+    """The step of the newest complete upload, or None if the job has none."""
+    age_seconds: float | None
+    """The loss of every disk would discard the training of this many seconds."""
+    running_step: int | None = None
+    is_final: bool = False
+    """The leaving groups wait for the upload of the last saved step."""
+    error: str = ""
+
+
 class Status(Message, frozen=True, omit_defaults=False):
     job_id: str | None
     term: int
@@ -144,6 +156,8 @@ class Status(Message, frozen=True, omit_defaults=False):
     ended_run_count: int = 0
     first_run_number: int | None = None
     """The first run that had not ended before this term. None until a saved step is known."""
+    upload: UploadStatus | None = None
+    """It is None without --checkpoint-url."""
     refusals: tuple[RefusalStatus, ...] = ()
     incidents: IncidentSummary = field(default_factory=IncidentSummary)
 
@@ -184,7 +198,7 @@ class LauncherStatus(Message, frozen=True, rename={
     "group_states": "g", "standbys": "b", "stopping_groups": "d",
     "has_run_ended": "o", "run_number": "r", "first_run_number": "i", "drained_groups": "c",
     "exporting_group": "x", "group_limit": "l", "waiting_group_limit": "w", "peers": "p",
-    "is_resuming": "u",
+    "is_resuming": "u", "is_uploading": "up", "upload_error": "ue",
 }):  # fmt: skip
     """The part of a Status that concerns one launcher. Thousands get it, so its keys are short."""
 
@@ -212,6 +226,10 @@ class LauncherStatus(Message, frozen=True, rename={
     peers: PeerPrograms = field(default_factory=PeerPrograms)
     is_resuming: bool = False
     """The service is recovering, and its log has consumed batches."""
+    is_uploading: bool = False
+    """The leaving groups wait for the upload of the last saved step."""
+    upload_error: str = ""
+    """The last saved step is not uploaded for this reason."""
 
 
 def get_refresh_seconds(group_count: int) -> float:

@@ -367,6 +367,7 @@ def _list_used_steps(state: JobState) -> set[int]:
     snapshots = [table.synced, table.complete, table.newest]
     snapshots += (commit.checkpoint for commit in commits if commit)
     snapshots += (group.heal.snapshot for group in state.groups)
+    snapshots += [running.upload.snapshot] if (running := state.store.running) else []
     # A rollback has abandoned any later step, which would make newer checkpoints seem superseded.
     leases = filter(None, state.readers.leases.values())
     snapshots += (lease.snapshot for lease in leases if lease.snapshot.step <= state.saved_step)

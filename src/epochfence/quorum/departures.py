@@ -17,6 +17,7 @@ from epochfence.protocol.status import DRAIN_CAUSE
 from epochfence.quorum import checkpoints, runs, transfers
 from epochfence.quorum.removal import remove_member
 from epochfence.quorum.state import Group, JobState
+from epochfence.quorum.store.coordinator import upload_last_step
 
 LATE_CAUSE = "arrived after the job had finished"
 DRAIN_SILENCE_SECONDS = 5.0
@@ -276,7 +277,8 @@ def advance_departures(state: JobState) -> None:
     )
     if can_continue and state.change.causes:
         return  # The next epoch is about to start.
-    is_stored = can_continue or not any(map(state.is_at_head, leaving)) or store_head(state)
+    is_stored = can_continue or not any(map(state.is_at_head, leaving))
+    is_stored = is_stored or (store_head(state) and upload_last_step(state))
     is_serving = not can_continue and has_readers(state)
     expected_run = math.inf if can_continue else _find_first_expected_run(state)
     waiting = {g.id for g in list_repeating_groups(state)} if _may_all_groups_close(state) else ()

@@ -6,6 +6,7 @@ from epochfence.protocol.discovery import GetServiceInfo
 from epochfence.protocol.incidents import IncidentKind
 from epochfence.protocol.records import Address, LogRecord
 from epochfence.protocol.service_messages import FromService
+from epochfence.protocol.uploads import StoreIndex
 
 
 @dataclass(frozen=True, slots=True)
@@ -69,4 +70,45 @@ class IncidentEvent:
     delays_step: bool = True
 
 
-Effect = Append | Send | Close | Probe | Notice | QueryPeer | Fenced | IncidentEvent
+@dataclass(frozen=True, slots=True)
+class AccessIndex:
+    """Asks for `handle_index_result`. If `index` is set, it first replaces `expected`."""
+
+    url: str
+    expected: StoreIndex | None
+    index: StoreIndex | None
+
+
+@dataclass(frozen=True, slots=True)
+class IndexResult:
+    """The newest index after `request`. After an `error`, a write may still take effect."""
+
+    request: AccessIndex
+    index: StoreIndex | None
+    error: str = ""
+
+    @property
+    def is_written(self) -> bool:
+        return self.index is not None and self.index == self.request.index
+
+
+@dataclass(frozen=True, slots=True)
+class DeleteUploads:
+    """Permits deleting the other uploads that were started before the last of these."""
+
+    url: str
+    published_names: tuple[str, ...]
+
+
+Effect = (
+    AccessIndex
+    | DeleteUploads
+    | Append
+    | Send
+    | Close
+    | Probe
+    | Notice
+    | QueryPeer
+    | Fenced
+    | IncidentEvent
+)

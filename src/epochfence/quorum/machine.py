@@ -13,6 +13,7 @@ from epochfence.protocol.records import (
 from epochfence.protocol.service_messages import Hello, Refusal, ToService
 from epochfence.protocol.status import Status
 from epochfence.protocol.stripe_sources import OfferStripes, StripeOffer
+from epochfence.protocol.uploads import StripeUploaded
 from epochfence.quorum import (
     boundary,
     checkpoints,
@@ -37,12 +38,14 @@ from epochfence.quorum import (
     stopping,
     transfers,
 )
-from epochfence.quorum.effects import Close, Effect, Fenced, Probe, Send
+from epochfence.quorum.effects import Close, Effect, Fenced, IndexResult, Probe, Send
 from epochfence.quorum.orphans import OrphanDetector, ParkedRanks
 from epochfence.quorum.removal import require_epoch_change, suspend_storage
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.quorum.state import Counter, Group, JobState
 from epochfence.quorum.state.group import Role
+from epochfence.quorum.store import coordinator as store
+from epochfence.quorum.store.uploads import handle_uploaded_stripe
 
 TICK_SECONDS = 0.02
 TICK_SECONDS_PER_GROUP = 2e-5
@@ -194,6 +197,10 @@ class QuorumMachine:
                 self._raise_term(state.term)  # The recovery returns to the parent's last step.
                 return
             departures.advance_departures(state)
+        store.advance_store(state)
+        if required_term := store.find_required_term(state):
+            self._raise_term(required_term)
+            return
         self._orphans.release_orphans(state, self._parked)
         if now - self._ping[0] >= PING_SECONDS:
             self._send_ping(state)
@@ -234,6 +241,9 @@ class QuorumMachine:
             state.add_effect(
                 Probe(group.id, group.session.hello.process_id, group.session.hello.address)
             )
+
+    def handle_index_result(self, result: IndexResult, now: float) -> None:
+        store.handle_index_result(self._set_time(now), result)
 
     def handle_death(self, group_id: int, process_id: int, now: float) -> None:
         state = self._set_time(now)
@@ -338,6 +348,8 @@ class QuorumMachine:
                     checkpoints.end_write(state, group, is_written=True)
             case messages.StripeCopied():
                 restore_points.handle_copied_stripe(state, group, message)
+            case StripeUploaded():
+                handle_uploaded_stripe(state, group, message)
             case messages.StorageFailed():
                 self._handle_storage_failure(state, group, message)
             case messages.TransferFailed():

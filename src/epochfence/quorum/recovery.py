@@ -32,6 +32,7 @@ from epochfence.quorum.quorums import (
     has_proposing_log,
 )
 from epochfence.quorum.state import JobState, format_groups
+from epochfence.quorum.store import coordinator as store
 
 NO_JOB_REASON = "no reporting group remembers a job, and a standby never creates one"
 COLD_START_SECONDS = 30.0
@@ -153,7 +154,7 @@ def _find_missing_proof(
         absent |= added | moved
         has_minimum = len(groups) >= settings.min_replicas
         if not absent or (has_minimum and state.recovery.allows_new_job and is_empty_disk(state)):
-            return describe_layout_tie(state)
+            return describe_layout_tie(state) or store.find_new_job_obstacle(state)
         advice = (
             ", or for `epochfence recover --new-job`"
             if has_minimum and is_empty_disk(state)
@@ -478,6 +479,10 @@ def try_recover(state: JobState) -> bool:
     if epoch and newer:
         commit = find_newest_commit(state, epoch)
         newer = [proposal for proposal in newer if not _is_obsolete(proposal, epoch, commit)]
+    store.select_store(state, epoch)
+    if epoch is None and state.recovery.is_forced and (text := store.find_new_job_obstacle(state)):
+        state.recovery.wait_for_proof(text)
+        return False
     has_proof = False
     for groups in confirmations:
         missing_proof = _find_missing_proof(state, epoch, newer, groups)
@@ -497,7 +502,7 @@ def try_recover(state: JobState) -> bool:
     state.recovery.mark_complete(state.now)
     state.history.reserve_epoch_numbers((epoch, *proposals.values()))
     if epoch is None:
-        state.history.configure_job(_create_job(state, newer))
+        state.history.configure_job(store.configure_new_job(state, _create_job(state, newer)))
         state.change.add_cause("job started")
         return True
     _adopt_history(state, epoch, newer)

@@ -29,10 +29,13 @@ from epochfence.protocol.service_messages import (
 )
 from epochfence.protocol.status import FINAL_STATUS_SECONDS, Status, Subscribe
 from epochfence.quorum.effects import (
+    AccessIndex,
     Append,
     Close,
+    DeleteUploads,
     Effect,
     IncidentEvent,
+    IndexResult,
     Notice,
     Probe,
     QueryPeer,
@@ -44,6 +47,7 @@ from epochfence.quorum.relay import Relay
 from epochfence.quorum.script_positions import ScriptPositions
 from epochfence.quorum.service import ServiceMachine, StandbySettings
 from epochfence.quorum.settings import QuorumSettings
+from epochfence.quorum.store.worker import StoreWorker
 from epochfence.quorum.subscriptions import CHECK_SECONDS, Subscriptions
 from epochfence.transport.client import fetch_service_info
 from epochfence.transport.connection import Connection, is_process_dead
@@ -56,6 +60,7 @@ from epochfence.transport.sockets import raise_file_limit
 
 logger = logging.getLogger(__name__)
 TIMER_RESOLUTION_SECONDS = 0.001
+DELETION_TIMEOUT_SECONDS = 1.0
 _QUERY_TYPES = frozenset({Subscribe, GetStatus, GetIncidents, ReportScriptPosition})
 
 
@@ -104,6 +109,7 @@ class QuorumServer:
         self._subscriptions = Subscriptions()
         self._positions = ScriptPositions()
         self._relay = Relay(self._token)
+        self._store_worker = StoreWorker(self._handle_index_result)
         self._connection_ids = itertools.count()
         self._refusal_log = PeerLog(logger)
         self._probes: set[asyncio.Task[None]] = set()
@@ -184,6 +190,7 @@ class QuorumServer:
                 connection.close()
             self._listener.close()
             self._log.close()
+            self._store_worker.wait_for_deletion(DELETION_TIMEOUT_SECONDS)
 
     def _stop_serving(self, error: BaseException) -> None:
         if not self._failure.done():
@@ -294,6 +301,10 @@ class QuorumServer:
                     task = asyncio.create_task(self._probe_process(effect))
                     self._probes.add(task)
                     task.add_done_callback(self._probes.discard)
+                case AccessIndex():
+                    self._store_worker.start_access(effect)
+                case DeleteUploads():
+                    self._store_worker.start_deletion(effect)
                 case IncidentEvent():
                     events.append(effect)
                 case Notice():
@@ -335,6 +346,10 @@ class QuorumServer:
             self._relay.record_answer(query.address, info)
             self._incidents.start_copy(query.address, self._token)
         self._machine.handle_peer_answer(query.address, info, time.monotonic())
+        self._execute_effects()
+
+    def _handle_index_result(self, result: IndexResult) -> None:
+        self._machine.handle_index_result(result, time.monotonic())
         self._execute_effects()
 
     async def _probe_process(self, probe: Probe) -> None:

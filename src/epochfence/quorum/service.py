@@ -11,7 +11,7 @@ from epochfence.protocol.records import Address, LogRecord, Term, TermRecord
 from epochfence.protocol.service_messages import CommandResult, FromService, Hello, ToService
 from epochfence.protocol.status import Status
 from epochfence.protocol.stripe_sources import OfferStripes
-from epochfence.quorum.effects import Close, Effect, Fenced, Notice, QueryPeer, Send
+from epochfence.quorum.effects import Close, Effect, Fenced, IndexResult, Notice, QueryPeer, Send
 from epochfence.quorum.machine import PAUSE_SECONDS, QuorumMachine
 from epochfence.quorum.peers import Peers
 from epochfence.quorum.settings import QuorumSettings
@@ -253,6 +253,10 @@ class ServiceMachine:
             self._role.handle_disconnect(connection, now)
         else:
             self._role.cancel_request(connection)
+
+    def handle_index_result(self, result: IndexResult, now: float) -> None:
+        if isinstance(self._role, QuorumMachine):
+            self._role.handle_index_result(result, now)
 
     def handle_death(self, group_id: int, process_id: int, now: float) -> None:
         if isinstance(self._role, QuorumMachine) and group_id < len(self._role.state.groups):

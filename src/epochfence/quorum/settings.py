@@ -14,8 +14,10 @@ from epochfence.protocol.records import (
     JobRecord,
     SettingValue,
 )
+from epochfence.protocol.uploads import normalize_store_url
 
 MAX_RETAINED_CHECKPOINTS = 64
+NO_CHECKPOINT_URL = "none"
 INHERITED_SETTINGS = ("retained_checkpoints", "retention_interval", "batches_per_step")
 """A service without these options has the stored job's, since a default could delete checkpoints
 or change the experiment."""
@@ -68,6 +70,10 @@ class QuorumSettings:
     """The checkpoints that are kept for rollbacks."""
     retention_interval: float = 1800.0
     """The seconds between two retained checkpoints of a job that is several times as old."""
+    checkpoint_url: str | None = None
+    """NO_CHECKPOINT_URL ends the uploads. None, here and in the next two, keeps the job's value."""
+    upload_interval: float | None = None
+    retained_uploads: int | None = None
     run_id: str = ""
     """If set, the run id that a member or launcher without a job must have."""
     inherited_settings: tuple[str, ...] = ()
@@ -75,12 +81,14 @@ class QuorumSettings:
 
     def __post_init__(self) -> None:
         parse_batch_counts(self.batches_per_step)
+        upload_count = 1 if self.retained_uploads is None else self.retained_uploads
         integer_ranges = {
             "groups": (self.group_count, 1, MAX_GROUP_COUNT),
             "min_replicas": (self.min_replicas, 1, self.group_count),
             "batch_lookahead": (self.batch_lookahead, 2, 1024),
             "checkpoint_interval": (self.checkpoint_interval, 1, 1 << 20),
             "retained_checkpoints": (self.retained_checkpoints, 0, MAX_RETAINED_CHECKPOINTS),
+            "retained_uploads": (upload_count, 1, MAX_RETAINED_CHECKPOINTS),
         }
         for name, (value, minimum, maximum) in integer_ranges.items():
             if not minimum <= value <= maximum:
@@ -88,6 +96,14 @@ class QuorumSettings:
         for name in ("heartbeat_timeout", "progress_timeout", "link_timeout", "retention_interval"):
             if not 0 < getattr(self, name) < math.inf:
                 raise ConfigurationError(f"{name}={getattr(self, name)} is not a positive number")
+        if self.upload_interval is not None and not 0 < self.upload_interval < math.inf:
+            raise ConfigurationError(
+                f"upload_interval={self.upload_interval} is not a positive number"
+            )
+        if self.checkpoint_url not in (None, NO_CHECKPOINT_URL):
+            object.__setattr__(
+                self, "checkpoint_url", normalize_store_url(self.checkpoint_url or "")
+            )
         if not 0 <= self.reconfiguration_hold < math.inf:
             raise ConfigurationError(
                 f"reconfiguration_hold={self.reconfiguration_hold} is not a non-negative number"

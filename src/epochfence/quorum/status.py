@@ -36,6 +36,7 @@ from epochfence.quorum.sessions import MAX_STALE_REPORTS, count_proof_groups
 from epochfence.quorum.state import Group, JobState, format_groups
 from epochfence.quorum.state.group import Role
 from epochfence.quorum.state.heal import RECONNECT_SECONDS
+from epochfence.quorum.store.coordinator import create_upload_status
 
 REPORT_DELAY_SECONDS = 2.0
 OVERDUE_STEP_COUNT = 3
@@ -398,5 +399,6 @@ def create_status(state: JobState) -> Status:
         group_limit=state.group_limit,
         waiting_group_limit=max(state.waiting_group_limit, count_proof_groups(state)),
         operation=_describe_operation(state),
+        upload=create_upload_status(state),
         counters={counter.value: count for counter, count in state.counters.items()},
     )

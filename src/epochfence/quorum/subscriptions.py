@@ -71,7 +71,11 @@ class Subscriptions:
         self._drained = {g.group for g in status.group_details if g.is_drain_confirmed}
         self._drained_count = sum(group < status.group_count for group in self._drained)
         self._all_states = frozenset(self._states.values())
+        upload = status.upload
+        self._is_uploading = upload is not None and upload.is_final
+        self._upload_error = upload.error if upload and upload.step != status.saved_step else ""
         self._job_key = (
+            self._is_uploading,
             *(status.job_id, status.epoch > 0, bool(status.saved_step), status.standbys),
             *(status.group_count, status.group_limit, status.min_replicas),
             *(
@@ -123,6 +127,8 @@ class Subscriptions:
             waiting_group_limit=status.waiting_group_limit,
             exporting_group=status.exporting_group,
             peers=self._summarize_peers(connection),
+            is_uploading=self._is_uploading,
+            upload_error=self._upload_error,
             is_resuming=status.stall_kind == "recovering" and status.batch_count > 0,
         )
 

@@ -21,12 +21,14 @@ from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol import service_messages as messages
 from epochfence.protocol.member_settings import MemberSettings
 from epochfence.protocol.records import NO_STEP, Address
+from epochfence.protocol.uploads import UploadStripe
 from epochfence.rank import effects as work
 from epochfence.rank.job_identity import JobIdentity
 from epochfence.rank.machine import RankMachine
 from epochfence.rank.runner import RankRunner
 from epochfence.rank.state_worker import Callbacks, EarlyVerification, StateWorker
 from epochfence.rank.stripe_copier import StripeCopier
+from epochfence.rank.stripe_uploader import StripeUploader
 from epochfence.rank.stripe_writer import StripeWriter
 from epochfence.rank.threads import RankThreads
 from epochfence.rank.trainer import Trainer
@@ -112,6 +114,10 @@ class RankExecutor:
             self._server = ChunkServer(self.shard, self.store)
             resources.callback(self._server.close)
             catalog = self._server.catalog
+            self._uploader = StripeUploader(
+                self._rank, self.store, catalog.is_reducing, self._send_reply
+            )
+            resources.callback(self._uploader.cancel_upload)
             self._states: StateWorker = StateWorker(
                 backend, callbacks, catalog, self._writer, self.threads, self._complete
             )
@@ -254,6 +260,8 @@ class RankExecutor:
                 self.store.retain_objects(effect.checkpoint_steps, effect.log_floor)
             case ranks.CopyStripe():
                 self._copier.start_copy(effect, self.epoch)
+            case UploadStripe():
+                self._uploader.start_upload(effect)
             case ranks.KeepStripes():
                 self._copier.supersede_stripes(effect)
             case messages.PrepareSource():

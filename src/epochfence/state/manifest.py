@@ -153,6 +153,11 @@ def get_stripe_chunks(chunk_count: int, stripe: Stripe) -> list[int]:
     ]
 
 
+def get_first_copy_chunks(chunk_count: int, stripe: Stripe) -> list[int]:
+    """Return the chunk indexes of the own range of `stripe`. All stripes' ranges are disjoint."""
+    return [i for i in range(chunk_count) if i * stripe.count // chunk_count == stripe.index]
+
+
 def group_ranges(indexes: Iterable[int]) -> list[tuple[int, int]]:
     """Return `indexes` as ascending half-open ranges."""
     ranges: list[tuple[int, int]] = []

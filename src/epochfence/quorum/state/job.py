@@ -35,6 +35,7 @@ from epochfence.quorum.state.recovery import Recovery
 from epochfence.quorum.state.restore_points import RestorePointTable
 from epochfence.quorum.state.run import RunEnd, RunStart
 from epochfence.quorum.state.storage import Checkpoints, Readers
+from epochfence.quorum.state.store import StoreState
 from epochfence.quorum.state.suspicion import Suspicion
 
 MAX_LISTED_GROUPS = 16
@@ -88,6 +89,7 @@ class JobState:
         self.run_start = RunStart()
         self.run_end = RunEnd()
         self.restore_points = RestorePointTable()
+        self.store = StoreState()
         self.operation: JobOperation | None = None
         if self.epoch:
             self.adopt_size(self.epoch.job)

@@ -68,6 +68,8 @@ class Checkpoints:
         self.has_unused_reserve = False
         """Since the last write began, a disk was full whose reserve can hold the next one."""
         self.write: CheckpointWrite | None = None
+        self.last_write: CheckpointWrite | None = None
+        """It is the running or the last ended write."""
         self.needs_repair = False
         self.failed_at = math.inf
         """When a holder's disk or session last failed, if no write has started since."""
@@ -111,7 +113,7 @@ class Checkpoints:
     ) -> int:
         """Return the checkpoint's id."""
         self._write_count += 1
-        self.write = CheckpointWrite(
+        self.write = self.last_write = CheckpointWrite(
             self._write_count, snapshot, holders, set(holders), now, is_intact
         )
         self.needs_repair &= not is_intact

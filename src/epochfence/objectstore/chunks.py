@@ -1,0 +1,67 @@
+"""Writes and reads one rank's part of an upload. Every object is verified by its checksum."""
+
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
+from epochfence.objectstore.client import StoreError, open_store
+from epochfence.objectstore.index import UPLOADS_PREFIX
+from epochfence.protocol.uploads import UploadLocation
+from epochfence.state.manifest import Manifest, decode_manifest
+
+REQUEST_TIMEOUT_SECONDS = 60.0
+"""It suffices for four concurrent chunks of 8 MiB on a link of 5 Mbit/s."""
+STREAM_COUNT = 4
+
+
+def transfer_chunks(
+    transfer_chunk: Callable[[int], None], indexes: Sequence[int], cancelled: Event
+) -> None:
+    """Call `transfer_chunk` on STREAM_COUNT threads, until the first error or `cancelled`."""
+    failed = Event()
+
+    def run_transfer(index: int) -> None:
+        try:
+            if not (failed.is_set() or cancelled.is_set()):
+                transfer_chunk(index)
+        except BaseException:
+            failed.set()
+            raise
+
+    with ThreadPoolExecutor(STREAM_COUNT, "epochfence-store") as pool:
+        for future in [pool.submit(run_transfer, index) for index in indexes]:
+            future.result()
+
+
+class UploadedShard:
+    """Thread-safe. Each method raises StoreError."""
+
+    def __init__(self, location: UploadLocation, rank: int, checksum: str) -> None:
+        self._store = open_store(location.url, REQUEST_TIMEOUT_SECONDS)
+        self._prefix = f"{UPLOADS_PREFIX}/{location.name}/rank-{rank}"
+        self.checksum = checksum
+
+    def _create_error(self, name: str, data: bytes | None) -> StoreError:
+        problem = "is missing" if data is None else "does not match its checksum"
+        return StoreError(f"{self._store.url}/{self._prefix}/{name} {problem}")
+
+    def read_manifest(self) -> Manifest:
+        data = self._store.read_object(f"{self._prefix}/manifest")
+        if data is None or (manifest := decode_manifest(data, self.checksum)) is None:
+            raise self._create_error("manifest", data)
+        return manifest
+
+    def read_chunk(self, manifest: Manifest, index: int) -> bytes:
+        data = self._store.read_object(f"{self._prefix}/chunk-{index}")
+        if data is None or not manifest.verify_chunk(index, memoryview(data)):
+            raise self._create_error(f"chunk-{index}", data)
+        return data
+
+    def write_manifest(self, manifest: Manifest) -> None:
+        self._store.write_object(f"{self._prefix}/manifest", manifest.encoding)
+        self.read_manifest()
+
+    def write_chunk(self, manifest: Manifest, index: int, data: bytes) -> None:
+        """Read the chunk back, since the upload may become its only copy."""
+        self._store.write_object(f"{self._prefix}/chunk-{index}", data)
+        self.read_chunk(manifest, index)

@@ -1,0 +1,203 @@
+"""The operations that a job needs of a store. Each blocks, and raises StoreError if it fails."""
+
+import os
+import re
+import uuid
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
+from datetime import timedelta
+from pathlib import Path
+from typing import Any, Protocol
+
+from epochfence.errors import StorageError
+from epochfence.protocol.uploads import normalize_store_url
+
+MAX_RETRY_COUNT = 2
+MAX_ERROR_LENGTH = 300
+MIN_SECRET_LENGTH = 4
+_SECRET_VARIABLE = re.compile(r"(AWS|GOOGLE)_.*(KEY|KEY_ID|TOKEN|SECRET).*")
+
+
+class StoreError(StorageError):
+    """A store is unreachable, has refused a request, or has returned corrupt data."""
+
+
+class ObjectStore(Protocol):
+    """Thread-safe. A write is atomic, and durable when it returns."""
+
+    url: str
+
+    def read_object(self, key: str) -> bytes | None:
+        """Return None if the object does not exist."""
+
+    def write_object(self, key: str, data: bytes) -> None: ...
+
+    def create_object(self, key: str, data: bytes) -> bool:
+        """Return False, and write nothing, if the object exists."""
+
+    def list_names(self, prefix: str) -> list[str]:
+        """Return the names of the objects and prefixes directly below `prefix`."""
+
+    def delete_objects(self, keys: Sequence[str]) -> None:
+        """An object that does not exist is no error."""
+
+    def delete_prefix(self, prefix: str) -> None: ...
+
+
+def describe_error(error: BaseException) -> str:
+    """Omit the response's body, in which S3 repeats the key id and the session token."""
+    text = str(error)
+    summary = re.split(r"[<\n]", text, maxsplit=1)[0].rstrip(": ")
+    if code := re.search(r"<Code>(\w+)</Code>", text):
+        summary += f": {code[1]}"
+    summary = re.sub(r"(?<=://)[^/@\s]*@|\?\S*", "", summary)
+    for name, value in os.environ.items():
+        if _SECRET_VARIABLE.fullmatch(name) and len(value) >= MIN_SECRET_LENGTH:
+            summary = summary.replace(value, f"${name}")
+    return summary if len(summary) <= MAX_ERROR_LENGTH else f"...{summary[-MAX_ERROR_LENGTH:]}"
+
+
+@contextmanager
+def _translate_errors(url: str) -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:
+        # The cause is dropped, since a traceback would print its unredacted text.
+        raise StoreError(f"cannot access {url}: {describe_error(error)}") from None
+
+
+def _sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def _create_directory(directory: Path) -> None:
+    if not directory.is_dir():
+        _create_directory(directory.parent)
+        directory.mkdir(0o700, exist_ok=True)
+        _sync_directory(directory.parent)
+
+
+class DirectoryStore:
+    """A shared directory. The library's LocalStore is not used, since it syncs no write."""
+
+    def __init__(self, url: str) -> None:
+        self.url, self._root = url, Path(url.removeprefix("file://"))
+
+    @contextmanager
+    def _write_temporary_file(self, path: Path, data: bytes) -> Iterator[Path]:
+        _create_directory(path.parent)
+        temporary = path.with_name(f".{path.name}.{uuid.uuid4().hex}")
+        try:
+            with open(os.open(temporary, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+                file.write(data)
+                file.flush()
+                os.fsync(file.fileno())
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            yield temporary
+        finally:
+            temporary.unlink(missing_ok=True)
+        _sync_directory(path.parent)
+
+    def read_object(self, key: str) -> bytes | None:
+        with _translate_errors(self.url), suppress(FileNotFoundError):
+            return (self._root / key).read_bytes()
+        return None
+
+    def write_object(self, key: str, data: bytes) -> None:
+        path = self._root / key
+        with _translate_errors(self.url), self._write_temporary_file(path, data) as temporary:
+            temporary.replace(path)
+
+    def create_object(self, key: str, data: bytes) -> bool:
+        path = self._root / key
+        with _translate_errors(self.url), self._write_temporary_file(path, data) as temporary:
+            try:
+                os.link(temporary, path)  # Unlike a lock, it is atomic on every network mount.
+            except FileExistsError:
+                return False
+        return True
+
+    def list_names(self, prefix: str) -> list[str]:
+        with _translate_errors(self.url), suppress(FileNotFoundError):
+            return [name for name in os.listdir(self._root / prefix) if not name.startswith(".")]
+        return []
+
+    def delete_objects(self, keys: Sequence[str]) -> None:
+        with _translate_errors(self.url):
+            for key in keys:
+                (self._root / key).unlink(missing_ok=True)
+
+    def delete_prefix(self, prefix: str) -> None:
+        with _translate_errors(self.url):
+            for directory, _, names in os.walk(self._root / prefix, topdown=False):
+                for name in names:
+                    Path(directory, name).unlink(missing_ok=True)
+                with suppress(FileNotFoundError):
+                    os.rmdir(directory)
+
+
+class BucketStore:
+    """S3 or Google Cloud Storage. The library reads credentials and endpoints from os.environ."""
+
+    def __init__(self, url: str, timeout_seconds: float) -> None:
+        from obstore.store import GCSStore, S3Store
+
+        self.url = url
+        scheme, _, location = url.partition("://")
+        bucket, _, prefix = location.partition("/")
+        timeout = timedelta(seconds=timeout_seconds)
+        options: dict[str, Any] = {
+            "prefix": prefix or None,
+            "client_options": {"timeout": timeout},
+            "retry_config": {"max_retries": MAX_RETRY_COUNT, "retry_timeout": timeout},
+        }
+        if os.environ.get("AWS_ALLOW_HTTP", "").lower() in ("1", "true"):
+            options["client_options"]["allow_http"] = True
+        with _translate_errors(url):
+            self._store = (S3Store if scheme == "s3" else GCSStore)(bucket, **options)
+
+    def read_object(self, key: str) -> bytes | None:
+        with _translate_errors(self.url), suppress(FileNotFoundError):
+            return bytes(self._store.get(key).bytes())
+        return None
+
+    def write_object(self, key: str, data: bytes) -> None:
+        with _translate_errors(self.url):
+            # An interrupted multipart upload would leave parts that no listing shows.
+            self._store.put(key, data, use_multipart=False)
+
+    def create_object(self, key: str, data: bytes) -> bool:
+        from obstore.exceptions import AlreadyExistsError
+
+        with _translate_errors(self.url):
+            try:
+                self._store.put(key, data, mode="create")
+            except AlreadyExistsError:
+                return False
+        return True
+
+    def list_names(self, prefix: str) -> list[str]:
+        with _translate_errors(self.url):
+            listing = self._store.list_with_delimiter(prefix)
+        paths = [*listing["common_prefixes"], *(each["path"] for each in listing["objects"])]
+        return [path.rpartition("/")[2] for path in paths]
+
+    def delete_objects(self, keys: Sequence[str]) -> None:
+        if keys:
+            with _translate_errors(self.url), suppress(FileNotFoundError):
+                self._store.delete(list(keys))
+
+    def delete_prefix(self, prefix: str) -> None:
+        with _translate_errors(self.url):
+            keys = [each["path"] for batch in self._store.list(prefix) for each in batch]
+        self.delete_objects(keys)
+
+
+def open_store(url: str, timeout_seconds: float) -> ObjectStore:
+    """`timeout_seconds` bounds each request to a bucket, and the time in which it is retried."""
+    url = normalize_store_url(url)
+    return DirectoryStore(url) if url.startswith("file:") else BucketStore(url, timeout_seconds)

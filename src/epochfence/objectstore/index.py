@@ -1,0 +1,104 @@
+"""Reads and conditionally writes a store's index.
+
+Each version is an object of its own that is created only if it is absent. That is the one
+conditional write which S3, Google Cloud Storage and network file systems all have.
+"""
+
+import re
+from collections.abc import Collection
+from contextlib import suppress
+
+import msgspec
+import xxhash
+
+from epochfence.objectstore.client import ObjectStore, StoreError
+from epochfence.protocol.records import Record
+from epochfence.protocol.uploads import StoreIndex, parse_upload_order
+
+FORMAT_VERSION = 1
+INDEX_PREFIX = "index"
+UPLOADS_PREFIX = "uploads"
+PROBE_KEY = "conditional-write-probe"
+RETAINED_VERSION_COUNT = 8
+"""A listing is not atomic, and must not miss every recent version."""
+READ_ATTEMPT_COUNT = 3
+_VERSION_NAME = re.compile(r"(\d{12})\.json")
+
+
+class _Envelope(Record, frozen=True):
+    format: int
+    checksum: str = ""
+    index: msgspec.Raw = msgspec.Raw(b"null")
+
+
+def _get_key(version: int) -> str:
+    return f"{INDEX_PREFIX}/{version:012d}.json"
+
+
+def _list_versions(store: ObjectStore) -> list[int]:
+    matches = map(_VERSION_NAME.fullmatch, store.list_names(INDEX_PREFIX))
+    return sorted(int(match[1]) for match in matches if match)
+
+
+def _encode_index(index: StoreIndex) -> bytes:
+    data = msgspec.json.encode(index)
+    checksum = xxhash.xxh3_128_hexdigest(data)
+    return msgspec.json.encode(_Envelope(FORMAT_VERSION, checksum, msgspec.Raw(data)))
+
+
+def _decode_index(data: bytes, name: str) -> StoreIndex:
+    with suppress(msgspec.DecodeError, UnicodeDecodeError):
+        envelope = msgspec.json.decode(data, type=_Envelope)
+        if envelope.format != FORMAT_VERSION:
+            raise StoreError(f"{name} has format={envelope.format}, expected {FORMAT_VERSION}")
+        if xxhash.xxh3_128_hexdigest(bytes(envelope.index)) == envelope.checksum:
+            return msgspec.json.decode(envelope.index, type=StoreIndex)
+    raise StoreError(f"{name} is corrupt")
+
+
+def read_index(store: ObjectStore) -> StoreIndex | None:
+    """Return the newest version, or None if the store has no index."""
+    for _ in range(READ_ATTEMPT_COUNT):
+        if not (versions := _list_versions(store)):
+            return None
+        key = _get_key(versions[-1])
+        if (data := store.read_object(key)) is not None:
+            return _decode_index(data, f"{store.url}/{key}")
+    raise StoreError(f"{store.url} lists {key}, but does not return it")
+
+
+def check_conditional_writes(store: ObjectStore) -> None:
+    """Some S3-compatible servers ignore If-None-Match, and overwrite the object."""
+    if store.create_object(PROBE_KEY, b"probe") and store.create_object(PROBE_KEY, b"probe"):
+        raise StoreError(
+            f"{store.url} does not support conditional writes (If-None-Match), so two services "
+            "could overwrite each other's uploads; use another store, or a file:// URL"
+        )
+
+
+def write_index(store: ObjectStore, expected: StoreIndex | None, index: StoreIndex) -> bool:
+    """Return True only if `index` has replaced `expected`, and was then the newest version."""
+    assert index.version == (expected.version + 1 if expected else 0)
+    if read_index(store) != expected:
+        return False
+    if not store.create_object(_get_key(index.version), _encode_index(index)):
+        return False
+    versions = _list_versions(store)
+    # A writer that was paused may have created a version that a later writer had deleted.
+    if not versions or versions[-1] != index.version:
+        return False
+    with suppress(StoreError):  # The next write repeats the deletion.
+        store.delete_objects([_get_key(each) for each in versions[:-RETAINED_VERSION_COUNT]])
+    return True
+
+
+def delete_obsolete_uploads(store: ObjectStore, published_names: Collection[str]) -> None:
+    """Delete the other uploads, complete or torn, that were started before a published one.
+
+    No service can publish those any more. A later one may still be running.
+    """
+    newest = max(filter(None, map(parse_upload_order, published_names)))
+    for name in store.list_names(UPLOADS_PREFIX):
+        order = parse_upload_order(name)
+        if order is not None and order < newest and name not in published_names:
+            store.delete_prefix(f"{UPLOADS_PREFIX}/{name}")

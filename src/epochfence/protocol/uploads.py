@@ -1,0 +1,105 @@
+"""The records in a job's object store, and the messages by which holders upload a checkpoint."""
+
+import re
+from urllib.parse import urlsplit
+
+from epochfence.errors import ConfigurationError
+from epochfence.protocol.records import (
+    CommitRecord,
+    EpochRecord,
+    Message,
+    Record,
+    Schedule,
+    Snapshot,
+    Stripe,
+    Term,
+)
+
+URL_SCHEMES = ("file", "s3", "gs")
+_UPLOAD_NAME = re.compile(r"step-\d+-term-(\d+)-([0-9a-f]+)-(\d+)")
+
+
+def normalize_store_url(url: str) -> str:
+    """Raises ConfigurationError, which omits `url` if that may contain a credential."""
+    if any(character in url for character in "@?#"):
+        raise ConfigurationError(
+            "checkpoint_url must not contain '@', '?' or '#'; pass credentials and endpoints in "
+            "the environment, such as AWS_ACCESS_KEY_ID and AWS_ENDPOINT_URL"
+        )
+    try:
+        parts = urlsplit(url)
+    except ValueError as error:
+        raise ConfigurationError(f"checkpoint_url={url!r} is not a URL: {error}") from None
+    segments = [segment for segment in parts.path.split("/") if segment]
+    is_directory = parts.scheme == "file"
+    has_location = url.startswith("file:///") and segments if is_directory else parts.netloc
+    if parts.scheme not in URL_SCHEMES or not has_location or {".", ".."} & set(segments):
+        raise ConfigurationError(
+            f"checkpoint_url={url!r} is not s3://BUCKET/PREFIX, gs://BUCKET/PREFIX or "
+            "file:///ABSOLUTE/PATH"
+        )
+    return "/".join([f"{parts.scheme}://{parts.netloc}", *segments])
+
+
+def format_upload_name(step: int, term: Term, sequence_number: int) -> str:
+    return f"step-{step:010d}-term-{term.counter}-{term.service_id:x}-{sequence_number}"
+
+
+def parse_upload_order(name: str) -> tuple[Term, int] | None:
+    """Return the order in which uploads were started, or None if `name` is not an upload's."""
+    match = _UPLOAD_NAME.fullmatch(name)
+    return (Term(int(match[1]), int(match[2], 16)), int(match[3])) if match else None
+
+
+class UploadLocation(Record, frozen=True):
+    url: str
+    name: str
+
+
+class Upload(Record, frozen=True):
+    """A saved step whose chunks and manifests are all in the store."""
+
+    name: str
+    time: float
+    """The Unix time at which its step was the last saved one."""
+    epoch: EpochRecord
+    """This epoch was the newest at that time."""
+    commit: CommitRecord
+    schedule: Schedule
+    """It has the batches that the steps up to `commit` have not consumed."""
+
+    @property
+    def snapshot(self) -> Snapshot:
+        return self.commit.value.snapshot
+
+    @property
+    def step(self) -> int:
+        return self.commit.value.step
+
+
+class StoreIndex(Record, frozen=True):
+    """The one mutable object of a store. Each write is conditional on the previous version."""
+
+    index_id: str
+    """It is random, so that an index which was deleted and created again is another witness."""
+    version: int = 0
+    job_id: str | None = None
+    """The job with this lineage id owns the store. It is None until a job has saved step 0."""
+    term: Term = Term()
+    """No service with a lower term writes the index."""
+    uploads: tuple[Upload, ...] = ()
+    """The complete uploads, oldest first. No other upload exists for a reader."""
+
+
+class UploadStripe(Message, frozen=True):
+    """Has a holder upload the chunks whose first copy is on `stripe`, from its own disk."""
+
+    request_id: int
+    location: UploadLocation
+    snapshot: Snapshot
+    stripe: Stripe
+
+
+class StripeUploaded(Message, frozen=True):
+    request_id: int
+    error: str = ""

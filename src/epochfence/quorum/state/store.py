@@ -1,0 +1,120 @@
+"""What the service knows of the job's object store, and its running upload."""
+
+import math
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from epochfence.protocol.records import Snapshot
+from epochfence.protocol.uploads import StoreIndex, Upload
+from epochfence.quorum.effects import AccessIndex, IndexResult
+from epochfence.quorum.state.storage import CheckpointWrite
+
+MIN_RETRY_SECONDS = 0.5
+MAX_INDEX_RETRY_SECONDS = 5.0
+MAX_UPLOAD_RETRY_SECONDS = 60.0
+
+
+def _get_backoff_seconds(failure_count: int, limit_seconds: float) -> float:
+    return min(limit_seconds, MIN_RETRY_SECONDS * 2.0 ** min(failure_count - 1, 16))
+
+
+class IndexView:
+    """The last version of one store's index that this term has read or written."""
+
+    def __init__(self, url: str | None = None) -> None:
+        self.url = url
+        self.index: StoreIndex | None = None
+        self.is_known = False
+        """The last request has succeeded, so an `index` of None means that the store has none."""
+        self.request: AccessIndex | None = None
+        """At most one request is unanswered."""
+        self.error = ""
+        self.failure_count = 0
+        self._has_write_failed = False
+        """Only a write clears that error, since reads may work while writes fail."""
+        self.answered_at = self.changed_at = self.retry_at = -math.inf
+
+    def start_request(self, request: AccessIndex) -> None:
+        self.request = request
+
+    def record_result(self, result: IndexResult, now: float) -> None:
+        self.request, self.answered_at, self.is_known = None, now, not result.error
+        if result.error:
+            self._has_write_failed |= result.request.index is not None
+            self.error, self.failure_count = result.error, self.failure_count + 1
+            self.retry_at = now + _get_backoff_seconds(self.failure_count, MAX_INDEX_RETRY_SECONDS)
+            return
+        if result.index != self.index:
+            self.index, self.changed_at = result.index, now
+        if result.is_written or not self._has_write_failed:
+            self.error, self.failure_count, self._has_write_failed = "", 0, False
+
+
+class StripeAssignment(NamedTuple):
+    request_id: int
+    stripe_index: int
+    connection: int | None
+
+
+@dataclass(slots=True)
+class RunningUpload:
+    upload: Upload
+    write: CheckpointWrite
+    """Its holders upload the stripes, each once it has written its own."""
+    failure_counts: dict[int, int]
+    """For each stripe that is not uploaded yet, this many of its holders have failed."""
+    assignments: dict[int, StripeAssignment] = field(default_factory=dict)
+    """Each group has at most one."""
+    last_error: str = ""
+
+    def fail_assignment(self, group: int, error: str) -> None:
+        self.failure_counts[self.assignments.pop(group).stripe_index] += 1
+        self.last_error = f"group {group}: {error}"
+
+
+class StoreState:
+    def __init__(self) -> None:
+        self.view = IndexView()
+        self.running: RunningUpload | None = None
+        self.upload_error = ""
+        """The last upload has failed for this reason."""
+        self.retry_at = -math.inf
+        self.final_snapshot: Snapshot | None = None
+        """The leaving groups wait for the upload of this step."""
+        self.final_failure_count = 0
+        self.reported_error = ""
+        self._failure_count = self._sequence_number = 0
+
+    def select_url(self, url: str | None) -> None:
+        if url != self.view.url:
+            self.view, self.running, self.upload_error = IndexView(url), None, ""
+
+    def allocate_number(self) -> int:
+        self._sequence_number += 1
+        return self._sequence_number
+
+    def start_upload(self, upload: Upload, write: CheckpointWrite) -> None:
+        self.running = RunningUpload(upload, write, dict.fromkeys(range(len(write.holders)), 0))
+
+    def cancel_upload(self) -> None:
+        self.running = None
+
+    def finish_upload(self) -> None:
+        self.running, self.upload_error, self._failure_count = None, "", 0
+
+    def fail_upload(self, error: str, now: float) -> None:
+        self.running, self.upload_error = None, error
+        self._failure_count += 1
+        self.final_failure_count += 1
+        self.retry_at = now + _get_backoff_seconds(self._failure_count, MAX_UPLOAD_RETRY_SECONDS)
+
+    def record_index_result(self, result: IndexResult, now: float) -> None:
+        self.view.record_result(result, now)
+        self.final_failure_count += bool(result.error)
+
+    def set_final_snapshot(self, snapshot: Snapshot | None) -> None:
+        if snapshot != self.final_snapshot:
+            self.final_snapshot, self.final_failure_count = snapshot, 0
+
+    def record_reported_error(self, error: str) -> None:
+        self.reported_error = error

@@ -1,0 +1,1 @@
+"""The service's use of the job's object store. Only `worker` performs I/O."""

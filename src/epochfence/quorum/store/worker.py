@@ -1,0 +1,73 @@
+"""Executes the state machine's requests to the store on threads, so that none delays a step."""
+
+import asyncio
+import logging
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from queue import SimpleQueue
+
+from epochfence.errors import EpochfenceError
+from epochfence.objectstore import index as store_index
+from epochfence.objectstore.client import open_store
+from epochfence.quorum.effects import AccessIndex, DeleteUploads, IndexResult
+
+logger = logging.getLogger(__name__)
+REQUEST_TIMEOUT_SECONDS = 10.0
+
+
+class StoreWorker:
+    """Its threads are daemons, since a request to a hung file system cannot be cancelled."""
+
+    def __init__(self, handle_result: Callable[[IndexResult], None]) -> None:
+        self._handle_result = handle_result
+        self._checked_urls: set[str] = set()
+        self._deletion: threading.Thread | None = None
+        self._requests: SimpleQueue[AccessIndex] = SimpleQueue()
+        self._thread: threading.Thread | None = None
+
+    def start_access(self, request: AccessIndex) -> None:
+        """Call this on the event loop. Requests are executed in order."""
+        self._requests.put(request)
+        if self._thread is None:
+            arguments = (asyncio.get_running_loop(),)
+            self._thread = threading.Thread(target=self._run_requests, args=arguments, daemon=True)
+            self._thread.start()
+
+    def _run_requests(self, loop: asyncio.AbstractEventLoop) -> None:
+        while not loop.is_closed():
+            request = self._requests.get()
+            try:
+                result = self._access_index(request)
+            except EpochfenceError as error:
+                result = IndexResult(request, None, error=str(error))
+            with suppress(RuntimeError):  # The loop is closed.
+                loop.call_soon_threadsafe(self._handle_result, result)
+
+    def _access_index(self, request: AccessIndex) -> IndexResult:
+        store = open_store(request.url, REQUEST_TIMEOUT_SECONDS)
+        if request.index is not None:
+            if request.url not in self._checked_urls:
+                store_index.check_conditional_writes(store)
+                self._checked_urls.add(request.url)
+            if store_index.write_index(store, request.expected, request.index):
+                return IndexResult(request, request.index)
+        return IndexResult(request, store_index.read_index(store))
+
+    def start_deletion(self, request: DeleteUploads) -> None:
+        """Do nothing during an earlier deletion. The next request covers the same uploads."""
+        if self._deletion is None or not self._deletion.is_alive():
+            self._deletion = threading.Thread(target=_delete_uploads, args=(request,), daemon=True)
+            self._deletion.start()
+
+    def wait_for_deletion(self, timeout_seconds: float) -> None:
+        if self._deletion:
+            self._deletion.join(timeout_seconds)
+
+
+def _delete_uploads(request: DeleteUploads) -> None:
+    try:
+        store = open_store(request.url, REQUEST_TIMEOUT_SECONDS)
+        store_index.delete_obsolete_uploads(store, request.published_names)
+    except EpochfenceError as error:
+        logger.warning("cannot delete the obsolete uploads: %s", error)

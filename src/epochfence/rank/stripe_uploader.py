@@ -1,0 +1,91 @@
+"""Uploads a rank's share of a checkpoint from its disk, between the all-reduces."""
+
+import os
+import threading
+import time
+from collections.abc import Callable
+
+from epochfence.errors import EpochfenceError, StorageError
+from epochfence.objectstore.chunks import UploadedShard, transfer_chunks
+from epochfence.protocol.rank_messages import RankReply
+from epochfence.protocol.uploads import StripeUploaded, UploadStripe
+from epochfence.state.manifest import Manifest, get_first_copy_chunks
+from epochfence.storage import CheckpointStore, files
+
+MAX_PAUSE_SECONDS = 1.0
+"""A chunk waits this long for a running all-reduce, so that an upload ends on a saturated link."""
+POLL_SECONDS = 0.005
+
+
+class StripeUploader:
+    """Runs the newest request on its own threads. No method blocks."""
+
+    def __init__(
+        self,
+        rank: int,
+        store: CheckpointStore,
+        is_reducing: Callable[[], bool],
+        send_reply: Callable[[RankReply], None],
+    ) -> None:
+        self._rank, self._store = rank, store
+        self._is_reducing, self._send_reply = is_reducing, send_reply
+        self._cancelled = threading.Event()
+
+    def start_upload(self, command: UploadStripe) -> None:
+        self.cancel_upload()
+        self._cancelled = threading.Event()
+        arguments = (command, self._cancelled)
+        try:
+            threading.Thread(
+                target=self._run_upload, args=arguments, name="epochfence-upload", daemon=True
+            ).start()
+        except RuntimeError as error:  # The process is at its limit on threads.
+            self._send_reply(StripeUploaded(command.request_id, f"rank {self._rank}: {error}"))
+
+    def cancel_upload(self) -> None:
+        self._cancelled.set()
+
+    def _run_upload(self, command: UploadStripe, cancelled: threading.Event) -> None:
+        error_text = ""
+        try:
+            self._upload_stripe(command, cancelled)
+        except (EpochfenceError, OSError, RuntimeError) as error:
+            error_text = f"rank {self._rank}: {error}"
+        if not cancelled.is_set():
+            self._send_reply(StripeUploaded(command.request_id, error_text))
+
+    def _wait_for_link(self, cancelled: threading.Event) -> None:
+        deadline = time.monotonic() + MAX_PAUSE_SECONDS
+        while self._is_reducing() and time.monotonic() < deadline:
+            if cancelled.wait(POLL_SECONDS):
+                return
+
+    def _upload_stripe(self, command: UploadStripe, cancelled: threading.Event) -> None:
+        step, checksum = command.snapshot.step, command.snapshot.checksums[self._rank]
+        if (manifest := self._store.read_manifest(checksum)) is None:
+            raise StorageError(f"{self._store.directory} has no checkpoint of step {step}")
+        shard = UploadedShard(command.location, self._rank, checksum)
+        entries = self._store.find_stripe_files(checksum)
+        offsets = [(entry.path, entry.get_chunk_offsets(manifest)) for entry in entries]
+
+        def read_chunk(manifest: Manifest, index: int) -> bytes:
+            for path, by_index in offsets:
+                if index in by_index:
+                    with files.open_descriptor(path) as descriptor:
+                        data = os.pread(
+                            descriptor, manifest.get_chunk_bytes(index), by_index[index]
+                        )
+                    if manifest.verify_chunk(index, memoryview(data)):
+                        return data
+            raise StorageError(f"{self._store.directory} lacks chunk {index} of step {step}")
+
+        def upload_chunk(index: int) -> None:
+            self._store.background_gate.wait_until_open()
+            data = read_chunk(manifest, index)
+            self._wait_for_link(cancelled)
+            shard.write_chunk(manifest, index, data)
+
+        indexes = get_first_copy_chunks(manifest.chunk_count, command.stripe)
+        transfer_chunks(upload_chunk, indexes, cancelled)
+        if command.stripe.index == 0 and not cancelled.is_set():
+            shard.write_manifest(manifest)

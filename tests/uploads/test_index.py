@@ -1,0 +1,111 @@
+"""The conditional writes of a store's index, in a directory and in a bucket."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from msgspec.structs import replace
+from uploads.stores import ACCESS_KEY_ID, SESSION_TOKEN
+
+from epochfence import ConfigurationError
+from epochfence.objectstore import index as store_index
+from epochfence.objectstore.client import StoreError, open_store
+from epochfence.protocol.records import Term
+from epochfence.protocol.uploads import StoreIndex, format_upload_name, normalize_store_url
+
+FIRST_INDEX = StoreIndex("first")
+
+
+@pytest.fixture
+def store(checkpoint_url):
+    return open_store(checkpoint_url, 60)
+
+
+def write_versions(store, count):
+    previous = None
+    for version in range(count):
+        index = replace(FIRST_INDEX, version=version)
+        assert store_index.write_index(store, previous, index)
+        previous = index
+    return previous
+
+
+def test_at_most_one_concurrent_write_succeeds(store):
+    assert store_index.read_index(store) is None
+    write_versions(store, 1)
+    candidates = [replace(FIRST_INDEX, version=1, term=Term(1, i)) for i in range(8)]
+    with ThreadPoolExecutor(8) as pool:
+        results = list(
+            pool.map(lambda i: store_index.write_index(store, FIRST_INDEX, i), candidates)
+        )
+    assert results.count(True) == 1
+    assert store_index.read_index(store) == candidates[results.index(True)]
+
+
+def test_paused_writer_does_not_succeed_with_a_deleted_version(store, monkeypatch):
+    newest = write_versions(store, store_index.RETAINED_VERSION_COUNT + 3)
+    assert len(store.list_names("index")) == store_index.RETAINED_VERSION_COUNT
+    with monkeypatch.context() as patch:  # It has read version 0 before its pause.
+        patch.setattr(store_index, "read_index", lambda _: FIRST_INDEX)
+        assert not store_index.write_index(store, FIRST_INDEX, replace(FIRST_INDEX, version=1))
+    assert store_index.read_index(store) == newest
+
+
+def test_write_does_not_restore_a_deleted_index(store):
+    write_versions(store, 1)
+    store.delete_prefix("index")
+    assert not store_index.write_index(store, FIRST_INDEX, replace(FIRST_INDEX, version=1))
+    assert store_index.read_index(store) is None
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "message"),
+    [(b"first", b"firsT", "is corrupt"), (b'"format":1', b'"format":2', "has format=2")],
+)
+def test_unreadable_index_is_an_error(store, old, new, message):
+    write_versions(store, 2)
+    key = "index/000000000001.json"
+    store.write_object(key, store.read_object(key).replace(old, new))
+    with pytest.raises(StoreError, match=message):
+        store_index.read_index(store)
+
+
+def test_deletion_keeps_published_and_later_uploads(store):
+    orders = [(Term(1, 9), 5), (Term(2, 1), 1), (Term(2, 1), 2), (Term(2, 1), 3), (Term(3, 0), 1)]
+    names = [format_upload_name(7, *order) for order in orders]
+    for name in [*names, "notes"]:
+        store.write_object(f"uploads/{name}/rank-0/chunk-0", b"data")
+    store_index.delete_obsolete_uploads(store, [names[0], names[2]])
+    assert set(store.list_names("uploads")) == {names[0], *names[2:], "notes"}
+
+
+def test_store_without_conditional_writes_is_refused(s3_server):
+    store = open_store(s3_server.create_bucket(), 60)
+    store_index.check_conditional_writes(store)
+    s3_server.ignores_conditions = True
+    with pytest.raises(StoreError, match="does not support conditional writes"):
+        store_index.check_conditional_writes(store)
+
+
+def test_errors_name_their_cause_and_no_credential(s3_server):
+    with pytest.raises(StoreError, match="NoSuchBucket"):
+        store_index.read_index(open_store("s3://absent-bucket/job", 60))
+    store = open_store(s3_server.create_bucket(), 60)
+    s3_server.refused_text = ""
+    for call in (store.list_names, store.read_object, lambda key: store.write_object(key, b"x")):
+        with pytest.raises(StoreError, match="SignatureDoesNotMatch") as error:
+            call("key")
+        assert ACCESS_KEY_ID not in str(error.value) and SESSION_TOKEN not in str(error.value)
+
+
+@pytest.mark.parametrize(
+    "url", ["", "/tmp/x", "file://x", "file:///", "s3://", "ftp://a/b", "s3://a/../b", "s3://[/b"]
+)
+def test_invalid_url_is_refused(url):
+    with pytest.raises(ConfigurationError, match="checkpoint_url="):
+        normalize_store_url(url)
+
+
+def test_url_with_a_credential_is_refused_without_repeating_it():
+    with pytest.raises(ConfigurationError, match="in the environment") as error:
+        normalize_store_url("s3://id:hunter2@bucket/job")
+    assert "hunter2" not in str(error.value)
