@@ -12,3 +12,7 @@ No gradient is saved, so a repeated or undone step has zeros, and the frameworks
 **Cost.** One copy of the gradient per step.
 
 **Test.** `test_batch_end_hook_sees_the_mean_gradient`, `test_optimizer_step_hook_logs_the_clipped_gradient`, `test_gradients_are_readable_until_zero_grad`.
+
+**Saved statistics.** A callback that put the gradient into its `state_dict` saved the zeros of a repeated hook. The replayed update could
+supply the gradient, but not after a restart from a checkpoint of that step. NaN instead of zeros would miss a comparison such as `norm > limit`.
+So a hook that reads a gradient and then changes saved state is refused in its first call, unless `gradient_independent_state` is set.
