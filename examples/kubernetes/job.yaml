@@ -1,5 +1,5 @@
-# 4 groups of 2 ranks, one rank per pod. Replace IMAGE with an image that has epochfence and the
-# training program, and RUN_ID with a name that no other run has, then:
+# 4 groups of 2 ranks, one rank per pod, and a spare pod. Replace IMAGE with an image that has
+# epochfence and the training program, and RUN_ID with a name that no other run has, then:
 #
 #   kubectl create secret generic epochfence-token --from-literal=token="$(openssl rand -hex 32)"
 #   kubectl apply -f examples/kubernetes/job.yaml
@@ -88,8 +88,8 @@ metadata:
   name: epochfence-members
 spec:
   completionMode: Indexed
-  completions: 8
-  parallelism: 8
+  completions: 9
+  parallelism: 9
   backoffLimitPerIndex: 20
   # No kubelet reports the failure of a pod on a lost node. If the old pod still runs, the lock
   # on its data directory and the service both refuse the new one.
@@ -130,9 +130,10 @@ spec:
             - --quorum=epochfence-quorum:29510
             - --groups=4
             - --group-size=2
-            - --launcher-count=8
+            - --pool
+            - --members-per-machine=1
             - --run-id=RUN_ID
-            - --data-dir=/data
+            - --data-dir=/data/machine-$(JOB_COMPLETION_INDEX)
             - --token-file=/secrets/token
             - --log-format=json
             - --
@@ -158,7 +159,7 @@ spec:
               mountPath: /secrets
               readOnly: true
       volumes:
-        # Each member uses its own subdirectory. With emptyDir, the loss of all pods loses the job.
+        # Each pod uses its own subdirectory. With emptyDir, the loss of all pods loses the job.
         - name: data
           persistentVolumeClaim:
             claimName: epochfence-data

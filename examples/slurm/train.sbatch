@@ -1,18 +1,20 @@
 #!/usr/bin/env bash
 #SBATCH --job-name=epochfence
-#SBATCH --nodes=8
+#SBATCH --nodes=9
 #SBATCH --ntasks-per-node=1
 #SBATCH --no-kill
 #
 # Usage: sbatch examples/slurm/train.sbatch python examples/train_numpy.py --steps 2000
 #
 # One launcher runs on each node. By default, 4 groups of 2 ranks make one rank per node, so each
-# group spans two nodes. The first node's launcher also runs the quorum service, and the next two
-# run standbys. Task T writes its output to slurm-JOB_ID-T.out. SLURM_JOB_ID is the run id.
+# group spans two nodes, and the ninth node is a spare. The first node's launcher also runs the
+# quorum service, and the next two run standbys. Task T writes its output to slurm-JOB_ID-T.out.
+# SLURM_JOB_ID is the run id.
 set -euo pipefail
 
 group_count=${GROUP_COUNT:-4}
 group_size=${GROUP_SIZE:-2}
+members_per_node=${MEMBERS_PER_NODE:-1}
 port=${QUORUM_PORT:-29510}
 # Submit again with the same DATA_DIRECTORY to resume. To resume on other nodes, it must be shared.
 data_directory=${DATA_DIRECTORY:-$PWD/.epochfence/slurm-$SLURM_JOB_ID}
@@ -26,10 +28,11 @@ mkdir -p "$data_directory"
 (umask 077 && echo "$EPOCHFENCE_TOKEN" >"$data_directory/token")
 
 # Neither a failed node nor a launcher that exits may end the other tasks. Output that passes
-# through srun would block them once the first node is lost.
+# through srun would block them once the first node is lost. Each task has its own directory.
+# shellcheck disable=SC2016
 exec srun --no-kill --kill-on-bad-exit=0 --wait=0 --input=none --output=slurm-%j-%t.out \
-    epochfence run \
+    sh -c 'exec epochfence run --data-dir "$0/machine-$SLURM_PROCID" "$@"' "$data_directory" \
+    --pool --members-per-machine "$members_per_node" \
     --groups "$group_count" --group-size "$group_size" \
     --quorum "$quorum" --listen "${LISTEN_HOST:-0.0.0.0}:$port" \
-    --data-dir "$data_directory" \
     -- "$@"

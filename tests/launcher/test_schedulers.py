@@ -1,6 +1,7 @@
 """Several launchers in one job. Each stands for a machine."""
 
 import os
+import re
 import signal
 import sys
 import time
@@ -173,11 +174,16 @@ def test_kubernetes_example_commands(workspace):
     quorum = workspace.start_command(
         *get_arguments("Deployment"), *addresses, *paths
     ).wait_for_address()
-    arguments = (*get_arguments("Job"), *paths, f"--quorum={quorum}", "--", *EXAMPLE)
-    pods = [
-        workspace.start_command(*arguments, JOB_COMPLETION_INDEX=index, OMP_NUM_THREADS=1)
-        for index in range(specs["Job"]["completions"])
-    ]
-    for index, pod in enumerate(pods):
-        assert pod.wait_for_exit() == 0
-        assert f"group {index // 2} finished" in pod.stdout
+
+    def start_pod(index):
+        arguments = [
+            argument.replace("=/data", "=data").replace("$(JOB_COMPLETION_INDEX)", str(index))
+            for argument in get_arguments("Job")
+        ]
+        arguments += ["--token-file=token", f"--quorum={quorum}", "--", *EXAMPLE]
+        return workspace.start_command(*arguments, JOB_COMPLETION_INDEX=index, OMP_NUM_THREADS=1)
+
+    pods = list(map(start_pod, range(specs["Job"]["completions"])))
+    assert [pod.wait_for_exit() for pod in pods] == [0] * 9
+    groups = re.findall(r"group (\d) finished", "".join(pod.stdout for pod in pods))
+    assert sorted(groups) == list("00112233")

@@ -23,6 +23,8 @@ COMMAND_FUNCTIONS = {
     "incidents": "show_incidents",
     "credential": "print_credential",
     "drain": "drain_group",
+    "cordon": "cordon_machine",
+    "uncordon": "uncordon_machine",
     "batches": "manage_batches",
     "resize": "resize_job",
     "rollback": "roll_back_job",

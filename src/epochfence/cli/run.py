@@ -14,7 +14,13 @@ from epochfence.cli import options
 from epochfence.cli.job_options import JobOptions, add_job_options, format_job_options
 from epochfence.errors import ConfigurationError
 from epochfence.launcher.placement import LauncherPosition, detect_position, find_standby_index
-from epochfence.launcher.settings import LauncherSettings, PrefixMode, RestartScope, ServiceSettings
+from epochfence.launcher.settings import (
+    LauncherSettings,
+    PoolSettings,
+    PrefixMode,
+    RestartScope,
+    ServiceSettings,
+)
 
 
 def _choose_position(index: int | None, count: int | None, has_quorum: bool) -> LauncherPosition:
@@ -40,6 +46,20 @@ def _choose_position(index: int | None, count: int | None, has_quorum: bool) -> 
             "address at which the others reach --listen"
         )
     return LauncherPosition()
+
+
+def _validate_pool(
+    members_per_machine: int, group_size: int, restart_scope: RestartScope, missing: list[str]
+) -> None:
+    if missing:
+        raise ConfigurationError(f"--pool needs {' and '.join(missing)}")
+    if max(members_per_machine, group_size) % min(members_per_machine, group_size):
+        raise ConfigurationError(
+            f"--members-per-machine={members_per_machine} is neither a divisor nor a multiple of "
+            f"--group-size={group_size}"
+        )
+    if restart_scope is RestartScope.RANK and members_per_machine < group_size:
+        raise ConfigurationError("with --pool, --restart-scope rank needs whole groups per machine")
 
 
 def _validate_program(program: str) -> None:
@@ -91,6 +111,21 @@ def run_members(
         int | None,
         typer.Option(min=1, help="The job's launchers. Default: from the scheduler, or --groups."),
     ] = None,
+    is_pool: Annotated[
+        bool,
+        typer.Option("--pool", help="Let the job give this machine a position, or keep it spare."),
+    ] = False,
+    members_per_machine: Annotated[
+        int | None,
+        typer.Option(min=1, help="The members on each machine of a pool. Default: --group-size."),
+    ] = None,
+    health_check: Annotated[
+        str | None,
+        typer.Option(metavar="COMMAND", help="The pool cordons this machine while this fails."),
+    ] = None,
+    health_check_interval: Annotated[
+        float, typer.Option(metavar="SECONDS", help="Time between two runs of --health-check.")
+    ] = PoolSettings.health_check_interval,
     advertise_host: Annotated[
         str | None,
         typer.Option(
@@ -212,7 +247,19 @@ def run_members(
     token = load_token(token_file=token_file)
     run_id = find_run_id(run_id, os.environ)
     addresses = () if quorum is None else parse_addresses(quorum)
+    if is_pool:
+        required = {"--quorum": addresses, "--data-dir": data_directory}
+        members_per_machine = members_per_machine or group_size
+        missing = [name for name, value in required.items() if not value]
+        _validate_pool(members_per_machine, group_size, restart_scope, missing)
+        options.require_positive("--health-check-interval", health_check_interval)
+        if selected_groups or launcher_count:
+            raise ConfigurationError("--pool excludes --group and --launcher-count")
+    elif members_per_machine or health_check is not None:
+        raise ConfigurationError("--members-per-machine and --health-check need --pool")
     position = _choose_position(launcher_index, launcher_count, has_quorum=bool(addresses))
+    if is_pool:  # A scheduler's index only selects the launchers of the listed services.
+        position = dataclasses.replace(position, count=None, local_index=None)
 
     has_service = quorum is None or listen is not None
     # The count of an existing service is not known yet, so any count must pass the checks.
@@ -253,11 +300,13 @@ def run_members(
         service_options += [f"--data-dir={service_root / 'service'}"]
         service = ServiceSettings(listen_address, http_address, tuple(service_options))
 
-    standby = None
-    index = find_standby_index(position, selected_groups or (), standbys)
-    if index and not service:
+    standby = pool = None
+    index = find_standby_index(position, selected_groups or (), standbys) or 0
+    if is_pool and index >= len(addresses):
+        index = 0
+    if is_pool or (index and not service):
         root = data_directory or get_default_directory(addresses)
-        directory = root / f"standby-{index}"
+        directory = root / (f"standby-{index}" if index else "standby")
         service_options += ["--standby", f"--quorum={quorum}", f"--data-dir={directory}"]
         # Without an active service, launchers take the group count from a standby.
         count = groups or find_stored_group_count(
@@ -267,7 +316,12 @@ def run_members(
         host = parse_address(listen).host if listen else ""
         port = addresses[index].port if index < len(addresses) else 0
         listen_address = Address(host if host in ("0.0.0.0", "::") else "", port)
-        standby = ServiceSettings(listen_address, None, tuple(service_options))
+        template = ServiceSettings(listen_address, None, tuple(service_options))
+        standby = template if index and not service else None
+        if members_per_machine:
+            pool = PoolSettings(
+                members_per_machine, template, standbys, health_check, health_check_interval
+            )
 
     variables = {
         "EPOCHFENCE_DATA_DIR": data_directory and data_directory.absolute(),
@@ -310,5 +364,11 @@ def run_members(
         export_interval_steps=export_every,
         is_export_weights_only=export_weights_only,
     )
+    if pool is None:
+        launcher = Launcher(settings)
+    else:
+        from epochfence.launcher.pool.launcher import PoolLauncher  # It imports numpy.
+
+        launcher = PoolLauncher(settings, pool)
     with asyncio.Runner(loop_factory=create_event_loop) as runner:
-        raise SystemExit(int(runner.run(Launcher(settings).run_job())))
+        raise SystemExit(int(runner.run(launcher.run_job())))

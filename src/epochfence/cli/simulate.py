@@ -17,14 +17,19 @@ def run_simulation(
         int | None, typer.Option(min=1, help="Worker processes; default: one per core.")
     ] = None,
     trace: Annotated[bool, typer.Option(help="Print every event of the first seed alone.")] = False,
+    is_pool: Annotated[bool, typer.Option("--pool", help="Simulate jobs on a pool.")] = False,
 ) -> None:
     """Run the production state machines under seeded faults, and check every promise."""
     from epochfence.testing.simulator import simulate_seed, simulate_seeds
+    from epochfence.testing.simulator.pool import simulate_pool_seed
 
     worker_count = workers or len(os.sched_getaffinity(0))
     seed_range = range(first_seed, first_seed + seeds)
+    simulate = simulate_pool_seed if is_pool else simulate_seed
     results = (
-        [simulate_seed(first_seed, print)] if trace else simulate_seeds(seed_range, worker_count)
+        [simulate(first_seed, print)]
+        if trace
+        else simulate_seeds(seed_range, worker_count, simulate)
     )
     totals: Counter[str] = Counter()
     for result in results:

@@ -73,12 +73,14 @@ class GroupSupervisor:
         has_remote_ranks: bool,
     ) -> None:
         """`has_leader` tells whether this launcher runs rank 0 of the group."""
-        self._launcher_id, self._has_leader = launcher_id, has_leader
+        self.launcher_id, self._has_leader = launcher_id, has_leader
         self._has_remote_ranks, self._has_left = has_remote_ranks, False
         self._settings, self._assignment = settings, assignment
         self._environment, self._watcher = environment, watcher
         self.group = assignment.group
         self.failures, self._starts = FailureHistory(), StartMonitor()
+        self.crash_count, self.crash_cause, self.crashed_at = 0, "", 0.0
+        """These cover the failures that began on this machine."""
         self.health = HealthMonitor(settings.silence_timeout)
         self.replicas = ReplicaMonitor()
         self.has_failed_after_run = False
@@ -444,7 +446,7 @@ class GroupSupervisor:
         self._log_event(logging.INFO, "waiting for the group's other launchers")
         start = await self.rendezvous.join_round(master)
         # The launchers of a round share one id, so each may drain that round and no other.
-        self._launcher_id = f"{start.round_id:016x}"
+        self.launcher_id = f"{start.round_id:016x}"
         return start.master
 
     async def _start_rank(
@@ -452,7 +454,7 @@ class GroupSupervisor:
     ) -> ChildProcess:
         settings, prefix = self._settings, f"[group {self.group} rank {rank}] "
         variables = create_rank_environment(
-            settings, self._assignment, rank, master, self.failures.total_count, self._launcher_id
+            settings, self._assignment, rank, master, self.failures.total_count, self.launcher_id
         )
         variables["EPOCHFENCE_QUORUM"] = ",".join(map(str, self._watcher.quorum))
         is_whole_job = not (settings.quorum or settings.groups)
@@ -475,6 +477,11 @@ class GroupSupervisor:
         )
         return await stack.enter_async_context(process)
 
+    def _record_crash(self, cause: str) -> str:
+        self.crash_count += 1
+        self.crash_cause, self.crashed_at = cause, time.monotonic()
+        return cause
+
     async def _wait_for_failure(self) -> str | None:
         watcher, started_at = self._watcher, time.monotonic()
         complete_at = started_at
@@ -489,7 +496,8 @@ class GroupSupervisor:
                     if process.exited.done() and (exit_code := process.exited.result()):
                         if exit_code == UNCAUGHT_EXCEPTION_EXIT_CODE:
                             self._raising_rank = rank
-                        return f"rank {rank} {describe_exit(exit_code)}"
+                        cause = f"rank {rank} {describe_exit(exit_code)}"
+                        return cause if round_end else self._record_crash(cause)
             if not running:
                 return round_end.reason if round_end and not is_finished else None
             if round_end and not (round_end.is_draining or is_finished):
@@ -497,7 +505,7 @@ class GroupSupervisor:
             if watcher.requested_at > started_at + STALE_STATUS_SECONDS:
                 state = watcher.get_group_state(self.group)
                 if fault := self.health.find_fault(state, watcher.requested_at):
-                    return fault
+                    return fault if self._has_remote_ranks else self._record_crash(fault)
                 self._record_replica_state()
                 # A restarted service also lists a program that has closed its Replica as absent.
                 if self.health.is_reconnection_overdue and await self._has_open_replica():
@@ -564,7 +572,7 @@ class GroupSupervisor:
         is_reachable = time.monotonic() - self._watcher.requested_at < REQUEST_TIMEOUT_SECONDS
         if is_reachable:
             with suppress(RefusedError):
-                command = Drain(self.group, force=True, launcher_id=self._launcher_id)
+                command = Drain(self.group, force=True, launcher_id=self.launcher_id)
                 answer = await self._watcher.send_command(command, timeout)
         result = answer if isinstance(answer, CommandResult) else CommandResult(False, "")
         if result.is_successful:

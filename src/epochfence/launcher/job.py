@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable, Coroutine, Iterable
 from contextlib import ExitStack, closing, suppress
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -62,7 +62,7 @@ HANDOVER_TIMEOUT_SECONDS = 15.0
 _WILDCARD_HOSTS = {"0.0.0.0": LOOPBACK_HOST, "::": "::1"}
 
 
-async def _cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:
+async def cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:
     """Cancel each task once, so that its cleanup is not interrupted."""
     tasks = list(tasks)
     for task in tasks:
@@ -75,6 +75,13 @@ async def _cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:
             task.exception()  # Only the first error is reported.
 
 
+class _Service(NamedTuple):
+    """This is the launcher's service or standby, and the function that starts it again."""
+
+    task: asyncio.Task[None]
+    run: Callable[[], Coroutine[Any, Any, None]]
+
+
 class _SignalReceivedError(Exception):
     pass
 
@@ -85,17 +92,20 @@ class Launcher:
         find_job_id = partial(find_stored_job_id, settings.data_directory)
         self._credentials = Credentials(settings.token, settings.run_id, find_job_id)
         self._watcher = StatusWatcher(settings.quorum, self._credentials)
-        self._standby = settings.standby and StandbySupervisor(settings, settings.standby)
+        self._standby: StandbySupervisor | None = None
+        self._service: _Service | None = None
         self._selection = GroupSelection(settings, self._watcher)
         self._launcher_id = secrets.token_hex(8)
         self._groups: dict[GroupSupervisor, asyncio.Task[Outcome]] = {}
         self._background: list[asyncio.Task[Any]] = []
+        self._rendezvous_tasks: list[asyncio.Task[None]] = []
         self._signals: list[int] = []
         self._departure_times: dict[int, float] = {}
         self._busy_at = time.monotonic()
         """The last check at which a group could still take part in a run."""
         self._peers_running_at = self._not_waiting_at = time.monotonic()
         self._files = ExitStack()
+        self._group_files = self._files.enter_context(ExitStack())
         self._run_file = self._watcher.run.file = self._files.enter_context(closing(RunFile()))
 
     async def run_job(self) -> int:
@@ -115,7 +125,7 @@ class Launcher:
         finally:
             with self._files:
                 await self._stop_groups()
-                await _cancel_tasks(self._background)
+                await cancel_tasks(self._background)
             while has_pending_output() and not self._signals:
                 await asyncio.sleep(CHECK_SECONDS)
         return ExitCode.SUCCESS
@@ -130,7 +140,7 @@ class Launcher:
         )
         if error := self._find_upload_error():
             logger.error("%s", error)
-        await _cancel_tasks(self._background)
+        await cancel_tasks(self._background)
         settings, status = self._settings, self._find_final_status()
         if status is None or not (saved_step := status.saved_step):
             return
@@ -181,25 +191,46 @@ class Launcher:
                 return
             await asyncio.sleep(CHECK_SECONDS)
 
+    def _check_placement(self) -> None:
+        """Fail before anything starts."""
+        if self._settings.group_count is not None:
+            assign_ranks(self._settings, self._settings.group_count)
+
+    def _start_standby(self, standby: StandbySupervisor) -> None:
+        run = partial(self._run_standby, standby)
+        self._standby, self._service = standby, _Service(self._start_task(run()), run)
+
+    def _start_coordination(self) -> None:
+        if self._settings.standby:
+            self._start_standby(StandbySupervisor(self._settings, self._settings.standby))
+        self._start_task(self._watcher.watch_status())
+
+    def _start_exporter(self, assignments: list[Assignment]) -> asyncio.Task[None] | None:
+        led_groups = [each.group for each in assignments if 0 in each.ranks]
+        if not (led_groups and (directory := self._settings.export_directory)):
+            return None
+        create_export_directory(directory)
+        return self._start_task(
+            export_while_elected(self._settings, self._watcher, min(led_groups), directory)
+        )
+
+    def _count_members(self, assignments: list[Assignment]) -> int:
+        return sum(len(assignment.ranks) for assignment in assignments)
+
     async def _supervise_job(self) -> None:
         settings, watcher = self._settings, self._watcher
-        if settings.group_count is not None:
-            assign_ranks(settings, settings.group_count)  # Fails before anything starts.
-        run_service: Callable[[], Coroutine[Any, Any, None]] | None = None
+        self._check_placement()
         if settings.service:
             service = ServiceSupervisor(settings, settings.service)
             run_service = service.supervise_service
-            service_task = self._start_task(run_service())
+            self._service = _Service(self._start_task(run_service()), run_service)
             await self._wait_until(service.listening.is_set)
             host, port = service.address.host, service.address.port
             if is_loopback_alias(settings.service.listen.host, settings.token):
                 host = settings.service.listen.host  # Members then advertise no loopback address.
             quorum = settings.quorum or (Address(_WILDCARD_HOSTS.get(host, host), port),)
             watcher.locator = ServiceLocator(quorum, self._credentials)
-        if self._standby:
-            run_service = partial(self._run_standby, self._standby)
-            service_task = self._start_task(run_service())
-        self._start_task(watcher.watch_status())
+        self._start_coordination()
         await self._wait_for_service()
         status = self._get_status()
         if status.group_size not in (0, settings.group_size):  # 0 stands for an unknown size.
@@ -211,13 +242,7 @@ class Launcher:
             await self._wait_until(self._start_task(asyncio.sleep(CHECK_SECONDS)).done)
         watcher.watch_groups(assignment.group for assignment in assignments)
         await self._wait_until(self._start_task(self._skip_left_runs(assignments)).done)
-        exporter = None
-        led_groups = [each.group for each in assignments if 0 in each.ranks]
-        if led_groups and (directory := settings.export_directory):
-            create_export_directory(directory)
-            exporter = self._start_task(
-                export_while_elected(settings, watcher, min(led_groups), directory)
-            )
+        exporter = self._start_exporter(assignments)
         self._start_task(self._check_outages())
         await self._supervise_groups(assignments)
         exited_at = time.monotonic()
@@ -225,10 +250,10 @@ class Launcher:
         self._record_releases()
         is_whole_job = self._selection.is_whole_job
         has_moved_groups = is_whole_job and await self._has_moved_groups(exited_at)
-        if run_service and (has_moved_groups or not is_whole_job) and await self._has_service():
-            serving = self._start_task(self._hand_over_or_serve(service_task, run_service))
+        if self._service and (has_moved_groups or not is_whole_job) and await self._has_service():
+            serving = self._start_task(self._hand_over_or_serve(*self._service))
             await self._wait_until(lambda: self._check_groups() and serving.done())
-        await _cancel_tasks([exporter] if exporter else [])
+        await cancel_tasks([exporter] if exporter else [])
         if not watcher.is_job_finished and (abandoned := self._find_groups(Outcome.ABANDONED)):
             raise self._create_abandonment_error(abandoned[0])
         if refused := [group.group for group in self._groups if group.has_refused_loop]:
@@ -348,7 +373,7 @@ class Launcher:
 
     async def _supervise_groups(self, assignments: list[Assignment]) -> None:
         # Added groups get the same thread count, on which the result of an update may depend.
-        member_count = sum(len(assignment.ranks) for assignment in assignments)
+        member_count = self._count_members(assignments)
         environment = create_job_environment(self._settings, member_count or 1)
         environment["EPOCHFENCE_RUN_FILE"] = str(self._run_file.path)
         self._start_groups(assignments, environment)
@@ -405,12 +430,22 @@ class Launcher:
                 has_leader=assignment.group in led_groups,
                 has_remote_ranks=assignment.group in split_groups,
             )
-            self._files.callback(group.close)
+            self._group_files.callback(group.close)
             self._groups[group] = asyncio.create_task(group.supervise_ranks())
             if group.rendezvous:
-                self._start_task(
-                    group.rendezvous.maintain_connection(self._watcher.locator, self._credentials)
-                )
+                self._rendezvous_tasks.append(self._start_task(self._maintain_rendezvous(group)))
+
+    async def _maintain_rendezvous(self, group: GroupSupervisor) -> None:
+        assert group.rendezvous is not None
+        await group.rendezvous.maintain_connection(self._watcher.locator, self._credentials)
+
+    async def _remove_groups(self) -> None:
+        """Forget all groups, which must have stopped."""
+        await cancel_tasks(self._rendezvous_tasks)
+        self._background = [task for task in self._background if not task.cancelled()]
+        self._groups, self._rendezvous_tasks, self._departure_times = {}, [], {}
+        self._group_files.close()
+        self._watcher.watch_groups(())
 
     def _find_groups(self, outcome: Outcome) -> list[GroupSupervisor]:
         return [
@@ -605,7 +640,7 @@ class Launcher:
         await asyncio.sleep(HANDOVER_DELAY_SECONDS if is_released else 0)
         if is_released and not watcher.is_job_finished and await watcher.locator.has_standby():
             logger.info("handing the quorum service over to a standby")
-            await _cancel_tasks([service_task])
+            await cancel_tasks([service_task])
             stopped_at = time.monotonic()
             while time.monotonic() < stopped_at + HANDOVER_TIMEOUT_SECONDS:
                 await asyncio.sleep(CHECK_SECONDS)
@@ -690,4 +725,4 @@ class Launcher:
                 logger.warning("killing the members that did not exit within --drain-timeout")
                 break
             await asyncio.sleep(CHECK_SECONDS)
-        await _cancel_tasks([deadline, *drains, *self._groups.values()])
+        await cancel_tasks([deadline, *drains, *self._groups.values()])

@@ -36,6 +36,16 @@ class ServiceSettings:
 
 
 @dataclass(frozen=True)
+class PoolSettings:
+    members_per_machine: int
+    standby: ServiceSettings
+    """The launcher starts this one if the pool asks for it."""
+    standby_count: int
+    health_check: str | None = None
+    health_check_interval: float = 60.0
+
+
+@dataclass(frozen=True)
 class LauncherSettings:
     command: tuple[str, ...]
     environment: Mapping[str, str] = field(repr=False)
@@ -70,3 +80,4 @@ class LauncherSettings:
     """Replaces `export_interval`."""
     is_export_weights_only: bool = False
     """Not of the final export, which may be the only copy of the optimizer's state."""
+    failure_domain: str = ""

@@ -22,7 +22,7 @@ MAX_RETRY_SECONDS = 300.0
 class StandbySupervisor:
     def __init__(self, settings: LauncherSettings, standby: ServiceSettings) -> None:
         self._settings, self._standby = settings, standby
-        self._address: Address | None = None
+        self.address: Address | None = None
 
     @property
     def is_listed(self) -> bool:
@@ -36,7 +36,7 @@ class StandbySupervisor:
             try:
                 await self._run_standby()
             except (CommandError, ConfigurationError) as error:
-                self._address = None
+                self.address = None
                 logger.warning(
                     "continuing without a standby on this machine for %g s: %s", delay, error
                 )
@@ -48,18 +48,18 @@ class StandbySupervisor:
         finder = LocalHostFinder(settings.quorum, settings.token, settings.advertise_host)
         host = await finder.wait_for_host_async()
         with ExitStack() as stack:
-            port = self._address.port if self._address else listen.port
+            port = self.address.port if self.address else listen.port
             if not port:
                 port = stack.enter_context(reserve_port(settings.ports)).getsockname()[1]
-            self._address = Address(host, port)
+            self.address = Address(host, port)
             address = Address(listen.host or host, port)
             service = ServiceSettings(address, None, self._standby.arguments)
             await ServiceSupervisor(settings, service, "standby").supervise_service()
 
     async def has_taken_over(self) -> bool:
         info = None
-        if self._address:
+        if self.address:
             with suppress(RefusedError):
                 token = self._settings.token
-                info = await fetch_service_info(self._address, token, GetServiceInfo())
+                info = await fetch_service_info(self.address, token, GetServiceInfo())
         return info is not None and info.is_active

@@ -1,5 +1,6 @@
 """Prometheus metrics. No label holds a group id or job text, so the series count is constant."""
 
+from collections import Counter
 from collections.abc import Iterator
 from typing import get_args
 
@@ -9,6 +10,7 @@ from prometheus_client.registry import Collector
 
 from epochfence.monitoring.summary import ACTIVE_STATES, STALL_KINDS, Summary
 from epochfence.protocol.incidents import IncidentKind, IncidentTotal
+from epochfence.protocol.pool import CordonKind, MachineState
 from epochfence.protocol.status import Status
 
 COUNTER_DESCRIPTIONS = {
@@ -100,6 +102,18 @@ def _iter_incident_metrics(status: Status) -> Iterator[Metric]:
     )
 
 
+def _iter_machine_metrics(status: Status) -> Iterator[Metric]:
+    states = Counter(machine.state for machine in status.machines)
+    kinds = Counter(machine.cordon_kind for machine in status.machines)
+    machines = GaugeMetricFamily("epochfence_machines", "Pool machines by state.", labels=["state"])
+    for state in get_args(MachineState):
+        machines.add_metric([state], states[state])
+    cordons = GaugeMetricFamily("epochfence_cordons", "Cordons by their cause.", labels=["kind"])
+    for kind in get_args(CordonKind):
+        cordons.add_metric([kind], kinds[kind])
+    yield from (machines, cordons)
+
+
 class _StatusCollector(Collector):
     def __init__(self, status: Status, summary: Summary) -> None:
         self._status, self._summary = status, summary
@@ -120,6 +134,7 @@ class _StatusCollector(Collector):
             groups.add_metric([state], count)
         yield groups
         yield from _iter_incident_metrics(status)
+        yield from _iter_machine_metrics(status)
 
         for name, count in status.counters.items():
             description = COUNTER_DESCRIPTIONS.get(name, name)

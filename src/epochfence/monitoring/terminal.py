@@ -1,5 +1,6 @@
 """The status as a Rich renderable. Job text enters only through `create_text`, never as markup."""
 
+from collections import Counter
 from collections.abc import Iterable
 from datetime import datetime
 
@@ -20,6 +21,7 @@ from epochfence.monitoring.summary import JobPhase, Summary, create_summary, sel
 from epochfence.monitoring.text import format_bytes, format_duration
 from epochfence.protocol.status import GroupState, Status, TransferStatus
 
+MAX_MACHINE_ROWS = 24
 MAX_TABLE_ROWS = 5
 MAX_GROUP_CELLS = 256
 CELLS_PER_BLOCK = 8
@@ -123,6 +125,28 @@ def _describe_transfer(transfer: TransferStatus) -> tuple[object, ...]:
     )
 
 
+def _render_machines(status: Status) -> list[RenderableType]:
+    """The machines that train come last, so a long list omits them first."""
+    machines = sorted(status.machines, key=lambda machine: machine.state == "training")
+    counts = Counter(machine.state for machine in machines)
+    return create_table(
+        "Machines: " + ", ".join(f"{count} {state}" for state, count in counts.most_common()),
+        ("host", "id", "domain", "state", "position", "detail"),
+        [
+            (
+                m.host,
+                m.machine_id,
+                m.failure_domain or None,
+                m.state,
+                m.members or None,
+                m.detail or None,
+            )
+            for m in machines[:MAX_MACHINE_ROWS]
+        ],
+        len(machines),
+    )
+
+
 def render_status(status: Status) -> RenderableType:
     summary = create_summary(status)
     history = [
@@ -136,6 +160,7 @@ def render_status(status: Status) -> RenderableType:
     return Group(
         *_render_header(status, summary),
         *_render_groups(status, summary),
+        *_render_machines(status),
         *create_table(
             "Transfers",
             ("group", "snapshot", "sources", "rate", "ETA", "progress"),

@@ -10,7 +10,7 @@ from epochfence.protocol.records import Message, Record
 
 IncidentKind = Literal[
     "fault", "stall", "heal", "rejected_gradient", "quarantine", "drain", "refusal", "resize",
-    "rollback", "forced_recovery",
+    "rollback", "forced_recovery", "replacement", "cordon",
 ]  # fmt: skip
 Version = tuple[int, int]
 """The counter of the term that wrote a record, and a number that grows with each change."""

@@ -7,6 +7,7 @@ the term in its Welcome and to one incarnation of the group; it ends when either
 from epochfence.protocol.discovery import GetServiceInfo, ServiceInfo
 from epochfence.protocol.incidents import GetIncidents, IncidentChanges
 from epochfence.protocol.inputs import Declaration, InputsAccepted, ReplacementNotice
+from epochfence.protocol.pool import AssignMachine, CordonMachine, MachineReport
 from epochfence.protocol.records import (
     NO_STEP,
     Acknowledgement,
@@ -676,6 +677,7 @@ ToService = (
     | RequestSnapshot | ExportHeartbeat | UpdateAbsent | LinksProbed | Declaration
     | Resize | RollBackJob | StripeCopied | RequeueBatches | StateModified
     | GradientMismatch | ReportConfirmed | BatchStarted | OfferStripes
+    | MachineReport | CordonMachine
     | Stop
     | StripeUploaded
 )  # fmt: skip
@@ -687,4 +689,5 @@ FromService = (
     | Stop | PackedProposal | RestorePoints | CopyCheckpoint | PendingDrain
     | EndStage
     | UploadStripe
+    | AssignMachine
 )  # fmt: skip

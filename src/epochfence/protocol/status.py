@@ -5,6 +5,7 @@ from typing import Literal
 from msgspec import field
 
 from epochfence.protocol.incidents import IncidentSummary, RefusalStatus
+from epochfence.protocol.pool import MachineStatus
 from epochfence.protocol.records import FailedBatch, HealProgress, Message, Record
 
 GroupState = Literal[
@@ -160,6 +161,8 @@ class Status(Message, frozen=True, omit_defaults=False):
     """It is None without --checkpoint-url."""
     refusals: tuple[RefusalStatus, ...] = ()
     incidents: IncidentSummary = field(default_factory=IncidentSummary)
+    machines: tuple[MachineStatus, ...] = ()
+    """These are the machines of the pool, by position."""
 
 
 class ProgramReport(Message, frozen=True):

@@ -12,6 +12,8 @@ from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from epochfence.errors import EpochfenceError, ProtocolError, RefusedError
 from epochfence.monitoring.history import HistoryWriter
 from epochfence.protocol.incidents import GetIncidents
@@ -123,7 +125,12 @@ class QuorumServer:
 
     def get_status(self) -> Status:
         """Call this on the server's event loop."""
-        return self._incidents.extend_status(self._machine.get_status())
+        return self._extend_status(self._machine.get_status())
+
+    def _extend_status(self, status: Status) -> Status:
+        return replace(
+            self._incidents.extend_status(status), machines=self._machine.list_machines()
+        )
 
     def _answer_query(self, connection_id: int, query: ToService) -> FromService:
         if isinstance(query, GetIncidents):
@@ -139,7 +146,7 @@ class QuorumServer:
             return self._subscriptions.renew_subscription(connection_id, query.groups, status, now)
         if query == GetStatus(is_watching=True) and not status.is_finished:
             self._watched_at = now
-        return self._incidents.extend_status(status)
+        return self._extend_status(status)
 
     def _record_rejection(self, host: str, error: Exception) -> None:
         if isinstance(error, RefusedError):

@@ -5,15 +5,29 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from epochfence.pool.machine import PoolMachine
+from epochfence.pool.table import Reply
+from epochfence.pool.view import JobView
 from epochfence.protocol import service_messages as messages
 from epochfence.protocol.discovery import GetServiceInfo, SavedPosition, ServiceInfo
+from epochfence.protocol.pool import AssignMachine, CordonMachine, MachineReport, MachineStatus
 from epochfence.protocol.records import Address, LogRecord, Term, TermRecord
 from epochfence.protocol.service_messages import CommandResult, FromService, Hello, ToService
 from epochfence.protocol.status import Status
 from epochfence.protocol.stripe_sources import OfferStripes
-from epochfence.quorum.effects import Close, Effect, Fenced, IndexResult, Notice, QueryPeer, Send
+from epochfence.quorum.effects import (
+    Close,
+    Effect,
+    Fenced,
+    IncidentEvent,
+    IndexResult,
+    Notice,
+    QueryPeer,
+    Send,
+)
 from epochfence.quorum.machine import PAUSE_SECONDS, QuorumMachine
 from epochfence.quorum.peers import Peers
+from epochfence.quorum.pool_view import create_job_view
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.quorum.standby import Election, find_obstacle, get_saved_position
 from epochfence.quorum.state import JobState
@@ -63,6 +77,7 @@ class ServiceMachine:
         self._announced: ServiceInfo | None = None
         self._connections: set[int] = set()
         self._effects: list[Effect] = []
+        self._pool = PoolMachine()
 
     @property
     def state(self) -> JobState | None:
@@ -77,12 +92,13 @@ class ServiceMachine:
     @property
     def wake_at(self) -> float:
         state = self.state
-        return min(self._review_at, state.wake_at) if state else self._review_at
+        review_at = min(self._review_at, self._pool.review_at)
+        return min(review_at, state.wake_at) if state else review_at
 
     def has_work_before(self, deadline: float) -> bool:
         """Return whether a message has caused effects, or has moved `wake_at` before `deadline`."""
         role = self._role
-        if self._effects or type(role) is not QuorumMachine:
+        if self._effects or type(role) is not QuorumMachine or self._pool.review_at < deadline:
             return True
         return bool(role.state.effects) or role.state.wake_at < deadline
 
@@ -147,6 +163,48 @@ class ServiceMachine:
         if is_last:
             self._effects.append(Close(connection))
 
+    # The pool. A standby serves it too, since it takes over only if enough groups are complete.
+
+    def _create_view(self) -> JobView:
+        role = self._role
+        state = role.create_state(role.log, self._now) if isinstance(role, Election) else role.state
+        return create_job_view(state, self._peers.own_address)
+
+    def list_machines(self) -> tuple[MachineStatus, ...]:
+        return self._pool.list_statuses(self._create_view()) if self._pool.has_machines else ()
+
+    def _take_pool_outputs(self) -> None:
+        for output in self._pool.take_outputs():
+            if isinstance(output, Reply):
+                is_last = not isinstance(output.message, AssignMachine)
+                self._send_reply(output.connection, output.message, is_last=is_last)
+                continue
+            self._effects.append(Notice(output.text))
+            if output.kind:
+                location = (output.group, output.rank, output.host)
+                self._effects.append(IncidentEvent(output.kind, output.text, *location, False))
+
+    def _handle_pool_message(self, connection: int, message: MachineReport | CordonMachine) -> None:
+        pool, now = self._pool, self._now
+        if self.state is None and self._peers.has_working_peer:
+            self._send_reply(connection, self.create_info())
+        elif isinstance(message, CordonMachine):
+            pool.handle_command(connection, message, self._create_view(), now)
+        elif pool.is_connected(connection):
+            pool.handle_report(connection, message, now)
+        else:
+            job = self.state.epoch.job if self.state and self.state.epoch else None
+            pool.handle_first_report(connection, message, len(job.layouts) if job else None, now)
+        self._take_pool_outputs()
+
+    def _review_pool(self) -> None:
+        if self.state is None and self._peers.has_working_peer:
+            self._effects += map(Close, self._pool.list_connections())
+            self._pool = PoolMachine()
+        else:
+            self._pool.review_pool(self._create_view(), self._now)
+            self._take_pool_outputs()
+
     # Changes of role.
 
     def _take_over(self, election: Election, *, is_automatic: bool) -> None:
@@ -171,6 +229,7 @@ class ServiceMachine:
         may_create_job = self._peers.own_address is None
         self._role = Election(machine.state.options, log, may_create_job=may_create_job)
         self._eligible_at = self._now + FENCED_DELAY_SECONDS
+        self._pool = PoolMachine()
 
     def _must_yield(self, state: JobState, hello: Hello) -> bool:
         """Return whether to become a standby instead of outbidding the term in `hello`."""
@@ -192,6 +251,8 @@ class ServiceMachine:
         role = self._role
         if isinstance(role, QuorumMachine):
             role.advance(now)
+        if now >= self._pool.review_at:
+            self._review_pool()
         if now < self._review_at:
             return
         self._review_at = now + REVIEW_SECONDS
@@ -249,6 +310,7 @@ class ServiceMachine:
 
     def handle_disconnect(self, connection: int, now: float) -> None:
         self._connections.discard(connection)
+        self._pool.handle_disconnect(connection, now)
         if isinstance(self._role, QuorumMachine):
             self._role.handle_disconnect(connection, now)
         else:
@@ -271,6 +333,8 @@ class ServiceMachine:
             if message.address and not self._is_foreign(message.job_id):
                 self._peers.record_query(message.address, now)
             self._send_reply(connection, self.create_info(), is_last=False)
+        elif type(message) is MachineReport or type(message) is CordonMachine:
+            self._handle_pool_message(connection, message)
         elif isinstance(self._role, Election):
             self._handle_standby_message(self._role, connection, message)
         else:

@@ -9,6 +9,10 @@ import { explainState } from "./groups.js";
 const MAX_INACTIVE_ROWS = 100;
 const EXPECTED_STATES = ["training", "spare", "finished"];
 const INCIDENT_STATES = { fault: "hung", stall: "silent", heal: "healing", refusal: "refused" };
+const MACHINE_STATES = {
+  training: "training", starting: "starting", waiting: "starting", leaving: "draining",
+  spare: "spare", cordoned: "hung", absent: "absent",
+};
 const SLOW_FACTOR = 1.5;
 
 /** A cell is a plain value, or {text, title, state, fraction, isProse}. */
@@ -80,6 +84,19 @@ function renderInactiveGroups(status, stateTexts) {
   renderTable("inactive", describeRowCount(rows.length, groups.length), rows);
 }
 
+function renderMachines(machines) {
+  document.getElementById("machines").hidden = machines.length === 0;
+  const sorted = machines.toSorted((a, b) => (a.state === "training") - (b.state === "training"));
+  const rows = sorted.slice(0, MAX_INACTIVE_ROWS).map((machine) => [
+    { text: machine.host, title: `${machine.hostname}, id ${machine.machine_id}` },
+    machine.failure_domain || "–",
+    { text: machine.state, state: MACHINE_STATES[machine.state] },
+    machine.members || "–",
+    { text: machine.detail, isProse: true },
+  ]);
+  renderTable("machines", describeRowCount(rows.length, machines.length), rows);
+}
+
 function renderIncidents({ recent, hosts, totals }, lastDay) {
   const rows = recent.toReversed().map((incident) => [
     { text: formatTime(incident.time), title: incident.time },
@@ -142,6 +159,7 @@ export function renderTables(sample) {
   const transferRows = status.transfers.map((t) => createTransferRow(t, status.saved_step));
   renderTable("transfers", describeRowCount(transferRows.length, transferCount), transferRows);
   renderInactiveGroups(status, stateTexts);
+  renderMachines(status.machines);
   renderIncidents(status.incidents, summary.last_day);
   renderCheckpoints(status.retained_checkpoints);
   renderEpochs(status);

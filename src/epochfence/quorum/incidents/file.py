@@ -14,7 +14,7 @@ from epochfence.quorum.incidents.history import MAX_INCIDENT_COUNT, IncidentHist
 
 logger = logging.getLogger(__name__)
 FILE_NAME = "incidents.log"
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 """Format 1 lacks the abandoned steps and the unfinished groups."""
 MAX_LINE_COUNT = MAX_INCIDENT_COUNT + 5000
 _decoder: msgspec.json.Decoder[IncidentRecord | int] = msgspec.json.Decoder(IncidentRecord | int)

@@ -11,6 +11,7 @@ from epochfence.testing.simulator.invariants import Invariants
 from epochfence.testing.simulator.member import MemberProcess
 from epochfence.testing.simulator.operations import Operations
 from epochfence.testing.simulator.operator import Operator
+from epochfence.testing.simulator.peers import StripeServer
 from epochfence.testing.simulator.service import ServiceProcess, get_service_address
 from epochfence.testing.simulator.stage_checks import StageChecks
 from epochfence.testing.simulator.world import World
@@ -67,6 +68,8 @@ class Job:
             [None] * self.group_size for _ in range(group_count)
         ]
         self.members_by_address: dict[Address, MemberProcess] = {}
+        self.stripe_servers: dict[Address, StripeServer] = {}
+        self.launcher_ids: dict[int, str] = {}
         self.services: list[ServiceProcess | None] = [None] * random.choice((1, 2, 3))
         self.service_disks: list[list[LogRecord]] = [[] for _ in self.services]
         self.lists_standbys = random.random() < 0.5

@@ -30,6 +30,7 @@ class LeaderShell:
             self._job.group_size,
             member.process_id,
             member.address,
+            launcher_id=self._job.launcher_ids.get(member.group),
             has_current_disk=self.has_synced_admission,
             has_exclusive_service=self._job.has_exclusive_service,
             has_copied_disk=member.disk.is_copy,

@@ -14,6 +14,7 @@ from epochfence.protocol.service_messages import (
 )
 from epochfence.rank import effects as work
 from epochfence.testing.simulator import data_model
+from epochfence.testing.simulator.world import Process, World
 
 if TYPE_CHECKING:
     from epochfence.testing.simulator.member import MemberProcess
@@ -25,12 +26,25 @@ COPY_TICK_COUNT = 10
 BYTES_PER_SECOND = 1000
 
 
+class StripeServer(Process):
+    """A launcher's server of one data directory."""
+
+    def __init__(self, world: World, host: str, address: Address, disk: data_model.Disk) -> None:
+        super().__init__(world, host, str(address))
+        self.address, self.disk = address, disk
+
+
 def _is_available(member: "MemberProcess", sources: dict[int, Address], checksum: str) -> bool:
-    peers = [member.job.members_by_address[address] for address in sources.values()]
-    peers = [p for p in peers if p.is_running and member.world.can_exchange(member, p)]
-    return any(
-        checksum == peer.saved_state or checksum in peer.recent_updates for peer in (member, *peers)
-    ) or bool(data_model.count_copies((peer.disk for peer in (member, *peers)), checksum))
+    def is_reachable(process: Process) -> bool:
+        return process.is_running and member.world.can_exchange(member, process)
+
+    job = member.job
+    servers = filter(None, map(job.stripe_servers.get, sources.values()))
+    others = filter(None, map(job.members_by_address.get, sources.values()))
+    peers = [member, *filter(is_reachable, others)]
+    disks = [*(peer.disk for peer in peers), *(s.disk for s in servers if is_reachable(s))]
+    is_in_memory = any(checksum == p.saved_state or checksum in p.recent_updates for p in peers)
+    return is_in_memory or bool(data_model.count_copies(disks, checksum))
 
 
 def copy_stripe(member: "MemberProcess", command: ranks.CopyStripe) -> None:

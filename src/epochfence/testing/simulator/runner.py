@@ -249,6 +249,8 @@ def simulate_seed(seed: int, trace: Callable[[str], None] | None = None) -> Seed
     )
 
 
-def simulate_seeds(seeds: Iterable[int], worker_count: int) -> Iterator[SeedResult]:
+def simulate_seeds(
+    seeds: Iterable[int], worker_count: int, simulate: Callable[[int], SeedResult] = simulate_seed
+) -> Iterator[SeedResult]:
     with ProcessPoolExecutor(worker_count) as pool:
-        yield from pool.map(simulate_seed, seeds, chunksize=8)
+        yield from pool.map(simulate, seeds, chunksize=8)

@@ -6,6 +6,7 @@ from functools import partial
 from typing import TYPE_CHECKING
 
 from epochfence.protocol.discovery import GetServiceInfo, ServiceInfo
+from epochfence.protocol.pool import AssignMachine, MachineReport
 from epochfence.protocol.records import Address, LogRecord
 from epochfence.protocol.service_messages import (
     AbortTransfers,
@@ -53,7 +54,7 @@ class ServiceProcess(Process):
         self._connections[connection] = endpoint
 
         def handle_message(message: ToService) -> None:
-            if not isinstance(message, Heartbeat | GetServiceInfo | OfferStripes):
+            if not isinstance(message, Heartbeat | GetServiceInfo | OfferStripes | MachineReport):
                 self.world.log_event(f"{self.name} <- {endpoint.peer.process.name}", message)
             self.machine.handle_message(connection, message, self.world.now)
             self._execute_effects()
@@ -79,7 +80,7 @@ class ServiceProcess(Process):
                 self._log.append(effect.record)
         for effect in effects:
             message = effect.message if isinstance(effect, Send | QueryPeer) else None
-            if not isinstance(message, Ping | GetServiceInfo | ServiceInfo):
+            if not isinstance(message, Ping | GetServiceInfo | ServiceInfo | AssignMachine):
                 self.world.log_event(
                     self.name, effect.text if isinstance(effect, Notice) else effect
                 )

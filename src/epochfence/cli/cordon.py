@@ -1,0 +1,62 @@
+"""`epochfence cordon`: take a machine of the pool out of service."""
+
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from epochfence.cli import options
+from epochfence.cli.requests import RETRY_SECONDS, get_result_text, send_within_term
+
+if TYPE_CHECKING:
+    from epochfence.protocol.pool import CordonMachine
+
+HostArgument = Annotated[
+    str, typer.Argument(metavar="HOST", help="The machine's address, host name or id.")
+]
+TimeoutOption = Annotated[
+    float, typer.Option(metavar="SECONDS", help="How long to wait for the machine's confirmation.")
+]
+
+
+def execute_cordon(
+    quorum: str, token_file: Path | None, request: "CordonMachine", timeout: float
+) -> str:
+    """The command is idempotent, so it is repeated in each new term."""
+    from epochfence.protocol.records import parse_addresses
+    from epochfence.transport.client import fetch_status
+    from epochfence.transport.credentials import Credentials
+    from epochfence.transport.handshake import load_token
+
+    options.require_positive("--timeout", timeout)
+    deadline = time.monotonic() + timeout
+    service = (parse_addresses(quorum), Credentials(load_token(token_file=token_file)))
+    fetch_status(*service)  # A wrong address fails at once.
+    while time.monotonic() < deadline:
+        with suppress(OSError):
+            result = send_within_term(service, request, deadline)
+            if result and not result.is_retryable:
+                return get_result_text(result)
+        time.sleep(RETRY_SECONDS)
+    raise TimeoutError(
+        f"machine {request.name} did not confirm the command within --timeout={timeout:g} s; "
+        "`epochfence status` shows whether it has taken effect"
+    )
+
+
+def cordon_machine(
+    quorum: options.QuorumOption,
+    host: HostArgument,
+    reason: Annotated[str, typer.Option(help="A text for the status and the incidents.")] = "",
+    force: Annotated[
+        bool, typer.Option("--force", help="Cordon even if the job falls below --min-replicas.")
+    ] = False,
+    timeout: TimeoutOption = 120.0,
+    token_file: options.TokenFileOption = None,
+) -> None:
+    """Take a machine of the pool out of service at a step boundary."""
+    from epochfence.protocol.pool import CordonMachine
+
+    print(execute_cordon(quorum, token_file, CordonMachine(host, True, reason, force), timeout))

@@ -1,0 +1,1 @@
+"""A launcher without an index, which gets its position from the service."""

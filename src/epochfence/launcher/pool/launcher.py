@@ -1,0 +1,243 @@
+"""Runs the members and the standby that the pool assigns to this machine."""
+
+import asyncio
+import dataclasses
+import logging
+import math
+import secrets
+import socket
+import time
+from contextlib import closing, suppress
+
+from msgspec.structs import replace
+
+from epochfence.errors import RefusedError, StorageError
+from epochfence.group.dialer import LocalHostFinder
+from epochfence.launcher.exports import export_while_elected
+from epochfence.launcher.group import CHECK_SECONDS, GroupSupervisor
+from epochfence.launcher.job import Launcher, cancel_tasks
+from epochfence.launcher.placement import Assignment
+from epochfence.launcher.pool.connection import PoolConnection
+from epochfence.launcher.pool.disk import MachineDisk, Member
+from epochfence.launcher.pool.health import run_health_check
+from epochfence.launcher.pool.selection import PoolSelection
+from epochfence.launcher.service import create_export_directory
+from epochfence.launcher.settings import LauncherSettings, PoolSettings
+from epochfence.launcher.standby import StandbySupervisor
+from epochfence.pool.agent import apply_assignment
+from epochfence.protocol.pool import AssignMachine, MachineRecord, MachineReport, PoolShape
+from epochfence.protocol.records import Address
+
+logger = logging.getLogger(__name__)
+
+CLEANUP_INTERVAL_SECONDS = 30.0
+WRITE_RETRY_SECONDS = 5.0
+
+
+class PoolLauncher(Launcher):
+    def __init__(self, settings: LauncherSettings, pool: PoolSettings) -> None:
+        super().__init__(settings)
+        assert settings.data_directory is not None
+        self._pool, self._shape = pool, PoolShape(settings.group_size, pool.members_per_machine)
+        self._disk = MachineDisk(settings.data_directory, self._shape)
+        self._files.enter_context(closing(self._disk))
+        self._stored = self._disk.load_machine()
+        self._credentials.learn_job_id(self._stored.record.job_id)
+        self._selection: PoolSelection = PoolSelection(settings, self._watcher, self._shape)
+        self._connection = PoolConnection(self._watcher, self._create_report)
+        self._process_id, self._host = secrets.randbits(62), ""
+        self._left_members: list[Member] = []
+        self._is_moving = self._has_trained = self._is_displaced = False
+        self._health_error = self._write_error = ""
+        self._previous_crash_count = 0
+        self._written_at = self._cleaned_at = -math.inf
+
+    # The hooks of a launcher.
+
+    def _check_placement(self) -> None:
+        if self._settings.export_directory:
+            create_export_directory(self._settings.export_directory)
+
+    def _start_coordination(self) -> None:
+        self._watcher.locator.known.learn_addresses(self._stored.services)
+        super()._start_coordination()
+        if self._stored.record.runs_standby:
+            self._start_pool_standby()
+        self._start_task(self._follow_pool())
+
+    def _count_members(self, assignments: list[Assignment]) -> int:
+        return self._pool.members_per_machine
+
+    def _start_exporter(self, assignments: list[Assignment]) -> asyncio.Task[None] | None:
+        return self._start_task(self._export_while_leading())
+
+    def _list_idle_members(self) -> list[Member]:
+        return [*super()._list_idle_members(), *self._left_members]
+
+    async def _maintain_rendezvous(self, group: GroupSupervisor) -> None:
+        try:
+            await super()._maintain_rendezvous(group)
+        except RefusedError as error:
+            logger.warning("leaving this machine's position: %s", error)
+            self._is_displaced = True
+
+    def _check_groups(self) -> bool:
+        if self._is_moving:
+            return False
+        have_ended = super()._check_groups()
+        if self._groups:
+            return have_ended
+        return self._watcher.is_job_finished and not self._may_peers_continue()
+
+    # The pool.
+
+    def _count_crashes(self) -> int:
+        return self._previous_crash_count + sum(group.crash_count for group in self._groups)
+
+    def _create_report(self) -> MachineReport:
+        first = next(iter(self._groups), None)
+        crashed = max(self._groups, key=lambda group: group.crashed_at, default=None)
+        self._has_trained |= "training" in self._watcher.get_all_states()
+        return MachineReport(
+            self._stored.record,
+            self._shape,
+            self._process_id,
+            self._host,
+            socket.gethostname(),
+            self._settings.failure_domain,
+            first.launcher_id if first and first.is_running else None,
+            self._has_trained,
+            self._count_crashes(),
+            crashed.crash_cause if crashed else "",
+            self._write_error or self._health_error,
+            self._pool.standby_count,
+            bool(self._settings.service or self._settings.standby),
+            self._standby.address if self._standby else None,
+        )
+
+    async def _check_health(self, command: str) -> None:
+        error = await run_health_check(command, self._settings.environment)
+        if error is not None and error != self._health_error:
+            logger.warning("this machine: %s", error or "its health check has passed")
+            self._health_error = error
+
+    async def _repeat_health_checks(self, command: str) -> None:
+        while True:
+            deadline = time.monotonic() + self._pool.health_check_interval
+            crash_count = self._count_crashes()
+            while time.monotonic() < deadline and crash_count == self._count_crashes():
+                await asyncio.sleep(CHECK_SECONDS)
+            await self._check_health(command)
+
+    async def _export_while_leading(self) -> None:
+        while directory := self._settings.export_directory:
+            position = self._selection.position
+            if position is None or 0 not in self._shape.get_ranks(position):
+                await asyncio.sleep(CHECK_SECONDS)
+                continue
+            group = self._shape.get_groups(position).start
+            exporter = asyncio.create_task(
+                export_while_elected(self._settings, self._watcher, group, directory)
+            )
+            try:
+                while self._selection.position == position:
+                    await asyncio.wait([exporter], timeout=CHECK_SECONDS)
+                    if exporter.done():
+                        exporter.result()
+                        return
+            finally:
+                await cancel_tasks([exporter])
+
+    def _start_pool_standby(self) -> None:
+        if self._standby or self._settings.service:
+            return
+        quorum, template = ",".join(map(str, self._watcher.quorum)), self._pool.standby
+        standby = dataclasses.replace(
+            template,
+            listen=Address(template.listen.host, self._stored.standby_port),
+            arguments=(*template.arguments, f"--quorum={quorum}"),
+        )
+        self._start_standby(StandbySupervisor(self._settings, standby))
+
+    async def _stop_pool_standby(self) -> None:
+        standby, service = self._standby, self._service
+        if standby and service and not (self._settings.standby or await standby.has_taken_over()):
+            self._standby = self._service = None
+            await cancel_tasks([service.task])
+
+    async def _store_machine(self, record: MachineRecord) -> None:
+        """A machine whose disk fails still obeys the pool, which then cordons it."""
+        address = self._standby.address if self._standby else None
+        stored = replace(
+            self._stored,
+            record=record,
+            services=self._watcher.quorum,
+            standby_port=address.port if address else self._stored.standby_port,
+        )
+        is_retry_due = (
+            self._write_error and time.monotonic() > self._written_at + WRITE_RETRY_SECONDS
+        )
+        if stored != self._stored or is_retry_due or self._written_at == -math.inf:
+            self._written_at, error_text = time.monotonic(), ""
+            try:
+                await asyncio.to_thread(self._disk.write_machine, stored)
+            except OSError as error:
+                error_text = f"it cannot write its record: {error}"
+            self._stored, self._write_error = stored, error_text
+
+    async def _adopt_record(self, record: MachineRecord) -> None:
+        selection, position = self._selection, record.position
+        if selection.is_confirmed and position == selection.position:
+            await self._store_machine(record)
+            return
+        self._is_moving, selection.position = True, None
+        await self._stop_groups()
+        self._previous_crash_count = self._count_crashes()
+        await self._remove_groups()
+        if position is not None and record.job_id:
+            with suppress(OSError, StorageError):  # The members report that.
+                await asyncio.to_thread(self._disk.bind_position, position, record.job_id)
+        await self._store_machine(record)
+        self._left_members = await asyncio.to_thread(self._disk.list_left_members, position)
+        selection.set_position(position)
+        self._is_moving = self._is_displaced = False
+        if position is not None:
+            role = f"runs {self._shape.describe_position(position)}"
+        else:
+            role = f"is cordoned: {record.cordon.reason}" if record.cordon else "is a spare"
+        logger.info("machine %s %s", record.machine_id, role)
+
+    def _delete_obsolete_stripes(self, steps: tuple[int, ...], log_floor: int) -> None:
+        record = self._stored.record
+        for member in self._left_members:
+            with suppress(OSError, StorageError):
+                self._disk.delete_obsolete_stripes(member, record.job_id, steps, log_floor)
+        self._left_members = self._disk.list_left_members(record.position)
+
+    async def _execute_assignment(self, assignment: AssignMachine) -> None:
+        record = apply_assignment(self._stored.record, assignment)
+        self._credentials.learn_job_id(record.job_id)
+        await self._adopt_record(record)
+        if record.runs_standby:
+            self._start_pool_standby()
+        else:
+            await self._stop_pool_standby()
+        is_due = time.monotonic() > self._cleaned_at + CLEANUP_INTERVAL_SECONDS
+        if self._left_members and assignment.retention and is_due:
+            await asyncio.to_thread(self._delete_obsolete_stripes, *assignment.retention)
+            self._cleaned_at = time.monotonic()
+
+    async def _follow_pool(self) -> None:
+        settings = self._settings
+        finder = LocalHostFinder(settings.quorum, settings.token, settings.advertise_host)
+        self._host = await finder.wait_for_host_async()
+        if command := self._pool.health_check:
+            await self._check_health(command)
+            self._start_task(self._repeat_health_checks(command))
+        self._start_task(self._connection.maintain_connection())
+        while not self._signals:
+            if assignment := self._connection.take_assignment():
+                await self._execute_assignment(assignment)
+            if self._is_displaced or self._selection.is_released:
+                await self._adopt_record(replace(self._stored.record, position=None))
+            await asyncio.sleep(CHECK_SECONDS)

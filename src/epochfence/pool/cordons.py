@@ -1,0 +1,153 @@
+"""Takes machines out of service, for an operator or because they fail."""
+
+import math
+
+from epochfence.pool.machines import Machine
+from epochfence.pool.table import MachineTable, Reply
+from epochfence.pool.view import JobView
+from epochfence.protocol.pool import Cordon, CordonMachine
+from epochfence.protocol.service_messages import CommandResult
+
+CRASH_COUNT = 3
+CRASH_WINDOW_SECONDS = 600.0
+CORDON_INTERVAL_SECONDS = 20.0
+"""A fault that moves from machine to machine is the job's, and must not empty the pool."""
+MAX_CORDONED_FRACTION = 0.1
+MIN_CORDON_LIMIT = 2
+
+
+def _find_minimum_error(table: MachineTable, view: JobView, leaving: list[Machine]) -> str | None:
+    if not any(machine.is_training(view) for machine in leaving):
+        return None
+    machines = [*leaving, *(machine for machine in table.iter_present() if not machine.is_settled)]
+    lost = {
+        group
+        for machine in machines
+        if (position := machine.report.record.position) is not None
+        for group in machine.report.shape.get_groups(position)
+        if group in view.groups and view.groups[group].is_member
+    }
+    if (count := view.member_count - len(lost)) >= view.min_replicas:
+        return None
+    return f"that would leave {count} groups, below min_replicas={view.min_replicas}"
+
+
+def set_cordon(table: MachineTable, machine: Machine, cordon: Cordon) -> None:
+    table.add_event(machine, f"is cordoned: {cordon.reason}", "cordon")
+    machine.cordon, machine.detail = cordon, ""
+    table.set_position(machine, None)
+
+
+def lift_cordon(table: MachineTable, machine: Machine, reason: str) -> None:
+    table.add_event(machine, f"is uncordoned: {reason}", "cordon")
+    machine.cordon = None
+    machine.crash_times.clear()
+
+
+class Cordons:
+    def __init__(self, table: MachineTable) -> None:
+        self._table = table
+        self._commands: dict[int, tuple[CordonMachine, list[Machine]]] = {}
+        self._cordoned_at = -math.inf
+
+    def handle_command(self, connection: int, command: CordonMachine, view: JobView) -> None:
+        table = self._table
+        machines = [
+            machine
+            for machine in table.iter_present()
+            if command.name in (machine.id, machine.report.host, machine.report.hostname)
+        ]
+        failure = None
+        if not machines:
+            failure = (
+                f"no connected machine of the pool has the address, name or id {command.name!r}"
+            )
+        elif command.is_cordoned and not command.force:
+            error = _find_minimum_error(table, view, machines)
+            failure = (
+                error and f"cannot cordon {command.name}: {error}; use --force to stall the job"
+            )
+        if failure:
+            table.outputs.append(Reply(connection, CommandResult(False, failure)))
+            return
+        cordon = Cordon("operator", command.reason or "an operator's command")
+        for machine in machines:
+            if command.is_cordoned and machine.cordon != cordon:
+                set_cordon(table, machine, cordon)
+            elif not command.is_cordoned and machine.cordon:
+                lift_cordon(table, machine, "an operator's command")
+        self._commands[connection] = (command, machines)
+
+    def cancel_command(self, connection: int) -> None:
+        self._commands.pop(connection, None)
+
+    def answer_commands(self) -> None:
+        for connection, (command, machines) in list(self._commands.items()):
+            names = ", ".join(machine.name for machine in machines)
+            if any(machine.is_absent for machine in machines):
+                result = CommandResult(False, f"{names} is absent")
+            elif all(m.report.record.cordon == m.cordon for m in machines):
+                action = "cordoned" if command.is_cordoned else "uncordoned"
+                result = CommandResult(True, f"{action} {names}")
+                if not command.is_cordoned and (cordon := machines[0].cordon):
+                    result = CommandResult(False, f"{names} is cordoned again: {cordon.reason}")
+            else:
+                continue
+            del self._commands[connection]
+            self._table.outputs.append(Reply(connection, result))
+
+    def _find_obstacle(self, machine: Machine, view: JobView, now: float) -> str | None:
+        """Return why `machine` must keep its position for now."""
+        table = self._table
+        if not (view.is_training or table.has_spare()):
+            return "the stalled job has no spare"
+        if error := _find_minimum_error(table, view, [machine]):
+            return error
+        present = list(table.iter_present())
+        count = sum(m.cordon is not None and m.cordon.kind != "operator" for m in present)
+        if count >= max(MIN_CORDON_LIMIT, MAX_CORDONED_FRACTION * len(present)):
+            return f"{count} machines are already cordoned automatically"
+        if now - self._cordoned_at < CORDON_INTERVAL_SECONDS:
+            return f"the last automatic cordon was less than {CORDON_INTERVAL_SECONDS:g} s ago"
+        return None
+
+    def request_cordon(self, machine: Machine, cordon: Cordon, view: JobView, now: float) -> bool:
+        """Return whether the limits on automatic cordons have allowed this one."""
+        if machine.position is not None:
+            if obstacle := self._find_obstacle(machine, view, now):
+                machine.detail = f"{cordon.reason}; not cordoned, since {obstacle}"
+                return False
+            self._cordoned_at = now
+        set_cordon(self._table, machine, cordon)
+        return True
+
+    def _find_crash_loop(self, machine: Machine, now: float) -> Cordon | None:
+        """The other ranks of a group may crash with the faulty one, but less often or later."""
+
+        def count_crashes(each: Machine) -> int:
+            return sum(now - crashed_at < CRASH_WINDOW_SECONDS for crashed_at in each.crash_times)
+
+        if machine.position is None or (count := count_crashes(machine)) < CRASH_COUNT:
+            return None
+        shape, holders = machine.report.shape, self._table.find_holders()
+        first = machine.position - machine.position % shape.machines_per_group
+        team = (holders.get(p) for p in range(first, first + shape.machines_per_group))
+        if any(count_crashes(each) > count for each in team if each):
+            return None
+        reason = f"its members failed {count} times, last since {machine.report.crash_cause}"
+        return Cordon("crashes", reason)
+
+    def review_machines(self, view: JobView, now: float, *, is_job_short: bool) -> None:
+        """`is_job_short` tells that the usable machines cannot form `min_replicas` groups."""
+        table = self._table
+        for machine in table.iter_present():
+            kind, error = machine.cordon and machine.cordon.kind, machine.report.health_error
+            machine.detail = ""
+            if kind == "health_check" and not error:
+                lift_cordon(table, machine, "its health check has passed")
+            elif kind in ("crashes", "straggler") and is_job_short:
+                lift_cordon(table, machine, "the job is below min_replicas without it")
+            elif kind is None and error:
+                self.request_cordon(machine, Cordon("health_check", error), view, now)
+            elif not kind and view.is_training and (cordon := self._find_crash_loop(machine, now)):
+                self.request_cordon(machine, cordon, view, now)

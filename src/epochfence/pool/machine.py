@@ -1,0 +1,237 @@
+"""The pool's state machine: reports, views of the job and time in, replies and events out.
+
+Its state is rebuilt from the machines' records by each service that they connect to. No safety
+property of the job depends on it: a wrong assignment is an empty or old disk to the proofs.
+"""
+
+import math
+
+from epochfence.pool import positions
+from epochfence.pool.cordons import Cordons
+from epochfence.pool.machines import ABSENCE_SECONDS, Machine
+from epochfence.pool.standbys import assign_standbys
+from epochfence.pool.table import MachineEvent, MachineTable, Reply
+from epochfence.pool.view import JobView
+from epochfence.protocol.pool import (
+    NO_EPOCH,
+    AssignMachine,
+    CordonMachine,
+    EpochKey,
+    MachineReport,
+    MachineStatus,
+)
+from epochfence.protocol.service_messages import Refusal
+from epochfence.protocol.status import get_refresh_seconds
+
+REVIEW_SECONDS = 0.1
+REVIEW_SECONDS_PER_MACHINE = 2.5e-4
+PAUSE_SECONDS = 1.5
+PROBE_SECONDS = 0.5
+STEADY_PROBE_SECONDS = 10.0
+"""The service hears from a connected group anyway, so its machines are rarely asked."""
+RECONNECT_SECONDS = 3.0
+"""After a takeover, running launchers have this long, and their status interval, to reconnect."""
+COLD_START_SECONDS = 30.0
+"""After a restart of all machines, their positions are kept for this long."""
+DOMAIN_WAIT_SECONDS = 3.0
+FORGET_SECONDS = 3600.0
+MAX_MACHINE_COUNT = 1 << 17
+
+
+class PoolMachine:
+    """Call `review_pool` at `review_at`, and execute `take_outputs` after every call."""
+
+    def __init__(self) -> None:
+        self._table = MachineTable()
+        self._cordons = Cordons(self._table)
+        self._connections: dict[int, Machine] = {}
+        self._arrivals: dict[str, Machine] = {}
+        self.review_at = math.inf
+        self._reviewed_at = self._arrived_at = self._reserved_until = -math.inf
+        self._is_cold = False
+
+    def take_outputs(self) -> list[Reply | MachineEvent]:
+        outputs, self._table.outputs = self._table.outputs, []
+        return outputs
+
+    def list_statuses(self, view: JobView) -> tuple[MachineStatus, ...]:
+        statuses = (machine.create_status(view) for machine in self._table.machines.values())
+        return tuple(sorted(statuses, key=lambda s: (s.position is None, s.position, s.host)))
+
+    def _find_refusal(self, report: MachineReport, group_size: int | None) -> Refusal | None:
+        shape, known = report.shape, self._table.machines.get(report.record.machine_id)
+        sizes = sorted((shape.group_size, shape.members_per_machine))
+        expected = self._table.get_shape() or shape
+        text = f"--group-size={shape.group_size} --members-per-machine={shape.members_per_machine}"
+        if sizes[0] < 1 or sizes[1] % sizes[0]:
+            return Refusal(f"in {text}, neither is a multiple of the other")
+        if group_size not in (None, shape.group_size):
+            return Refusal(f"this machine has {text}, but the job's group size is {group_size}")
+        if shape != expected:
+            return Refusal(
+                f"this machine has {text}, but the pool has --group-size={expected.group_size} "
+                f"--members-per-machine={expected.members_per_machine}"
+            )
+        if known is None and len(self._table.machines) >= MAX_MACHINE_COUNT:
+            return Refusal(f"the pool has {MAX_MACHINE_COUNT} machines", is_retryable=True)
+        is_open = known is not None and known.connection is not None and not known.is_absent
+        if known and is_open and known.report.process_id != report.process_id:
+            known.sent = (None, -math.inf)  # A probe shows whether that launcher is alive.
+            reason = f"{known.name} has the same --data-dir, or a copy of it"
+            return Refusal(reason, is_retryable=True)
+        return None
+
+    @property
+    def has_machines(self) -> bool:
+        return bool(self._table.machines)
+
+    def is_connected(self, connection: int) -> bool:
+        return connection in self._connections
+
+    def list_connections(self) -> list[int]:
+        return list(self._connections)
+
+    def handle_first_report(
+        self, connection: int, report: MachineReport, group_size: int | None, now: float
+    ) -> None:
+        """`group_size` is that of the job, if it has started."""
+        if refusal := self._find_refusal(report, group_size):
+            self._table.outputs.append(Reply(connection, refusal))
+            return
+        machine_id = report.record.machine_id
+        machine = self._table.machines.setdefault(machine_id, Machine(report, now))
+        if machine.connection is not None:
+            self._connections.pop(machine.connection)
+        self._connections[connection] = machine
+        machine.connection, machine.sent = connection, (None, -math.inf)
+        self.handle_report(connection, report, now)
+
+    def handle_report(self, connection: int, report: MachineReport, now: float) -> None:
+        machine = self._connections[connection]
+        previous, machine.report = machine.report, report
+        machine.heard_at, machine.unanswered_since = now, math.inf
+        if report.process_id == previous.process_id and report.crash_count > previous.crash_count:
+            machine.crash_times.append(now)
+        if report.launcher_id != previous.launcher_id:
+            machine.is_provisional = True
+        if report.record.position is None and previous.record.position == machine.position:
+            machine.position = None  # A resize has released its members.
+        if machine.is_absent:
+            self._arrivals[machine.id] = machine
+        self.review_at = min(self.review_at, max(now, self._reviewed_at + self._interval))
+
+    def handle_command(
+        self, connection: int, command: CordonMachine, view: JobView, now: float
+    ) -> None:
+        self._cordons.handle_command(connection, command, view)
+        self.review_at = now
+
+    def handle_disconnect(self, connection: int, now: float) -> None:
+        self._cordons.cancel_command(connection)
+        if machine := self._connections.pop(connection, None):
+            machine.connection = None
+            machine.unanswered_since = min(machine.unanswered_since, now)
+
+    @property
+    def _interval(self) -> float:
+        return max(REVIEW_SECONDS, REVIEW_SECONDS_PER_MACHINE * len(self._table.machines))
+
+    def _detect_absences(self, view: JobView, now: float) -> None:
+        table, has_paused = self._table, now - self._reviewed_at > PAUSE_SECONDS + self._interval
+        for machine in list(table.machines.values()):
+            if has_paused and machine.unanswered_since < now:
+                machine.unanswered_since = now
+            if machine.is_absent:
+                if now - machine.heard_at > FORGET_SECONDS and machine.connection is None:
+                    del table.machines[machine.id]
+            # Working members outweigh a launcher that is only slow.
+            elif now - machine.unanswered_since > ABSENCE_SECONDS and not machine.find_group(view):
+                machine.is_absent = True
+                table.add_event(machine, "is absent")
+
+    def _reserve_positions(self, view: JobView, now: float, *, was_empty: bool) -> None:
+        """Fill no vacancy while its machine may only be reconnecting or booting."""
+        present = list(self._table.iter_present())
+        is_new = positions.is_new_job(self._table, view)
+        has_trained = view.is_training or any(machine.report.has_trained for machine in present)
+        has_job = view.job_id is not None or any(m.report.record.job_id for m in present)
+        is_cold = bool(present) and has_job and not has_trained
+        if is_cold and not self._is_cold:
+            self._reserved_until = now + COLD_START_SECONDS
+        elif was_empty and present and not is_new:
+            self._reserved_until = now + RECONNECT_SECONDS + get_refresh_seconds(view.group_count)
+        self._is_cold = is_cold
+
+    def _is_job_short(self, view: JobView) -> bool:
+        if view.is_training or view.closed_groups or (shape := self._table.get_shape()) is None:
+            return False
+        usable_count = sum(machine.cordon is None for machine in self._table.iter_present())
+        return usable_count < shape.count_positions(view.min_replicas)
+
+    def _find_fence(self, view: JobView) -> EpochKey:
+        """A recovered service that saves no steps may have been superseded without knowing it."""
+        if view.is_recovered and not view.is_training:
+            return view.epoch
+        return max([view.epoch, *self._table.find_newest_epochs().values()])
+
+    def _send_assignments(self, view: JobView, fence: EpochKey, now: float) -> None:
+        for machine in self._table.machines.values():
+            record, group = machine.report.record, machine.find_group(view)
+            if machine.connection is None or (machine.is_absent and machine.sent[0]):
+                continue
+            is_recorded = bool(group and group.is_member and machine.is_provisional)
+            if is_recorded and machine.get_recorded_epoch(record.position) >= view.epoch:
+                machine.is_provisional = is_recorded = False
+            job_id = view.job_id or record.job_id
+            assignment = AssignMachine(
+                machine.position,
+                fence,
+                is_recorded,
+                job_id,
+                machine.cordon,
+                machine.runs_standby,
+                view.retention,
+            )
+            previous, sent_at = machine.sent
+            is_changed = previous is None or _get_orders(previous) != _get_orders(assignment)
+            interval = STEADY_PROBE_SECONDS if group else PROBE_SECONDS
+            is_answered = machine.unanswered_since == math.inf
+            if is_changed or (is_answered and now - sent_at >= interval):
+                machine.sent = (assignment, now)
+                machine.unanswered_since = min(machine.unanswered_since, now)
+                self._table.outputs.append(Reply(machine.connection, assignment))
+
+    def review_pool(self, view: JobView, now: float) -> None:
+        table = self._table
+        self._detect_absences(view, now)
+        was_empty = table.get_shape() is None
+        if self._arrivals:
+            positions.admit_arrivals(table, view, self._arrivals.values())
+            self._arrivals, self._arrived_at = {}, now
+        self._reserve_positions(view, now, was_empty=was_empty)
+        fence, is_open = self._find_fence(view), now >= self._reserved_until
+        newest = max(table.find_newest_epochs().values(), default=NO_EPOCH)
+        if newest <= fence:  # Otherwise some machines would ignore their assignments.
+            self._cordons.review_machines(
+                view, now, is_job_short=is_open and self._is_job_short(view)
+            )
+            positions.restore_recorded_positions(table, view, may_fill=is_open)
+            if is_open:
+                may_mix_domains = now - self._arrived_at > DOMAIN_WAIT_SECONDS
+                positions.fill_vacancies(table, view, may_mix_domains=may_mix_domains)
+                assign_standbys(table, view)
+        self._send_assignments(view, fence, now)
+        self._cordons.answer_commands()
+        self._reviewed_at = now
+        self.review_at = now + self._interval if table.machines else math.inf
+
+
+def _get_orders(assignment: AssignMachine) -> tuple[object, ...]:
+    """Return the fields whose change is sent at once."""
+    return (
+        assignment.position,
+        assignment.is_recorded,
+        assignment.job_id,
+        assignment.cordon,
+        assignment.runs_standby,
+    )

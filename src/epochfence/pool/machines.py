@@ -1,0 +1,91 @@
+"""What a service knows of one machine of the pool."""
+
+import math
+from collections import deque
+
+from epochfence.pool.view import GroupView, JobView
+from epochfence.protocol.pool import (
+    AssignMachine,
+    Cordon,
+    EpochKey,
+    MachineReport,
+    MachineState,
+    MachineStatus,
+)
+
+ABSENCE_SECONDS = 2.5
+"""A machine is absent once it has answered nothing for this long."""
+MAX_CRASH_TIMES = 16
+
+
+class Machine:
+    def __init__(self, report: MachineReport, now: float) -> None:
+        self.id, self.report = report.record.machine_id, report
+        self.connection: int | None = None
+        self.position: int | None = None
+        """The pool has decided on this one. The report shows where the machine still is."""
+        self.cordon: Cordon | None = report.record.cordon
+        self.runs_standby = report.record.runs_standby
+        self.is_absent = True
+        self.is_provisional = True
+        """No epoch is known to have had the machine at `position` since it last left the job."""
+        self.detail = ""
+        self.heard_at = self.arrived_at = now
+        self.unanswered_since = math.inf
+        self.sent: tuple[AssignMachine | None, float] = (None, -math.inf)
+        self.crash_times: deque[float] = deque(maxlen=MAX_CRASH_TIMES)
+
+    @property
+    def name(self) -> str:
+        return f"machine {self.report.host} ({self.id})"
+
+    @property
+    def is_settled(self) -> bool:
+        """Return whether the machine is where the pool has put it."""
+        return self.report.record.position == self.position
+
+    @property
+    def is_spare(self) -> bool:
+        is_idle = self.position is None and self.is_settled and not self.is_absent
+        return is_idle and self.cordon is None and not self.report.health_error
+
+    def get_recorded_epoch(self, position: int | None) -> EpochKey:
+        return self.report.record.get_recorded_epoch(position)
+
+    def find_group(self, view: JobView) -> GroupView | None:
+        """Return the first group of the reported position, if it runs on this machine."""
+        report = self.report
+        if report.record.position is None or report.launcher_id is None:
+            return None
+        group = view.groups.get(report.shape.get_groups(report.record.position).start)
+        return group if group and group.launcher_id == report.launcher_id else None
+
+    def is_training(self, view: JobView) -> bool:
+        group = self.find_group(view)
+        return group is not None and group.is_member
+
+    def _get_state(self, view: JobView) -> MachineState:
+        if self.is_absent:
+            return "absent"
+        if self.report.record.position not in (None, self.position):
+            return "leaving"
+        if self.position is None:
+            return "cordoned" if self.cordon else "spare"
+        if self.is_training(view):
+            return "training"
+        return "waiting" if self.report.launcher_id is None else "starting"
+
+    def create_status(self, view: JobView) -> MachineStatus:
+        report, position = self.report, self.position
+        return MachineStatus(
+            self.id,
+            report.host,
+            report.hostname,
+            report.failure_domain,
+            self._get_state(view),
+            position,
+            "" if position is None else report.shape.describe_position(position),
+            self.cordon.kind if self.cordon else None,
+            self.cordon.reason if self.cordon else self.detail,
+            self.runs_standby,
+        )

@@ -1,0 +1,163 @@
+"""Decides which machine has each position: after an arrival, and when one is vacant."""
+
+from collections.abc import Iterable
+
+from epochfence.pool.machines import Machine
+from epochfence.pool.planner import Candidate, Limits, Team, has_newest_disk, plan_assignments
+from epochfence.pool.table import MachineTable
+from epochfence.pool.view import JobView
+from epochfence.protocol.pool import NO_EPOCH, EpochKey, PoolShape
+from epochfence.protocol.records import STRIPE_COPY_COUNT
+
+TOLERATED_DISK_COUNT = STRIPE_COPY_COUNT - 1
+
+
+def is_new_job(table: MachineTable, view: JobView) -> bool:
+    records = (machine.report.record for machine in table.iter_present())
+    return view.epoch == NO_EPOCH and not any(r.job_id or r.recorded_epochs for r in records)
+
+
+def _describe_machine(machine: Machine) -> Candidate:
+    report = machine.report
+    return Candidate(machine.id, report.failure_domain, report.record.recorded_epochs)
+
+
+def _release_position(table: MachineTable, machine: Machine, successor: str) -> None:
+    table.add_event(machine, f"is a spare, since {successor} has its position")
+    table.set_position(machine, None)
+
+
+def admit_arrivals(table: MachineTable, view: JobView, arrivals: Iterable[Machine]) -> None:
+    """Give each machine the position in its record, unless another has a better claim to it."""
+
+    def get_claim(machine: Machine, position: int) -> tuple[bool, EpochKey]:
+        is_training = machine.report.record.position == position and machine.is_training(view)
+        # In a running job, a healing replacement keeps the position of a machine that returns.
+        return is_training, NO_EPOCH if view.is_training else machine.get_recorded_epoch(position)
+
+    holders = table.find_holders()
+    for machine in arrivals:
+        record = machine.report.record
+        machine.is_absent, machine.detail = False, ""
+        machine.cordon, machine.runs_standby = record.cordon, record.runs_standby
+        table.set_position(machine, position := record.position)
+        if position is None:
+            continue
+        holder, group = holders.get(position), machine.report.shape.get_groups(position).start
+        if holder and get_claim(holder, position) >= get_claim(machine, position):
+            _release_position(table, machine, holder.name)
+        elif (
+            not holder
+            and view.is_training
+            and group in view.groups
+            and not machine.find_group(view)
+        ):
+            _release_position(table, machine, "another process")
+        else:
+            holders[position] = machine
+            if holder:
+                _release_position(table, holder, machine.name)
+    for machine in table.machines.values():
+        if machine.is_absent and machine.position in holders:
+            table.set_position(machine, None)
+
+
+def restore_recorded_positions(table: MachineTable, view: JobView, *, may_fill: bool) -> None:
+    """In a stall, return each spare to the position whose newest disk it has.
+
+    Without `may_fill` it takes no vacancy, since a machine with a newer disk may be booting.
+    """
+    if view.is_training:
+        return
+    holders, newest = table.find_holders(), table.find_newest_epochs()
+    for machine in [each for each in table.machines.values() if each.is_spare]:
+        candidate, shape = _describe_machine(machine), machine.report.shape
+        for position in sorted(candidate.recorded_epochs, key=machine.get_recorded_epoch)[::-1]:
+            holder, group = holders.get(position), shape.get_groups(position).start
+            has_better_holder = holder and (
+                holder.is_training(view) or holder.get_recorded_epoch(position) >= newest[position]
+            )
+            is_taken = has_better_holder or (not holder and (group in view.groups or not may_fill))
+            is_needed = group < view.group_count and group not in view.closed_groups
+            if is_needed and not is_taken and has_newest_disk(candidate, position, newest):
+                if holder:
+                    _release_position(table, holder, machine.name)
+                table.set_position(machine, position)
+                table.add_event(machine, "returns to the position on its disk")
+                holders[position] = machine
+                break
+
+
+def _list_teams(shape: PoolShape, view: JobView, holders: dict[int, Machine]) -> list[Team]:
+    size = shape.machines_per_group
+    starts = range(0, shape.count_positions(view.group_count), size)
+    return [
+        Team(positions, {p: _describe_machine(holders[p]) for p in positions if p in holders})
+        for positions in (range(start, start + size) for start in starts)
+    ]
+
+
+def _create_limits(
+    table: MachineTable, view: JobView, shape: PoolShape, teams: list[Team], may_mix_domains: bool
+) -> Limits:
+    """An empty disk has no vote, and several of them can make a recovery drop an unproven step."""
+    newest, width = table.find_newest_epochs(), len(shape.get_groups(0))
+    complete_count = voter_count = empty_count = 0
+    for team in teams:
+        groups = shape.get_groups(first := team.positions.start)
+        is_connected, leader = groups.start in view.groups, team.holders.get(first)
+        has_vote = has_newest_disk(leader, first, newest) if leader else is_connected
+        complete_count += is_connected or not team.list_vacancies()
+        voter_count += has_vote
+        empty_count += leader is not None and not has_vote
+    missing_count = max(0, -(-view.min_replicas // width) - complete_count)
+    if view.is_training or is_new_job(table, view):
+        empty_limit = len(teams)
+    elif view.has_disputed_step:  # The disk that disputes it counts as lost too.
+        empty_limit = (TOLERATED_DISK_COUNT - 1) // width - empty_count
+    elif view.is_recovered:
+        empty_limit = len(teams)
+    else:
+        empty_limit = max(TOLERATED_DISK_COUNT // width - empty_count, missing_count)
+    # After a power loss, the proofs discount one restarted disk.
+    needed_count = 1 + max(
+        view.group_count - view.min_replicas + 1, min(view.min_replicas, view.group_count // 2 + 1)
+    )
+    return Limits(newest, empty_limit, voter_count - needed_count, missing_count, may_mix_domains)
+
+
+def fill_vacancies(table: MachineTable, view: JobView, *, may_mix_domains: bool) -> None:
+    if (shape := table.get_shape()) is None:
+        return
+    holders = table.find_holders()
+    if len(holders) >= (position_count := shape.count_positions(view.group_count)) and all(
+        position in holders for position in range(position_count)
+    ):
+        return
+    # A machine that is leaving a position still drains its members.
+    pending = {m.report.record.position for m in table.iter_present() if not m.is_settled}
+    pending.update(position for position, machine in holders.items() if not machine.is_settled)
+    teams = _list_teams(shape, view, holders)
+
+    def is_open(team: Team) -> bool:
+        groups = shape.get_groups(team.positions.start)
+        is_taken = any(group in view.groups or group in view.closed_groups for group in groups)
+        return bool(team.list_vacancies()) and not is_taken and pending.isdisjoint(team.positions)
+
+    open_teams = list(filter(is_open, teams))
+    spares = [_describe_machine(machine) for machine in table.machines.values() if machine.is_spare]
+    may_mix_domains |= len(spares) >= sum(len(team.list_vacancies()) for team in open_teams)
+    limits = _create_limits(table, view, shape, teams, may_mix_domains)
+    assignments = plan_assignments(open_teams, spares, limits)
+    absent = {m.position: m for m in table.machines.values() if m.is_absent}
+    for machine_id, position in assignments.items():
+        machine = table.machines[machine_id]
+        source = "the spares"
+        if machine.position is not None:
+            source = shape.describe_position(machine.position)
+        table.set_position(machine, position)
+        text = f"moves from {source} to {shape.describe_position(position)}"
+        if previous := absent.get(position):
+            table.set_position(previous, None)
+            text += f", since {previous.name} is absent"
+        table.add_event(machine, text, "replacement" if view.job_id else None)

@@ -1,0 +1,39 @@
+"""What the pool knows about the job. The service derives it from its state for each review."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from epochfence.protocol.pool import NO_EPOCH, EpochKey
+from epochfence.protocol.records import Address
+
+
+@dataclass(frozen=True, slots=True)
+class GroupView:
+    """A group that has all its ranks and responds."""
+
+    launcher_id: str | None
+    is_member: bool
+
+
+@dataclass(frozen=True, slots=True)
+class JobView:
+    group_count: int
+    """This includes the groups that a requested resize adds."""
+    min_replicas: int
+    job_id: str | None = None
+    """It is None until a step is saved."""
+    epoch: EpochKey = NO_EPOCH
+    is_recovered: bool = False
+    has_disputed_step: bool = False
+    """Further empty disks could make the service drop a step that may have been saved."""
+    groups: Mapping[int, GroupView] = field(default_factory=dict)
+    closed_groups: frozenset[int] = frozenset()
+    """Their programs have ended their run, so their machines need no replacement."""
+    retention: tuple[tuple[int, ...], int] | None = None
+    standby_address: Address | None = None
+    """This is the service's own address, if it was started as a standby."""
+    member_count: int = 0
+
+    @property
+    def is_training(self) -> bool:
+        return self.is_recovered and self.member_count >= self.min_replicas
