@@ -59,9 +59,9 @@ def test_corrupt_and_incomplete_lines_cost_no_other_record(tmp_path):
 
 def test_later_format_is_refused(tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(incident_file, "FORMAT_VERSION", 3)
+        patch.setattr(incident_file, "FORMAT_VERSION", 4)
         IncidentFile(tmp_path).replace_records([create_entry(0)])
-    with pytest.raises(StorageError, match="has format 3, expected 2"):
+    with pytest.raises(StorageError, match="has format 4, expected 3"):
         IncidentFile(tmp_path).read_records()
 
 
