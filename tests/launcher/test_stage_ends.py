@@ -5,7 +5,12 @@ import signal
 import time
 
 import pytest
-from launcher.test_consecutive_runs import check_exit, remove_flag, start_short_timeout_service
+from launcher.test_consecutive_runs import (
+    check_exit,
+    remove_flag,
+    start_short_timeout_service,
+    wait_for_status,
+)
 from launcher.test_job_end import get_saved_step
 from launcher.test_run_end import create_command, start_machine, wait_for_events
 from member.test_orphans import RERUN_SECONDS
@@ -182,3 +187,23 @@ def test_group_is_restarted_for_a_replica_whose_first_target_is_saved(workspace)
     remove_flag(workspace, "hold-open-10-1")
     check_exit(launcher)
     assert [event.index for event in workspace.get_events("loop_ended", final_step=10)] == [10, 10]
+
+
+def test_rank_is_restarted_after_a_stage_that_its_launcher_has_not_observed(workspace):
+    for flag in ("hold-open-10-0", "hold-step-10-0"):
+        workspace.set_flag(flag)
+    launcher = workspace.start_command(*RANK_SCOPE, *ONE_GROUP, *create_command([5], [10], [15]))
+    wait_for_events(workspace, "closed", 2)
+    wait_for_status(launcher.wait_for_address(), lambda status: status.ended_run_count == 1)
+    launcher.process.send_signal(signal.SIGSTOP)
+    remove_flag(workspace, "hold-open-10-0")
+    wait_for_events(workspace, "loop_ended", 2, final_step=10)
+    os.kill(workspace.wait_for_event("started", rank=1).pid, signal.SIGKILL)
+    time.sleep(RANK_JOIN_SECONDS)  # The service removes the group before the next status.
+    launcher.process.send_signal(signal.SIGCONT)
+    assert launcher.wait_for_matches("; (restarting|not restarting)") == ["restarting"]
+    workspace.wait_for_event("opened", restart_count=1)
+    time.sleep(RANK_JOIN_SECONDS)
+    remove_flag(workspace, "hold-step-10-0")
+    check_exit(launcher)
+    assert [event.index for event in workspace.get_events("loop_ended", final_step=15)] == [15] * 2

@@ -148,7 +148,8 @@ class GroupContext:
         if receivers and step != NO_STEP:
             limits = (self.stop.step, self.stage_end_step)
             is_stopped = any(limit is not None and limit <= step for limit in limits)
-            self.effects.append(SendToRanks(receivers, Finish(step, is_stopped)))
+            finish = Finish(step, is_stopped, self.stop.run_number or 0)
+            self.effects.append(SendToRanks(receivers, finish))
 
     def record_computation(self, replies: list[Computed]) -> None:
         self.has_computed = True

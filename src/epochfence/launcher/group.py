@@ -160,7 +160,10 @@ class GroupSupervisor:
     def find_program_run(self) -> int:
         """Return the last run that the program has left, trains in, or has opened a Replica for."""
         status = self._watcher.status
-        numbers = [max(p.left_run_number or 0, p.awaited_run_number) for p in self._read_programs()]
+        numbers = [
+            max(each.left_run_number or 0, each.awaited_run_number, each.trained_run_number)
+            for each in self._read_programs()
+        ]
         if status and self.is_running and self._watcher.get_group_state(self.group) in EPOCH_STATES:
             numbers.append(status.run_number)
         return max(numbers, default=0)

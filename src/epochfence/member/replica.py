@@ -427,6 +427,8 @@ class Replica:
             self._has_joined = True
             if isinstance(command, Finish):
                 self._finished_step = MAX_STEP if command.is_stopped else command.step
+                if self._has_trained:
+                    self._program.update_state(trained_run_number=command.run_number)
             else:
                 self._unsubmitted, self._step_started_at = command, time.monotonic()
                 self._batches.begin_computation(command)

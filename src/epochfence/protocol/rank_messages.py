@@ -200,6 +200,8 @@ class Finish(Message, frozen=True):
     step: int
     is_stopped: bool = False
     """A stop has lowered the final step, so later iterations are empty too."""
+    run_number: int = 0
+    """The group belongs to this run. It is 0 until the service has told the leader."""
 
 
 class LogStack(Message, frozen=True):

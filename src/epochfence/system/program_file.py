@@ -39,6 +39,8 @@ class ProgramState(msgspec.Struct, frozen=True):
     """The last run that any Replica has left, even before a restart."""
     awaited_run_number: int = 0
     """The first run to which the last Replica can belong, except after a loop or its close."""
+    trained_run_number: int = 0
+    """This is the last run in which a loop that computed a step has ended."""
     is_drained: bool = False
     """The last Replica was drained after its loop, so it raised no MemberReleased."""
     extended_until: float = 0.0
