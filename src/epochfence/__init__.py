@@ -22,6 +22,7 @@ if TYPE_CHECKING:
         SparseGradient,
         Step,
     )
+    from epochfence.streams.loader import StreamLoader
 
 __all__ = [
     "GROUP_SUM_KEY",
@@ -37,11 +38,13 @@ __all__ = [
     "Step",
     "StepRefusedError",
     "StorageError",
+    "StreamLoader",
 ]
 
 
 def __getattr__(name: str) -> object:
     # The service, the command line and the watchdog start faster without numpy.
     if name in __all__:
-        return getattr(importlib.import_module("epochfence.member.replica"), name)
+        module = "streams.loader" if name == "StreamLoader" else "member.replica"
+        return getattr(importlib.import_module(f"epochfence.{module}"), name)
     raise AttributeError(f"module {__name__!r} has no attribute {name!r}")

@@ -1,4 +1,4 @@
-"""A member of a job with a fixed global batch. Arguments: a directory and `lists` or `single`."""
+"""A member of a job with a fixed global batch. Arguments: a directory and variant names."""
 
 import os
 import signal
@@ -30,7 +30,24 @@ class Model(nn.Sequential):
         return (super().forward(samples) * self.temperature - 1).square().mean()
 
 
-def run_member(directory, accumulate):
+class SampleStream:
+    def __init__(self, index, count):
+        self.samples, self.position = SAMPLES[index::count], 0
+
+    def __iter__(self):
+        while self.position < len(self.samples):
+            self.position += 1
+            yield self.samples[self.position - 1] + torch.rand(4) / 100
+
+    def state_dict(self):
+        return {"position": torch.tensor(self.position)}
+
+    def load_state_dict(self, state):
+        self.position = int(state["position"])
+
+
+def run_member(directory, words):
+    accumulate, has_streams = "lists" in words, "streams" in words
     group, rank = (int(os.environ[f"EPOCHFENCE_{name}"]) for name in ("GROUP", "RANK"))
     model, marker = Model(), directory / f"started-{group}-{rank}"
     is_first_run = not marker.exists()
@@ -43,7 +60,10 @@ def run_member(directory, accumulate):
     scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
     options = {"max_grad_norm": 1.0, "buffer_reductions": {"batch_count": "sum"}}
     with Replica(model, optimizer, scheduler, **options) as replica:
-        loader = replica.create_loader(SAMPLES, 5, num_workers=group % 2)
+        source = (
+            {"dataset": SampleStream, "stream_count": 2} if has_streams else {"dataset": SAMPLES}
+        )
+        loader = replica.create_loader(**source, batch_size=5, num_workers=group)
         for step, loaded in replica.iter_batches(loader, FINAL_STEP, accumulate=accumulate):
             model.temperature.fill_(1 + step.index / 10)
             batches = loaded if accumulate else [loaded]
@@ -63,4 +83,4 @@ def run_member(directory, accumulate):
 
 
 if __name__ == "__main__":
-    run_member(Path(sys.argv[1]), sys.argv[2] == "lists")
+    run_member(Path(sys.argv[1]), sys.argv[2:])

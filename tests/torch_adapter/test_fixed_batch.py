@@ -13,13 +13,13 @@ from epochfence.testing.cluster import Cluster
 from epochfence.torch import Replica
 
 
-def train_model(directory, group_count, group_size, loop):
+def train_model(directory, group_count, group_size, *words):
     """Group 1, if there is one, is killed and stays down."""
     with Cluster(
         directory,
         group_count=group_count,
         group_size=group_size,
-        command=[sys.executable, worker.__file__, str(directory), loop],
+        command=[sys.executable, worker.__file__, str(directory), *words],
         environment=ENVIRONMENT,
         service_options={"batches_per_step": "4,4:7", "heartbeat_timeout": 30},
     ) as cluster:
@@ -28,11 +28,11 @@ def train_model(directory, group_count, group_size, loop):
     return torch.load(directory / "state-0-0.pt")
 
 
-@pytest.mark.parametrize("group_size", [1, 2])
-def test_result_is_independent_of_the_groups_and_of_the_loop(tmp_path, group_size):
-    expected = train_model(tmp_path / "one", 1, group_size, "single")
+@pytest.mark.parametrize(("group_size", "source"), [(1, "table"), (2, "streams")])
+def test_result_is_independent_of_the_groups_and_of_the_loop(tmp_path, group_size, source):
+    expected = train_model(tmp_path / "one", 1, group_size, source)
     assert expected["batch_count"] == 3 * 4 + 9 * 7
-    actual = train_model(tmp_path / "three", 3, group_size, "lists")
+    actual = train_model(tmp_path / "three", 3, group_size, source, "lists")
     torch.testing.assert_close(actual, expected, rtol=1e-12, atol=1e-12)
 
 

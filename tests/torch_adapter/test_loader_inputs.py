@@ -1,18 +1,20 @@
 """The sample order and the parameter groups cannot change silently between runs or jobs."""
 
 import sys
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 
 import pytest
 import torch
 from torch import nn
+from torch_adapter.test_loader import create_loader
 
-from epochfence import ConfigurationError, RefusedError
+from epochfence import ConfigurationError, RefusedError, Step
 from epochfence.checkpoint.export import export_from_service
 from epochfence.checkpoint.file import ExportInfo
 from epochfence.checkpoint.loaded import record_loaded_export
 from epochfence.testing.cluster import Cluster
 from epochfence.torch import Replica, load_export
+from epochfence.torch.loader_inputs import LoaderInputs
 
 CHANGES = [
     ({"batch_size": 11}, r"batch_size=11, but .* has batch_size=26"),
@@ -131,3 +133,14 @@ def test_offset_that_skips_pending_batches_of_an_export_is_refused(settings):
     record_loaded_export(ExportInfo("job", 2, (), 5, (3,)), objects[0].modules())
     with pytest.raises(ConfigurationError, match="would skip the 1 pending batches"):
         train_model(settings, 2, objects, first_batch_index=5)
+
+
+@pytest.mark.parametrize(("consumed_count", "is_refused"), [(30, True), (29, False)])
+def test_absence_of_a_group_causes_no_refusal_of_the_next_dataset(consumed_count, is_refused):
+    inputs = LoaderInputs(lambda **_: None, [])
+    with pytest.raises(ConfigurationError) if is_refused else nullcontext():
+        for index, count, length in ((1, 0, 30), (11, consumed_count, 40)):
+            inputs.begin_loop(index)
+            step = Step(index, count, False, 3, count, (count,), 3)
+            inputs.begin_step(step, is_discarded=False, is_batch_fixed=False)
+            inputs.record_load(create_loader(range(length)), count)

@@ -30,7 +30,7 @@ from epochfence.protocol.records import (
     Schedule,
     parse_address,
 )
-from epochfence.protocol.schedule import get_batch_list
+from epochfence.protocol.schedule import find_first_pending_batch, get_batch_list
 from epochfence.protocol.service_messages import COMPRESSION_KEY, Leave, Release, Stop
 from epochfence.protocol.steps import JobRollback, SavedStep, Step
 from epochfence.rank.executor import RankExecutor
@@ -731,6 +731,13 @@ class Replica:
                 "use_saved_state was called while the warm-up check repeats step 1 on the initial "
                 "state; check step.is_warmup first. A restart of this process skips the check"
             )
+
+    def _find_first_pending(self) -> int:
+        """Return the lowest batch that steps after the unsubmitted one will have, or else 0."""
+        schedule, command = self._schedule, self._unsubmitted
+        if schedule is None or command is None or command.is_warmup:
+            return 0
+        return find_first_pending_batch(schedule, max(command.step + 1, schedule.first_step))
 
     def predict_batch_indexes(self, first_step: int, count: int) -> list[int]:
         """Return up to `count` of this group's batches from step `first_step` on, for prefetching.

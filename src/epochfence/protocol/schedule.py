@@ -266,6 +266,13 @@ def find_pending_batches(schedule: Schedule, step: int) -> tuple[int, ...]:
     return find_batch_position(schedule, step).pending_batch_indexes
 
 
+def find_first_pending_batch(schedule: Schedule, step: int) -> int:
+    """Return the lowest batch of the steps from `step` >= `first_step` on."""
+    returned, next_index = get_remaining_pool(schedule, step)
+    lists = (indexes for row in list_explicit_rows(schedule, step) for indexes in row.values())
+    return min(chain([next_index], returned, *lists))
+
+
 def truncate_schedule(schedule: Schedule, step: int) -> Schedule:
     """Return a schedule without contributors that has the batches left before `step`."""
     position = find_batch_position(schedule, step)

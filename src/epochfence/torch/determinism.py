@@ -8,10 +8,10 @@ from typing import Any
 
 import numpy as np
 import torch
-import xxhash
 from torch import optim
 from torch.optim.optimizer import _global_optimizer_post_hooks, _global_optimizer_pre_hooks
 
+from epochfence.streams.items import derive_seed as derive_seed
 from epochfence.torch.square_root import ExactSquareRoots, replace_square_roots
 from epochfence.torch.unsaved_state import is_user_hook
 
@@ -19,11 +19,6 @@ _ELEMENTWISE_OPTIMIZERS = (
     *(optim.Adadelta, optim.Adagrad, optim.Adam, optim.Adamax, optim.AdamW, optim.ASGD),
     *(optim.NAdam, optim.RAdam, optim.RMSprop, optim.Rprop, optim.SGD, optim.SparseAdam),
 )
-
-
-def derive_seed(*keys: int | str) -> int:
-    """Return 32 bits, which is all that torch's and numpy's global generators use."""
-    return xxhash.xxh32_intdigest(",".join(map(str, keys)).encode())
 
 
 def seed_generators(seed: int) -> None:

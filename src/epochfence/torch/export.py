@@ -13,6 +13,7 @@ from epochfence.checkpoint.file import ExportInfo
 from epochfence.checkpoint.loaded import record_loaded_export
 from epochfence.errors import ConfigurationError
 from epochfence.protocol.inputs import describe_conflicts, find_conflicts
+from epochfence.streams.table import get_table_bytes
 from epochfence.torch.assignments import read_scalars
 from epochfence.torch.buffers import ModelBuffers
 from epochfence.torch.layout_inputs import ModelLayout
@@ -148,7 +149,8 @@ def _record_values(
             path,
         )
     state = training.hyperparameters
-    values = LoadedValues(scalars, state.program_values, flags, state.metrics)
+    cursor_table = get_table_bytes(state.get_cursor_memory()).tobytes()
+    values = LoadedValues(scalars, state.program_values, flags, state.metrics, cursor_table)
     record_loaded_values(training.optimizers, values)
 
 

@@ -16,6 +16,7 @@ import numpy as np
 
 from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.state.memory import Array
+from epochfence.streams.table import get_table_bytes
 from epochfence.torch.assignments import (
     ASSIGNMENTS_KEY,
     read_scalars,
@@ -487,14 +488,22 @@ class Hyperparameters:
                 f"param_groups, the schedulers and state= need {len(content)} bytes, "
                 f"more than the capacity of {len(self._array)}"
             )
+        table_bytes = len(get_table_bytes(self.get_cursor_memory()))
+        if len(content) + table_bytes > len(self._array):
+            table_bytes = 0
         self._array[: len(content)] = np.frombuffer(content, np.uint8)
-        self._array[len(content) :] = 0
+        self._array[len(content) : len(self._array) - table_bytes] = 0
         self._loaded_encoding = encoding
         self._record_live_state()
 
     def _read_encoding(self) -> bytes:
         length = int.from_bytes(self._array[:_LENGTH_BYTES].tobytes(), "little")
         return self._array[_LENGTH_BYTES:][:length].tobytes()
+
+    def get_cursor_memory(self) -> Array:
+        """Return the array's unused end, which holds the cursors of stateful streams."""
+        length = int.from_bytes(self._array[:_LENGTH_BYTES].tobytes(), "little")
+        return self._array[_LENGTH_BYTES + length :]
 
     def load_state(self) -> None:
         """Load the array if a rollback or a heal has changed it."""

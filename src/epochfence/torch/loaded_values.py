@@ -30,6 +30,7 @@ class LoadedValues:
     flags: dict[int, ExportedFlag] = field(default_factory=dict)
     """By the id of the parameter."""
     metrics: dict[str, float] = field(default_factory=dict)
+    cursor_table: bytes = b""
 
 
 _values_by_optimizer: WeakKeyDictionary[Optimizer, LoadedValues] = WeakKeyDictionary()

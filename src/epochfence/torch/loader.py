@@ -6,12 +6,15 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import partial
+from itertools import cycle
 from typing import Any, NamedTuple
 
 from torch.utils.data import DataLoader, Dataset, default_collate, default_convert, get_worker_info
 
 from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.protocol.steps import Step
+from epochfence.streams.reader import Cursor
+from epochfence.streams.stream_set import CursorExchange, StreamSet
 from epochfence.torch.batch_digests import BatchVerifier, PartDigests
 from epochfence.torch.determinism import derive_seed, seed_generators
 from epochfence.torch.item_copies import copy_item
@@ -34,6 +37,17 @@ class _Seek(NamedTuple):
 
 
 _Request = int | _Seek
+_Task = tuple[_Request | None, dict[int, Cursor]]
+"""A request, and the job's cursor of the stream that it reads."""
+
+
+class _Result(NamedTuple):
+    """A batch, and what its source has found since the previous one."""
+
+    batch: Any
+    pass_starts: dict[int, int]
+    digests: dict[int, str]
+    cursors: dict[int, Cursor]
 
 
 class _BatchDataset(Dataset[Any]):
@@ -43,14 +57,15 @@ class _BatchDataset(Dataset[Any]):
         order: SampleOrder,
         source: Iterable[Any] | None,
         collate: Callable[[Any], Any],
+        streams: StreamSet | None,
         *,
         has_batch_sampler: bool,
         is_batched: bool,
     ) -> None:
         self._dataset, self._order, self._collate = dataset, order, collate
         self.has_batch_sampler, self._is_batched = has_batch_sampler, is_batched
-        self.source = None
-        if source is not None:
+        self.source, self.streams = None, streams
+        if source is not None and streams is None:
             self.source = SequentialSource(
                 source,
                 order.seed,
@@ -67,7 +82,7 @@ class _BatchDataset(Dataset[Any]):
 
     def read_part(self, part_index: int) -> list[Any]:
         """Return the samples of a stream, or else their indexes."""
-        items: list[Any] = (self.source or self._order).read_part(part_index)
+        items: list[Any] = (self.streams or self.source or self._order).read_part(part_index)
         return list(items[0]) if self.has_batch_sampler else items
 
     def _load_part(self, part_index: int) -> Any:
@@ -81,18 +96,21 @@ class _BatchDataset(Dataset[Any]):
             return self._collate(get_items(items))
         return self._collate([self._dataset[index] for index in items])
 
-    def __getitem__(self, request: _Request | None) -> tuple[Any, dict[int, int], dict[int, str]]:
-        """Return the batch, and the source's new pass starts and digests."""
-        batch, source = None, self.source
+    def __getitem__(self, task: _Task) -> _Result:
+        (request, cursors), batch, source, streams = task, None, self.source, self.streams
+        if streams:
+            streams.set_cursors(cursors)
         if isinstance(request, _Seek):
             self.read_part(self._order.list_parts(request.batch_index)[-1])
         elif request is not None:
             parts = list(map(self._load_part, self._order.list_parts(request)))
             batch = parts if self._order.micro_batch_count else parts[0]
             share_batch(batch)
+        if streams:
+            return _Result(batch, {}, streams.take_new_digests(), streams.take_new_cursors())
         if source is None:
-            return batch, {}, {}
-        return batch, source.take_new_pass_starts(), source.take_new_digests()
+            return _Result(batch, {}, {}, {})
+        return _Result(batch, source.take_new_pass_starts(), source.take_new_digests(), {})
 
 
 def _convert_only_sample(convert: Callable[[Any], Any], samples: list[Any]) -> Any:
@@ -106,17 +124,35 @@ def _keep_batch(batch: Any) -> Any:
 class _RequestSampler:
     """Gives the DataLoader the first upcoming batch that is neither requested nor loaded."""
 
-    def __init__(self) -> None:
+    def __init__(
+        self,
+        order: SampleOrder,
+        cursors: CursorExchange | None,
+        stream_count: int,
+        worker_count: int,
+    ) -> None:
+        self._order, self._cursors = order, cursors
+        self._stream_count, self._worker_count = stream_count, worker_count
         self.upcoming: list[_Request] = []
         self.requested: deque[_Request | None] = deque()
         self.loaded: dict[_Request, Any] = {}
 
-    def __iter__(self) -> Iterator[_Request | None]:
-        while True:
-            # The DataLoader asks for one index per batch that it returns; None loads nothing.
+    def _is_for_worker(self, request: _Request, worker_index: int) -> bool:
+        """Each stream has one worker, which keeps it open."""
+        if not (self._stream_count and self._worker_count and isinstance(request, int)):
+            return True
+        return request % self._stream_count % self._worker_count == worker_index
+
+    def __iter__(self) -> Iterator[_Task]:
+        # The DataLoader asks for one index per batch that it returns, for each worker in turn.
+        for worker_index in cycle(range(self._worker_count or 1)):
             missing = (i for i in self.upcoming if i not in self.loaded and i not in self.requested)
-            self.requested.append(next(missing, None))
-            yield self.requested[-1]
+            request = next((i for i in missing if self._is_for_worker(i, worker_index)), None)
+            self.requested.append(request)  # None loads nothing.
+            if self._cursors and isinstance(request, int):
+                yield request, self._cursors.find_cursors(self._order.list_parts(request)[0])
+            else:
+                yield request, {}
 
 
 class BatchLoader:
@@ -130,6 +166,8 @@ class BatchLoader:
         on_load: Callable[["BatchLoader", int], None],
         extend_deadline: Callable[[], AbstractContextManager[object]],
         verifier: BatchVerifier,
+        streams: StreamSet | None,
+        cursors: CursorExchange | None,
         /,
         *,
         is_batched: bool,
@@ -147,15 +185,19 @@ class BatchLoader:
             order,
             source,
             collate_fn or default_collate,
+            streams,
             has_batch_sampler=has_batch_sampler,
             is_batched=is_batched,
         )
         self._extend_deadline = extend_deadline
-        self._last_batch_index: int | None = None
-        if is_stream(dataset):  # Each worker would read all of it.
-            options["num_workers"] = min(1, options.get("num_workers", 0))
-        self.dataset, self.order = dataset, order
-        self._on_load, self._sampler = on_load, _RequestSampler()
+        stream_count = streams.layout.count_per_rank if streams else 0
+        self._stream_count = max(1, stream_count)
+        self._last_batch_indexes: dict[int, int] = {}
+        """By stream, the batch that was loaded last."""
+        if is_stream(dataset):  # Each further worker would read a whole stream again.
+            options["num_workers"] = min(self._stream_count, options.get("num_workers", 0))
+        self.dataset, self.order, self.cursors, self._on_load = dataset, order, cursors, on_load
+        self._sampler = _RequestSampler(order, cursors, stream_count, options.get("num_workers", 0))
         # The iterator never ends, so its workers persist, and stop when it is dropped.
         self._has_persistent_workers = options.pop("persistent_workers", False)
         self._worker_inputs = dataset, collate_fn, options.get("worker_init_fn")
@@ -178,7 +220,7 @@ class BatchLoader:
         self._suspects: set[_Request | None] = set()
         """The requests that were outstanding at the last failure, which are not prefetched."""
         has_replacement = getattr(getattr(source, "sampler", source), "replacement", False)
-        self._is_compared = source is not None and not has_replacement
+        self._is_compared = source is not None and not (has_replacement or stream_count)
         """Draws with replacement are independent, so they may differ between groups."""
         self._verifier = verifier
         self.part_digests = PartDigests(order, is_mutable=bool(self._is_mutable))
@@ -228,7 +270,7 @@ class BatchLoader:
     def _check_length(self) -> None:
         """A sampler chooses its own indexes, so its dataset may grow."""
         expected = self.order.sample_count
-        if self._batches.source is None and (length := len(self.dataset)) != expected:
+        if self.source is None and (length := len(self.dataset)) != expected:
             raise create_unsaved_change_error(
                 f"len(dataset) is {length}, but was {expected} when its loader was created, which "
                 "fixed the sample order; call create_loader again after the change, or under a "
@@ -246,7 +288,7 @@ class BatchLoader:
                 is_ambiguous = self._loader.num_workers and (
                     self._iterator is None
                     or self._iterator.has_failed_worker()
-                    or requested[:1] != [batch_index]
+                    or next(filter(lambda i: i is not None, requested), None) != batch_index
                 )
                 self.close()
                 if is_retry or not (is_ambiguous and isinstance(error, Exception)):
@@ -255,15 +297,16 @@ class BatchLoader:
                 logger.warning("restarting the loader's workers after an error: %s", error)
 
     def _seek_and_fetch_batch(self, batch_index: int, forecast: Sequence[int]) -> Any:
-        previous, self._last_batch_index = self._last_batch_index, batch_index
+        previous = self._last_batch_indexes.get(stream_index := batch_index % self._stream_count)
+        self._last_batch_indexes[stream_index] = batch_index
         is_near = previous is not None and 0 <= batch_index - previous <= MAX_STEP_PARTS
-        if is_near or not self._batches.source:
+        if is_near or self.source is None:
             return self._fetch_batch(batch_index, forecast)
         # After a join or a rollback, a source may be read from its start.
         with self._extend_deadline():
             # Consecutive requests go to consecutive workers, each of which iterates the sampler.
             seeks = [_Seek(batch_index, index) for index in range(1, self._loader.num_workers)]
-            while seeks:
+            while seeks and self._batches.source:
                 self._fetch_batch(seeks.pop(0), [*seeks, batch_index, *forecast])
             return self._fetch_batch(batch_index, forecast)
 
@@ -272,17 +315,19 @@ class BatchLoader:
         sampler.upcoming = [request, *forecast]
         sampler.loaded = {i: batch for i, batch in sampler.loaded.items() if i in sampler.upcoming}
         if self._iterator is None:
-            if self._batches.source:
-                self._batches.source.close()
+            if source := self._batches.source or self._batches.streams:
+                source.close()
             self._worker_digest = self._compute_worker_digest()
             self._iterator = LoaderIterator(self._loader)
         while request not in sampler.loaded:
-            batch, pass_starts, digests = self._iterator.fetch_next()
+            batch, pass_starts, digests, cursors = self._iterator.fetch_next()
             if self._batches.source:
                 self._batches.source.add_pass_starts(pass_starts)
-                self.part_digests.add_digests(digests)
+            self.part_digests.add_digests(digests)
             if (index := sampler.requested.popleft()) is not None and index in sampler.upcoming:
                 sampler.loaded[index] = batch
+                if self.cursors and isinstance(index, int):
+                    self.cursors.add_offers(index, cursors)
         return sampler.loaded.pop(request)
 
     def _compute_worker_digest(self) -> int | str | None:
@@ -290,10 +335,14 @@ class BatchLoader:
         if self._has_temporary_workers():  # A stream's new worker reads the pass from its start.
             return compute_source_digest(self._worker_inputs) if is_stream(self.dataset) else None
         source, has_workers = self._batches.source, self._loader.num_workers > 0
-        if source is None or self._is_mutable is False or (has_workers and is_stream(self.dataset)):
+        if (
+            self.source is None
+            or self._is_mutable is False
+            or (has_workers and is_stream(self.dataset))
+        ):
             return "constant"
         # A call of `set_epoch` must not restart persistent workers.
-        with source.reset_epoch() if has_workers else nullcontext():
+        with source.reset_epoch() if source and has_workers else nullcontext():
             return compute_source_digest(self.source, SOURCE_DIGEST_CPU_SECONDS)
 
     def _has_temporary_workers(self) -> bool:
@@ -328,6 +377,6 @@ class BatchLoader:
 
     def close(self) -> None:
         """Stop the workers. The next `load_batch` starts new ones."""
-        self._iterator = self._last_batch_index = None
+        self._iterator, self._last_batch_indexes = None, {}
         self._sampler.requested.clear()
         self._sampler.loaded.clear()

@@ -33,9 +33,15 @@ class LoaderInputs:
         self._datasets, self._next_datasets = self._next_datasets, {}
         self._first_step_index = first_step_index
 
-    def begin_step(self, step: Step, *, is_discarded: bool) -> None:
+    def begin_step(self, step: Step, *, is_discarded: bool, is_batch_fixed: bool) -> None:
         self._step = step
-        self._is_first_step = step.index == self._first_step_index and not is_discarded
+        # After a group's absence from an elastic global batch, no loop ends with a pass.
+        is_regular = (
+            is_batch_fixed or step.consumed_batch_count == (step.index - 1) * step.batch_count
+        )
+        self._is_first_step = (
+            step.index == self._first_step_index and is_regular and not is_discarded
+        )
 
     def record_creation(self, order: SampleOrder) -> None:
         self._created[order] = None

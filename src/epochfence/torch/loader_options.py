@@ -1,5 +1,6 @@
 """The arguments of `create_loader`, given directly or taken from a DataLoader."""
 
+import sys
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -20,8 +21,14 @@ def is_stream(dataset: object) -> bool:
 
 def read_data_loader(loader: data.DataLoader[Any]) -> dict[str, Any]:
     """torch's plain samplers become `shuffle`, which needs no pass over the earlier indexes."""
+    # Unless the program has imported torchdata, no object has one of its types.
+    stateful: Any = sys.modules.get("torchdata.stateful_dataloader.sampler", data)
+    stateful_type = getattr(
+        sys.modules.get("torchdata.stateful_dataloader"), "StatefulDataLoader", ()
+    )
+    plain_type = stateful_type if isinstance(loader, stateful_type) else data.DataLoader
     for name in ("__iter__", "_get_iterator"):
-        if getattr(type(loader), name) is not getattr(data.DataLoader, name):
+        if getattr(type(loader), name) is not getattr(plain_type, name):
             raise ConfigurationError(
                 f"{type(loader).__name__} overrides DataLoader.{name}, which is never called, "
                 "since batches are loaded by their indexes; pass a plain DataLoader, and move that "
@@ -32,23 +39,30 @@ def read_data_loader(loader: data.DataLoader[Any]) -> dict[str, Any]:
     sampler: Any = loader.sampler
     if is_stream(loader.dataset):
         return options
-    if type(loader.batch_sampler) is data.BatchSampler:
-        sampler, options["batch_size"] = (
-            loader.batch_sampler.sampler,
-            loader.batch_sampler.batch_size,
-        )
+    batch_sampler: Any = loader.batch_sampler
+    if type(batch_sampler) in (data.BatchSampler, stateful.BatchSampler):
+        sampler, options["batch_size"] = batch_sampler.sampler, batch_sampler.batch_size
     elif loader.batch_sampler is not None:
         return options | {"batch_sampler": loader.batch_sampler, "batch_size": 1}
     is_whole = getattr(sampler, "data_source", getattr(sampler, "dataset", None)) is loader.dataset
-    if is_whole and type(sampler) in (data.SequentialSampler, data.DistributedSampler):
+    distributed_type = getattr(stateful, "StatefulDistributedSampler", None)
+    if is_whole and type(sampler) in (
+        data.SequentialSampler,
+        data.DistributedSampler,
+        distributed_type,
+    ):
         return options | {"shuffle": getattr(sampler, "shuffle", False)}
     if (
         is_whole
-        and type(sampler) is data.RandomSampler
+        and type(sampler) in (data.RandomSampler, stateful.RandomSampler)
         and not (sampler.replacement or sampler._num_samples)
     ):
         return options | {"shuffle": True}
     return options | {"sampler": sampler}
+
+
+def is_stream_factory(dataset: object) -> bool:
+    return callable(dataset) and is_stream(dataset) and not isinstance(dataset, Iterable)
 
 
 def find_sequential_source(
@@ -69,7 +83,7 @@ def find_sequential_source(
             "shuffle=True, sampler, batch_sampler and a dataset without a length exclude each "
             "other, and batch_sampler excludes batch_size"
         )
-    for name, source in sources.items():
+    for name, source in () if is_stream_factory(dataset) else sources.items():
         if isinstance(source, Iterator) or not isinstance(source, Iterable):
             raise ConfigurationError(
                 f"{name} is a {type(source).__name__}, expected an object that can be iterated "

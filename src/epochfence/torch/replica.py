@@ -6,7 +6,7 @@ import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from dataclasses import replace
-from functools import partial
+from functools import cache, partial
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Self, SupportsFloat, Unpack
 
@@ -24,6 +24,7 @@ from epochfence.member.settings import SettingKeywords, load_settings
 from epochfence.protocol.steps import JobRollback, SavedStep, Step
 from epochfence.state.memory import Array
 from epochfence.state.metrics import Metrics, validate_weight
+from epochfence.streams.table import create_empty_slots
 from epochfence.torch.accumulation import Accumulation
 from epochfence.torch.batch_digests import BATCH_DIGESTS_KEY, BatchVerifier
 from epochfence.torch.buffer_reductions import BufferReductions
@@ -42,7 +43,12 @@ from epochfence.torch.layout_inputs import ModelLayout
 from epochfence.torch.loaded_values import take_loaded_values
 from epochfence.torch.loader import BatchLoader
 from epochfence.torch.loader_inputs import LoaderInputs
-from epochfence.torch.loader_options import find_sequential_source, is_stream, read_data_loader
+from epochfence.torch.loader_options import (
+    find_sequential_source,
+    is_stream,
+    is_stream_factory,
+    read_data_loader,
+)
 from epochfence.torch.loop_phase import LoopPhase
 from epochfence.torch.loss_scaling import OVERFLOW_KEY
 from epochfence.torch.optimizer_step import SEED_KEY
@@ -58,6 +64,7 @@ from epochfence.torch.refusal_record import RefusalRecord
 from epochfence.torch.sampling import SampleOrder
 from epochfence.torch.sequential_source import compute_order_digest
 from epochfence.torch.shared_weights import find_duplicate_weights
+from epochfence.torch.stateful_streams import CURSORS_KEY, open_shared_stream, open_streams
 from epochfence.torch.streaming import GradientStream
 from epochfence.torch.training_state import GRADIENT_DESCRIPTION, TrainingState
 from epochfence.torch.unsaved_schedulers import SchedulerGuard
@@ -125,6 +132,8 @@ class Replica:
         hyperparameters, loaded = training.hyperparameters, take_loaded_values(training.optimizers)
         hyperparameters.metrics, self._exported_flags = loaded.metrics, loaded.flags
         hyperparameters.store_state()
+        if 0 < len(loaded.cursor_table) <= len(memory := hyperparameters.get_cursor_memory()):
+            memory[-len(loaded.cursor_table) :] = np.frombuffer(loaded.cursor_table, np.uint8)
         self._constructor_values = ConstructorValues(
             training.optimizers, hyperparameters, override_hyperparameters, loaded
         )
@@ -393,7 +402,8 @@ class Replica:
             is_discarded = step.is_warmup or self._core._is_step_discarded
             if not (is_discarded or is_continued):
                 self._constructor_values.assign_overrides(step.index)
-            self._loaders.begin_step(step, is_discarded=is_discarded)
+            is_batch_fixed = bool(self._core._get_unsubmitted_step().fixed_batch_count)
+            self._loaders.begin_step(step, is_discarded=is_discarded, is_batch_fixed=is_batch_fixed)
             is_inside_loop = self._ended_final_step + 1 < step.index and not is_continued
             record = self._find_saved_batch_record() if step.index <= final_step else ""
             self._verifier.begin_step(step.batch_index, record, is_inside_loop)
@@ -446,6 +456,8 @@ class Replica:
         micro_batch_count: int | None = None,
         first_batch_index: int = 0,
         allow_partial_pass: bool = False,
+        stream_count: int | None = None,
+        shuffle_window: int = 0,
         **options: Any,
     ) -> BatchLoader:
         """Return a loader of `batch_size` samples per data-parallel rank.
@@ -456,6 +468,9 @@ class Replica:
         `first_batch_index` is an offset that is added to every batch index. To continue an earlier
         job, use the `batch_position` setting instead. `allow_partial_pass` lets a later loop on
         this dataset start inside a pass.
+        `dataset` may also be a function `create_stream(index, count)` that returns an iterable with
+        `state_dict` and `load_state_dict`. Each data-parallel rank then has `stream_count` streams,
+        in which each `shuffle_window` consecutive items are shuffled.
         """
         if isinstance(dataset, DataLoader):
             if batch_size != 1 or shuffle is not None:
@@ -485,8 +500,26 @@ class Replica:
             source is None if shuffle is None else shuffle,
             first_batch_index,
             micro_batch_count,
-            "" if source is None else compute_order_digest(source, self._seed),
         )
+        get_table, streams, cursors = self._state.hyperparameters.get_cursor_memory, None, None
+        if is_stream_factory(dataset):
+            order, streams, cursors = open_streams(
+                dataset,
+                order,
+                get_table,
+                stream_count=stream_count,
+                shuffle_window=shuffle_window,
+                allows_other_data="sample_order" in self.settings.override_inputs,
+            )
+        elif stream_count is not None or shuffle_window:
+            raise ConfigurationError(
+                "stream_count and shuffle_window need a function create_stream(index, count), but "
+                f"dataset is a {type(dataset).__name__}"
+            )
+        elif source is not None:
+            order = replace(order, source_digest=compute_order_digest(source, self._seed))
+            if source is dataset and (shared := open_shared_stream(source, order, get_table)):
+                streams, cursors = shared
         loader = BatchLoader(
             dataset,
             order,
@@ -494,6 +527,8 @@ class Replica:
             self._loaders.record_load,
             self._extend_deadline_for_seek,
             self._verifier,
+            streams,
+            cursors,
             is_batched=batch_size is not None,
             allow_partial_pass=allow_partial_pass,
             **options,
@@ -608,6 +643,10 @@ class Replica:
     def _collect_contribution(self, *, is_warmup: bool) -> dict[str, Array]:
         schedule = self._core._schedule
         arrays = {BATCH_DIGESTS_KEY: self._verifier.collect_records(schedule, self._step_index)}
+        slots = arrays[CURSORS_KEY] = create_empty_slots()
+        find_first_pending = cache(self._core._find_first_pending)
+        for cursors in filter(None, (loader.cursors for loader in self._created_loaders)):
+            cursors.write_offers(slots, self._core._batches.yielded, find_first_pending)
         arrays[SEED_KEY] = np.array([b"%08x" % derive_seed(self._seed)])
         if self._clipped_stages is not None:
             parameters = self._state.gradients.dense_parameters

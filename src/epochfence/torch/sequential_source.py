@@ -36,7 +36,7 @@ def _set_generator_states(states: _GeneratorStates) -> None:
 
 
 @contextmanager
-def _isolate_iteration() -> Iterator[None]:
+def isolate_iteration() -> Iterator[None]:
     """Restore the generators afterwards, and hide the worker, on which an order may depend."""
     states = _get_generator_states()
     worker_info, worker._worker_info = worker._worker_info, None
@@ -68,7 +68,7 @@ def _preserve_samplers(source: Iterable[Any]) -> Iterator[None]:
             generator.set_state(state)
 
 
-def _prepare_pass(source: Iterable[Any], seed: int, pass_index: int) -> None:
+def prepare_pass(source: Iterable[Any], seed: int, pass_index: int) -> None:
     seed_generators(seed := derive_seed("pass", seed, pass_index))
     for each in _list_samplers(source):
         if set_epoch := getattr(each, "set_epoch", None):
@@ -78,14 +78,14 @@ def _prepare_pass(source: Iterable[Any], seed: int, pass_index: int) -> None:
 
 
 def _start_pass(source: Iterable[Any], seed: int, pass_index: int) -> Iterator[Any]:
-    _prepare_pass(source, seed, pass_index)
+    prepare_pass(source, seed, pass_index)
     return iter(source)
 
 
 def compute_order_digest(source: Iterable[Any], seed: int) -> str:
     """Return a digest of the first items. Raises ConfigurationError unless they are repeatable."""
     name = f"the {type(source).__name__}"
-    with _isolate_iteration():
+    with isolate_iteration():
         passes = (list(islice(_start_pass(source, seed, 0), DIGEST_ITEM_COUNT)) for _ in range(2))
         first, second = (compute_value_digest(f"an item of {name}", items) for items in passes)
     if first != second:
@@ -123,8 +123,8 @@ class SequentialSource:
     @contextmanager
     def reset_epoch(self) -> Iterator[None]:
         """Temporarily give the source the epoch and the generator state of its first pass."""
-        with _preserve_samplers(self._source), _isolate_iteration():
-            _prepare_pass(self._source, self._seed, 0)
+        with _preserve_samplers(self._source), isolate_iteration():
+            prepare_pass(self._source, self._seed, 0)
             yield
 
     def discard_parts(self) -> None:
@@ -179,7 +179,7 @@ class SequentialSource:
             self._window = max(MIN_WINDOW_PARTS, self._window - 1, WINDOW_STEPS * distance)
         copy_item = self._copier.copy_next_item if self._is_stream else copy_index
         iterator, self._iterator = self._iterator, None  # An exception ends a generator.
-        with _isolate_iteration():
+        with isolate_iteration():
             if self._generator_states:
                 _set_generator_states(self._generator_states)
             for part_index in range(self._next_part, index + 1):

@@ -13,6 +13,7 @@ from epochfence.state.gradients import Gradients
 from epochfence.state.memory import Array
 from epochfence.state.sparse import ChangedRows
 from epochfence.state.update import GROUP_SUM_KEY
+from epochfence.streams.table import apply_cursors
 from epochfence.torch.assignments import read_scalars
 from epochfence.torch.batch_digests import verify_batch_records
 from epochfence.torch.buffer_reductions import BufferReductions
@@ -33,6 +34,7 @@ from epochfence.torch.optimizer_step import OptimizerStep
 from epochfence.torch.optimizers import OptimizerArgument, Optimizers
 from epochfence.torch.parameters import ModelParameters, unwrap_model
 from epochfence.torch.requires_grad import REQUIRES_GRAD_KEY, RequiresGradFlags
+from epochfence.torch.stateful_streams import CURSORS_KEY
 
 GRADIENT_DESCRIPTION = "a parameter's grad"
 CLIPPING_EPSILON = 1e-6
@@ -379,5 +381,7 @@ class TrainingState:
         hyperparameters.metrics = dict(metrics or {})
         hyperparameters.program_values |= batch_record
         hyperparameters.store_state()
+        if CURSORS_KEY in update:
+            apply_cursors(hyperparameters.get_cursor_memory(), update[CURSORS_KEY])
         self.parameters.record_versions()
         return changed_rows

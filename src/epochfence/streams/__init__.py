@@ -1,0 +1,1 @@
+"""Random access to streams that can save and load their position."""
