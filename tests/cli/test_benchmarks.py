@@ -36,3 +36,10 @@ def test_sparse_table_equals_that_of_ddp():
     pytest.importorskip("torch")
     output = run_script("sparse_versus_ddp.py", "--groups=2", "--rows=5000", "--steps=2")
     assert json.loads(output)["ratio_to_ddp"] > 0
+
+
+def test_full_size_job_has_the_moments_of_ddp(tmp_path):
+    pytest.importorskip("torch")
+    options = "--groups=2 --state-gb=0.05 --compute-seconds=0.05 --steps=2"
+    output = run_script("full_size.py", f"--data-dirs={tmp_path}", *options.split())
+    assert json.loads(output.splitlines()[-1])["step_ratio"] > 0
