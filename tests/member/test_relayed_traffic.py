@@ -3,6 +3,7 @@
 import os
 import random
 import socket
+import struct
 import threading
 from collections import defaultdict
 from contextlib import ExitStack, closing, suppress
@@ -15,8 +16,8 @@ from jobs.trainer import Trainer
 
 from epochfence.protocol.records import Address
 from epochfence.transport import handshake, sockets
+from epochfence.transport._records import TAG_BYTES
 from epochfence.transport.blocking import shut_down
-from epochfence.transport.encryption import FRAME_HEADER, TAG_BYTES
 from epochfence.transport.handshake import Channel
 from epochfence.transport.stream import receive_exactly
 
@@ -25,6 +26,7 @@ STATE_PATTERN = random.Random(0).randbytes(8)
 GRADIENT_VALUE = np.float64(np.pi)
 PATTERNS = {Channel.CHUNKS: STATE_PATTERN, Channel.COLLECTIVE: GRADIENT_VALUE.tobytes()}
 MIN_DATA_FRAME_BYTES = 1000
+FRAME_HEADER = struct.Struct("<II")
 
 
 class RelayedTrainer(Trainer):

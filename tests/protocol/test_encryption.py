@@ -2,19 +2,25 @@
 
 import random
 import socket
+import struct
+import subprocess
+import threading
 import tomllib
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+from pyaegis import Aegis256X4
 
+import epochfence.transport
 from epochfence.errors import ProtocolError
-from epochfence.transport import encryption
+from epochfence.transport._records import MAX_PLAINTEXT_BYTES
 from epochfence.transport.encryption import FrameDecryptor, FrameEncryptor
 from epochfence.transport.noise import CipherState, HandshakeState
 
 VECTORS = tomllib.loads(Path(__file__).with_name("noise_vectors.toml").read_text())["vector"]
+KEY = bytes(range(32))
 
 
 @pytest.mark.parametrize("vector", VECTORS)
@@ -33,16 +39,16 @@ def test_handshake_equals_the_published_vector(vector):
         assert states[sender].write_message(payload) == ciphertext
         assert states[1 - sender].read_message(ciphertext) == payload
     for sender, (payload, ciphertext) in enumerate(messages[2:]):
-        assert states[sender].split_ciphers()[sender].encrypt_message(payload, None) == ciphertext
+        cipher = CipherState(states[sender].split_keys()[sender])
+        assert cipher.encrypt_message(payload, None) == ciphertext
 
 
 def create_pair():
-    return FrameEncryptor(CipherState(bytes(32))), FrameDecryptor(CipherState(bytes(32)))
+    return FrameEncryptor(KEY), FrameDecryptor(KEY)
 
 
 @pytest.mark.parametrize("seed", range(8))
-def test_stream_survives_short_reads_short_writes_and_rekeying(seed, monkeypatch):
-    monkeypatch.setattr(encryption, "REKEY_BYTES", 100_000)
+def test_stream_survives_short_reads_and_short_writes(seed):
     generator, (encryptor, decryptor) = random.Random(seed), create_pair()
     expected = generator.randbytes(12 << 20)
     received = bytearray(len(expected))
@@ -73,14 +79,66 @@ def test_stream_survives_short_reads_short_writes_and_rekeying(seed, monkeypatch
     assert received == expected
 
 
-def test_key_changes_after_its_limit(monkeypatch):
+def test_records_equal_the_output_of_the_library_with_their_index_as_the_nonce():
+    plaintext = random.Random(0).randbytes(MAX_PLAINTEXT_BYTES + 5)
+    expected = b""
+    for index, part in enumerate((plaintext[:-5], plaintext[-5:], b"text")):
+        expected += struct.pack("<II", len(part), len(part) ^ 0xFFFFFFFF)
+        expected += Aegis256X4(tag_size=16).encrypt(KEY, index.to_bytes(32, "little"), part)
+    encryptor = FrameEncryptor(KEY)
+    assert encryptor.encrypt_bytes(plaintext) + encryptor.encrypt_bytes(b"text") == expected
+
+
+def test_records_before_a_changed_one_are_returned_and_the_error_is_permanent():
     encryptor, decryptor = create_pair()
-    with monkeypatch.context() as patch:
-        patch.setattr(encryption, "REKEY_BYTES", 1)
-        first, second = (encryptor.encrypt_bytes(b"text") for _ in range(2))
-    assert decryptor.decrypt_bytes(first) == b"text"
-    with pytest.raises(ProtocolError):
-        decryptor.decrypt_bytes(second)
+    first, second = (encryptor.encrypt_bytes(b"text") for _ in range(2))
+    sender, receiver = socket.socketpair()
+    with sender, receiver:
+        sender.sendall(first + second[:-1] + bytes([second[-1] ^ 1]) + second)
+        target = memoryview(bytearray(12))
+        assert decryptor.receive_buffers(receiver, [target], socket.MSG_WAITALL) == 4
+        assert target == b"text" + bytes(8)
+        for _ in range(2):
+            assert decryptor.has_unread_bytes
+            with pytest.raises(ProtocolError, match="record 1 was changed"):
+                decryptor.receive_buffers(receiver, [target], 0)
+
+
+def test_socket_timeout_applies_in_both_directions():
+    encryptor, decryptor = create_pair()
+    first, second = socket.socketpair()
+    with first, second:
+        first.settimeout(0.05)
+        with pytest.raises(TimeoutError):
+            decryptor.receive_buffers(first, [memoryview(bytearray(1))], 0)
+        with pytest.raises(TimeoutError):
+            for _ in range(1000):
+                encryptor.send_buffers(first, [bytes(1 << 20)], 0)
+
+
+def test_second_thread_cannot_use_a_stream_during_a_transfer():
+    encryptor, decryptor = create_pair()
+    target = memoryview(bytearray(4))
+    sender, receiver = socket.socketpair()
+    with sender, receiver:
+        receiver.settimeout(60)
+        thread = threading.Thread(target=decryptor.receive_buffers, args=(receiver, [target], 0))
+        thread.start()
+        with pytest.raises(RuntimeError, match="two threads"):
+            while thread.is_alive():
+                decryptor.decrypt_bytes(b"")
+                thread.join(0.001)
+        sender.sendall(encryptor.encrypt_bytes(b"text"))
+        thread.join()
+    assert target == b"text"
+
+
+def test_fuzzed_streams_under_sanitizers(tmp_path):
+    source, program = Path(__file__).with_name("fuzz_records.c"), tmp_path / "fuzz_records"
+    options = ["-g", "-O1", "-fsanitize=address,undefined", "-fno-sanitize-recover=all"]
+    include = f"-I{Path(epochfence.transport.__file__).parent}"
+    subprocess.run(["cc", *options, include, source, "-o", program], check=True, timeout=120)
+    subprocess.run([program, "5000"], check=True, timeout=120)
 
 
 def test_every_changed_replayed_or_reordered_frame_is_rejected():

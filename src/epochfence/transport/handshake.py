@@ -35,12 +35,10 @@ from epochfence.transport.credentials import (
     get_credentials,
     read_encryption_setting,
 )
+from epochfence.transport.encryption import SessionKeys
 
 if TYPE_CHECKING:
-    from epochfence.transport.noise import CipherState, HandshakeState
-
-    Ciphers = tuple[CipherState, CipherState]
-    """For sending and for receiving."""
+    from epochfence.transport.noise import HandshakeState
 
 MAGIC = b"EPOCHFNC"
 PROTOCOL_VERSION = 6
@@ -91,7 +89,7 @@ class _OpenHandshake:
             raise ProtocolError("the handshake has an incorrect checksum")
         return payload
 
-    def split_ciphers(self) -> None:
+    def split_keys(self) -> None:
         return None
 
 
@@ -149,7 +147,7 @@ class ClientHandshake:
         message = self._state.write_message(self._label)
         self.response = RESPONSE.pack(request, message, crc32(challenge + request + message))
 
-    def check_verdict(self, verdict: bytes) -> "Ciphers | None":
+    def check_verdict(self, verdict: bytes) -> SessionKeys | None:
         code, message = VERDICT.unpack(verdict)
         if code == _MEMBER_PORT:
             raise WrongPortError("this is a member's port, not the quorum service's (--listen)")
@@ -171,7 +169,7 @@ class ClientHandshake:
             raise ProtocolError("the remote side did not prove that it has the token")
         if conflict := find_label_conflict(self._label, server_label):
             raise ForeignJobError(conflict)
-        return self._state.split_ciphers() if self._credentials.is_encrypted else None
+        return self._state.split_keys() if self._credentials.is_encrypted else None
 
 
 def get_requested_channel(response: bytes) -> Channel:
@@ -182,7 +180,7 @@ class HandshakeResult(NamedTuple):
     verdict: bytes
     channel: int
     refusal: ClientRefusedError | None
-    ciphers: "Ciphers | None" = None
+    keys: SessionKeys | None = None
 
 
 def answer_response(
@@ -215,10 +213,8 @@ def answer_response(
     answer = state.write_message(server_label := credentials.create_label())
     if conflict := find_label_conflict(label, server_label):
         return refuse_client(conflict, _ACCEPTED, answer)
-    ciphers = state.split_ciphers() if is_encrypted else None
-    return HandshakeResult(
-        VERDICT.pack(_ACCEPTED, answer), channel, None, ciphers and ciphers[::-1]
-    )
+    keys = state.split_keys() if is_encrypted else None
+    return HandshakeResult(VERDICT.pack(_ACCEPTED, answer), channel, None, keys and keys[::-1])
 
 
 def load_token(token: str | None = None, token_file: str | Path | None = None) -> str:

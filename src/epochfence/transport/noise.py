@@ -26,39 +26,20 @@ class CipherState:
     def __init__(self, key: bytes) -> None:
         self._aead, self._counter = AESGCM(key), 0
 
-    def encrypt_message(self, plaintext: bytes | memoryview, associated: bytes | None) -> bytes:
+    def encrypt_message(self, plaintext: bytes, associated: bytes | None) -> bytes:
         nonce = self._counter.to_bytes(_NONCE_BYTES)
         self._counter += 1
         return self._aead.encrypt(nonce, plaintext, associated)
 
-    def encrypt_into(self, plaintext: memoryview, output: memoryview) -> None:
+    def decrypt_message(self, ciphertext: bytes, associated: bytes | None) -> bytes:
+        """Raises ProtocolError."""
         nonce = self._counter.to_bytes(_NONCE_BYTES)
-        self._counter += 1
-        self._aead.encrypt_into(nonce, plaintext, None, output)
-
-    def decrypt_message(
-        self,
-        ciphertext: bytes | memoryview,
-        associated: bytes | None,
-        output: memoryview | None = None,
-    ) -> bytes:
-        """Return the plaintext, or write it to `output`. Raises ProtocolError."""
-        nonce, plaintext = self._counter.to_bytes(_NONCE_BYTES), b""
         try:
-            if output is None:
-                plaintext = self._aead.decrypt(nonce, ciphertext, associated)
-            else:
-                self._aead.decrypt_into(nonce, ciphertext, associated, output)
+            plaintext = self._aead.decrypt(nonce, ciphertext, associated)
         except InvalidTag:
-            raise ProtocolError(
-                f"encrypted frame {self._counter} was changed, replayed or reordered"
-            ) from None
+            raise ProtocolError("a handshake message was changed or has another key") from None
         self._counter += 1
         return plaintext
-
-    def replace_key(self) -> None:
-        nonce = ((1 << 64) - 1).to_bytes(_NONCE_BYTES)
-        self._aead = AESGCM(self._aead.encrypt(nonce, bytes(KEY_BYTES), None)[:KEY_BYTES])
 
 
 class HandshakeState:
@@ -116,8 +97,8 @@ class HandshakeState:
         self._mix_hash(ciphertext)
         return payload
 
-    def split_ciphers(self) -> tuple[CipherState, CipherState]:
-        """Return the cipher of the initiator's messages, and that of the responder's."""
+    def split_keys(self) -> tuple[bytes, bytes]:
+        """Return the key of the initiator's messages, and that of the responder's."""
         assert self._message_count == 2
         first, second = self._derive_keys(b"", 2)
-        return CipherState(first), CipherState(second)
+        return first, second

@@ -204,7 +204,7 @@ async def _authenticate_server(
     client = handshake.ClientHandshake(token, challenge, channel)
     remainder = client.response[handshake.PREAMBLE.size :]
     verdict = await exchange_bytes(connection, remainder, handshake.VERDICT.size)
-    connection.set_ciphers(client.check_verdict(verdict))
+    connection.set_keys(client.check_verdict(verdict))
     if not get_credentials(token).token:
         check_server_user(connection)
 
@@ -304,5 +304,5 @@ async def authenticate_client(connection: SecureSocket, token: Token) -> int:
     await loop.sock_sendall(connection, result.verdict)
     if result.refusal:
         raise result.refusal
-    connection.set_ciphers(result.ciphers)
+    connection.set_keys(result.keys)
     return result.channel

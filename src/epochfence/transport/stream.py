@@ -8,13 +8,9 @@ import os
 import socket
 from collections.abc import Sequence
 
-from epochfence.transport.encryption import (
-    MAX_PLAINTEXT_BYTES,
-    acquire_buffer,
-    get_decryptor,
-    get_encryptor,
-    release_buffer,
-)
+from epochfence.transport.encryption import get_decryptor, get_encryptor
+
+FILE_PART_BYTES = 1 << 20
 
 
 def send_bytes(connection: socket.socket, data: bytes) -> None:
@@ -30,7 +26,7 @@ def send_buffers(
 ) -> int:
     """Return the number of bytes of `buffers` that one system call sent.
 
-    With encryption there is a call per frame, and none but the first starts after `deadline`.
+    With encryption there is a call per record, and none but the first starts after `deadline`.
     """
     if encryptor := get_encryptor(connection):
         return encryptor.send_buffers(connection, buffers, flags, deadline)
@@ -40,12 +36,11 @@ def send_buffers(
 def send_file_part(connection: socket.socket, descriptor: int, offset: int, byte_count: int) -> int:
     """Return the number of bytes that one system call sent, which is 0 at the end of the file."""
     if get_encryptor(connection):
-        buffer = acquire_buffer(byte_count := min(byte_count, MAX_PLAINTEXT_BYTES))
-        byte_count = os.preadv(descriptor, [buffer[:byte_count]], offset)
+        buffer = memoryview(bytearray(min(byte_count, FILE_PART_BYTES)))
+        byte_count = os.preadv(descriptor, [buffer], offset)
         unsent = buffer[:byte_count]
         while unsent:
             unsent = unsent[send_buffers(connection, [unsent]) :]
-        release_buffer(buffer)
         return byte_count
     return os.sendfile(connection.fileno(), descriptor, offset, byte_count)
 

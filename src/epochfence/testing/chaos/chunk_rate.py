@@ -11,7 +11,8 @@ from epochfence.healing.exchange import Exchange
 from epochfence.healing.server import ChunkServer
 from epochfence.testing.chaos.agent import Agent, replace_attribute
 from epochfence.testing.chaos.fault_schema import LimitChunkRate
-from epochfence.transport.encryption import get_decryptor, get_encryptor
+from epochfence.transport.encryption import get_encryptor
+from epochfence.transport.stream import receive_buffers, send_buffers
 
 SLICE_BYTES = 32 << 10
 """Concurrent responses alternate in slices, as TCP connections share a link."""
@@ -39,25 +40,41 @@ class _Link:
         return byte_count
 
 
+class _LimitedCiphers:
+    """Has the methods of `connection`'s ciphers that carry chunks."""
+
+    def __init__(self, connection: socket.socket, link: _Link) -> None:
+        self._connection, self._link = connection, link
+        self.encrypt_bytes = getattr(get_encryptor(connection), "encrypt_bytes", None)
+
+    def send_buffers(
+        self, _: object, views: list[memoryview], flags: int, *_deadline: float
+    ) -> int:
+        return self._link.transfer_slice(
+            lambda limit: send_buffers(self._connection, [views[0][:limit]], flags), len(views[0])
+        )
+
+    def receive_buffers(self, _: object, views: list[memoryview], flags: int) -> int:
+        return self._link.transfer_slice(
+            lambda limit: receive_buffers(self._connection, [views[0][:limit]], flags),
+            len(views[0]),
+        )
+
+
 class _LimitedSocket:
     """Has the socket methods that carry chunks."""
 
     def __init__(self, connection: socket.socket, link: _Link) -> None:
-        self._connection, self._link = connection, link
         self.fileno, self.sendall = connection.fileno, connection.sendall
         self.setsockopt = connection.setsockopt
-        self.encryptor, self.decryptor = get_encryptor(connection), get_decryptor(connection)
+        self._limited = _LimitedCiphers(connection, link)
+        self.encryptor = self.decryptor = get_encryptor(connection) and self._limited
 
     def sendmsg(self, views: list[memoryview], _: tuple[()], flags: int) -> int:
-        return self._link.transfer_slice(
-            lambda limit: self._connection.send(views[0][:limit], flags), len(views[0])
-        )
+        return self._limited.send_buffers(self, views, flags)
 
     def recvmsg_into(self, views: list[memoryview], _: int, flags: int) -> tuple[int]:
-        def receive_slice(limit: int) -> int:
-            return self._connection.recv_into(views[0], limit, flags)
-
-        return (self._link.transfer_slice(receive_slice, len(views[0])),)
+        return (self._limited.receive_buffers(self, views, flags),)
 
 
 def limit_chunk_rate(agent: Agent) -> None:
