@@ -2,8 +2,9 @@
 
 Each group is a process, on loopback or, with --link-mbit, behind a limited link of its own. A
 sample lasts from the last member's start to the last member's end of one all-reduce. Every result
-is checked. Prints one JSON object per payload size.
+is checked. Prints one JSON object per payload size. `gigabits_per_second` is what one member sends.
 
+    python benchmarks/all_reduce.py --groups 4 --cores 3 --kib 1048576 --repeats 5 --dtype bfloat16
     python benchmarks/all_reduce.py --groups 8 --kib 1024 --variants default topology=two_level
 """
 
@@ -38,12 +39,15 @@ from epochfence.transport.sockets import create_listener
 
 BARRIER_TIMEOUT_SECONDS = 300
 WARM_UP_COUNT = 2
-FLOAT32_ENCODING = Encoding(*[np.dtype(np.float32)] * 3)
+MAX_BFLOAT16_GROUPS = 12
+"""With more, the sums of Gloo are rounded, so its result cannot be checked."""
 TOKEN = os.environ.setdefault("BENCHMARK_TOKEN", os.urandom(16).hex())
 """Spawned processes inherit it through the environment."""
-Vector = NDArray[np.float32]
+Vector = NDArray[Any]
 Reducer = Callable[[Vector, Vector], object]
-Intervals = dict[tuple[int, str], list[tuple[float, float]]]
+Sample = tuple[float, float, float]
+"""The start time, the end time and the CPU seconds of one member."""
+Intervals = dict[tuple[int, str], list[Sample]]
 
 
 def parse_tuning(variant: str) -> Tuning:
@@ -73,9 +77,9 @@ class EpochfenceReducer:
 
     def start_reduce(self, source: Vector, output: Vector) -> Future[None]:
         step = next(self._counter)
-        return self._collective.start_reduce(
-            step, 0, [Segment(FLOAT32_ENCODING, source, output)], self._groups, ""
-        )
+        encoding = Encoding(source.dtype, np.dtype(np.float32), output.dtype)
+        segments = [Segment(encoding, source, output)]
+        return self._collective.start_reduce(step, 0, segments, self._groups, "")
 
     def __call__(self, source: Vector, output: Vector) -> None:
         self.start_reduce(source, output).result()
@@ -90,16 +94,16 @@ def create_gloo_reducer(group: int, group_count: int, store_path: str) -> Reduce
     distributed.init_process_group(
         "gloo", f"file://{store_path}", rank=group, world_size=group_count
     )
-    return lambda _source, output: distributed.all_reduce(torch.from_numpy(output))
+    return lambda _source, output: distributed.all_reduce(
+        torch.from_numpy(output.view(np.uint8)).view(getattr(torch, output.dtype.name))
+    )
 
 
-def time_reduce(
-    reducer: Reducer, source: Vector, output: Vector, barrier: Barrier
-) -> tuple[float, float]:
+def time_reduce(reducer: Reducer, source: Vector, output: Vector, barrier: Barrier) -> Sample:
     barrier.wait()
-    start = time.monotonic()
+    start, start_cpu_time = time.monotonic(), time.process_time()
     reducer(source, output)
-    return start, time.monotonic()
+    return start, time.monotonic(), time.process_time() - start_cpu_time
 
 
 def time_repeated_reduce(
@@ -109,17 +113,17 @@ def time_repeated_reduce(
     barrier: Barrier,
     group: int,
     abort_seconds: float,
-) -> tuple[float, float]:
+) -> Sample:
     """Remove the last group during an all-reduce. The time starts before the abort."""
     reducer.enter_epoch(range(barrier.parties))
     reducer(source, output)
     barrier.wait()
     reducer.start_reduce(source, output)
     time.sleep(abort_seconds)
-    start = time.monotonic()
+    start, start_cpu_time = time.monotonic(), time.process_time()
     reducer.enter_epoch(range(barrier.parties - 1))
     reducer(source, output)
-    return start, time.monotonic()
+    return start, time.monotonic(), time.process_time() - start_cpu_time
 
 
 def run_member(
@@ -134,6 +138,9 @@ def run_member(
     try:
         if arguments.link_mbit:
             limited_links.enter_host(group)
+        if core_count := arguments.cores:
+            cores = sorted(os.sched_getaffinity(0))
+            os.sched_setaffinity(0, cores[group * core_count :][:core_count])
         reducers = {
             variant: create_gloo_reducer(group, arguments.groups, store_path)
             if variant == "gloo"
@@ -141,10 +148,14 @@ def run_member(
             for variant in arguments.variants
         }
         for kib in arguments.kib:
-            pattern = np.resize(np.arange(1021, dtype=np.float32), kib * 256)
-            source, output = pattern + np.float32(group), np.empty_like(pattern)
+            dtype = np.dtype(arguments.dtype)
+            values = np.arange(1021) % (13 if dtype.itemsize == 2 else 1021)
             summed = range(arguments.groups - (arguments.abort_after_ms is not None))
-            pattern += statistics.fmean(summed) if group in summed else group
+            source, pattern = (
+                np.resize((values + offset).astype(dtype), (kib << 10) // dtype.itemsize)
+                for offset in (group, statistics.fmean(summed) if group in summed else group)
+            )
+            output = np.empty_like(source)
             for _ in range(WARM_UP_COUNT + arguments.repeats):
                 for variant, reducer in reducers.items():
                     output[:] = source
@@ -158,8 +169,8 @@ def run_member(
                     intervals.setdefault((kib, variant), []).append(interval)
                     barrier.wait()
                     if variant == "gloo":
-                        output /= arguments.groups
-                    if not np.array_equal(output, pattern):
+                        output /= dtype.type(arguments.groups)
+                    if not np.array_equal(output.view(np.int64), pattern.view(np.int64)):
                         raise AssertionError(f"{variant} computed a wrong result for {kib} KiB")
     except BaseException:
         barrier.abort()
@@ -168,13 +179,17 @@ def run_member(
     results.put(intervals)
 
 
-def summarize_samples(members: list[list[tuple[float, float]]]) -> dict[str, float]:
+def summarize_samples(members: list[list[Sample]], kib: int) -> dict[str, float]:
     all_samples_ms = [
-        1000 * (max(end for _, end in sample) - max(start for start, _ in sample))
+        1000 * (max(end for _, end, _ in sample) - max(start for start, _, _ in sample))
         for sample in zip(*members, strict=True)
     ]
     samples_ms = all_samples_ms[WARM_UP_COUNT:]
+    sent_bits = 16 * 1024 * kib * (1 - 1 / len(members))
+    cpu_seconds = [sample[2] for member in members for sample in member[WARM_UP_COUNT:]]
     return {
+        "gigabits_per_second": round(sent_bits / statistics.median(samples_ms) / 1e6, 1),
+        "cpu_ms": round(1000 * statistics.median(cpu_seconds), 3),
         "median_ms": round(statistics.median(samples_ms), 3),
         "mean_ms": round(statistics.fmean(samples_ms), 3),
         "min_ms": round(min(samples_ms), 3),
@@ -208,6 +223,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--groups", type=int, default=8)
     parser.add_argument("--kib", type=int, nargs="+", default=[1, 64, 1024, 16384])
+    parser.add_argument("--dtype", choices=["float32", "bfloat16"], default="float32")
+    parser.add_argument("--cores", type=int, help="pin each group to this many cores of its own")
     parser.add_argument("--repeats", type=int, default=15)
     parser.add_argument("--pause-ms", type=float, default=0, help="idle time before a sample")
     parser.add_argument("--variants", nargs="+", default=["gloo", "default"])
@@ -225,6 +242,10 @@ def main() -> None:
     arguments = parser.parse_args()
     if arguments.abort_after_ms is not None and "gloo" in arguments.variants:
         parser.error("--abort-after-ms needs --variants without gloo")
+    if arguments.dtype == "bfloat16" and arguments.groups > MAX_BFLOAT16_GROUPS:
+        parser.error(f"--dtype bfloat16 needs at most {MAX_BFLOAT16_GROUPS} groups")
+    if (arguments.cores or 0) * arguments.groups > len(os.sched_getaffinity(0)):
+        parser.error("--cores times --groups exceeds the available cores")
     if arguments.link_mbit:
         create_links(arguments)
     os.environ["GLOO_SOCKET_IFNAME"] = "eth0" if arguments.link_mbit else "lo"
@@ -254,10 +275,13 @@ def main() -> None:
             members.append(intervals)
     for kib in arguments.kib:
         variants = {
-            variant: summarize_samples([member[kib, variant] for member in members])
+            variant: summarize_samples([member[kib, variant] for member in members], kib)
             for variant in arguments.variants
         }
         result = {"groups": arguments.groups, "kib": kib, "variants": variants}
+        if gloo := variants.get("gloo"):
+            for summary in variants.values():
+                summary["over_gloo"] = round(summary["median_ms"] / gloo["median_ms"], 2)
         if arguments.link_mbit:
             ring_bytes = 2048 * kib * (1 - 1 / arguments.groups)
             result["ideal_ms"] = round(
