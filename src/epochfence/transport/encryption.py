@@ -5,7 +5,7 @@ import socket
 from collections.abc import Sequence
 from functools import cache
 
-from epochfence.transport._records import RecordStream
+from epochfence.transport import _records
 
 SessionKeys = tuple[bytes, bytes]
 """The keys for sending and for receiving."""
@@ -25,7 +25,7 @@ def _find_cipher_addresses() -> tuple[int, int]:
 
 class FrameEncryptor:
     def __init__(self, key: bytes) -> None:
-        self._stream = RecordStream(key, *_find_cipher_addresses())
+        self._stream = _records.RecordStream(key, *_find_cipher_addresses())
         self.encrypt_bytes = self._stream.encrypt_bytes
 
     def send_buffers(
@@ -45,7 +45,7 @@ class FrameEncryptor:
 
 class FrameDecryptor:
     def __init__(self, key: bytes) -> None:
-        self._stream = RecordStream(key, *_find_cipher_addresses())
+        self._stream = _records.RecordStream(key, *_find_cipher_addresses())
         self._incomplete = b""
 
     @property
