@@ -231,7 +231,7 @@ def test_no_group_completes_before_a_verification(topology: Topology, sizes) -> 
             assert not wait(arrays.futures.values(), 0.3, FIRST_COMPLETED).done
         progress.add_ranges([(0, 0, 1)])
         arrays.check_results()
-        cluster.start_round(arrays, 2).check_results()
+        cluster.start_round(arrays, 2, attempt).check_results()
 
 
 def test_idle_connection_carries_keepalives_for_a_nat() -> None:

@@ -74,7 +74,8 @@ class ScriptedPeer:
 
 @pytest.fixture
 def peer() -> Iterator[ScriptedPeer]:
-    with closing(Cluster([0, 1], Tuning(Topology.STAR, 1, frame_bytes=8 << 20))) as cluster:
+    tuning = Tuning(Topology.STAR, 1, frame_bytes=8 << 20, min_resumable_bytes=1 << 30)
+    with closing(Cluster([0, 1], tuning)) as cluster:
         cluster.members.pop(0).close()
         cluster.set_epoch(EPOCH)
         scripted = ScriptedPeer(cluster)

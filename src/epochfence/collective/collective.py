@@ -4,7 +4,7 @@ import socket
 import threading
 import time
 from bisect import bisect_left
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Sequence, Set
 from concurrent.futures import Future
 from contextlib import ExitStack
 from functools import partial
@@ -22,9 +22,9 @@ from epochfence.collective.reduction import (
     ResultSpan,
     Segment,
 )
-from epochfence.collective.topology import Topology, Tuning, get_plan
-from epochfence.protocol.records import Address
-from epochfence.state.memory import shorten_switch_interval
+from epochfence.collective.topology import Topology, Tuning, count_variants, get_plan
+from epochfence.protocol.records import Address, InheritedSlices
+from epochfence.state.memory import Array, shorten_switch_interval
 from epochfence.transport.credentials import Token
 
 MIN_BLOCK_FRACTION = 1 / 8
@@ -62,6 +62,10 @@ class Collective:
         self._lanes = [self._create_lane(0)]
         self._job_id: str | None = None
         self._groups: tuple[int, ...] = ()
+        self._connected_lane_count = 1
+        self._inherited: InheritedSlices | None = None
+        self._segments: list[Segment] = []
+        """Those of an operation that waits for its outputs."""
         self._key: OperationKey = (0, BEFORE_FIRST_STEP, 0, 0)
         self._reduction: Reduction | None = None
 
@@ -78,21 +82,36 @@ class Collective:
         """
         return self._reduction.finished_spans if self._reduction else ()
 
+    @property
+    def has_own_results(self) -> bool:
+        """Whether the last operation has computed every result that this member owns."""
+        return self._reduction is not None and not self._reduction.missing_sum_count
+
     def accept(self, accepted: socket.socket) -> None:
         """Take ownership of an authenticated socket of Channel.COLLECTIVE."""
         self._route_socket(accepted, None)
 
-    def set_epoch(self, job_id: str, epoch: int, peers: dict[int, Address]) -> None:
+    def set_epoch(
+        self,
+        job_id: str,
+        epoch: int,
+        peers: dict[int, Address],
+        inherited: InheritedSlices | None = None,
+    ) -> None:
         """Abort the running operation and connect to `peers`, which includes this group."""
         if self._group not in peers:
             raise ValueError(f"peers {sorted(peers)} do not include group {self._group}")
         self.abort()
         if (job_id, epoch) != (self._job_id, self._key[0]):
             self._job_id, self._key = job_id, (epoch, BEFORE_FIRST_STEP, 0, 0)
-        self._groups = tuple(sorted(peers))
+        self._groups, self._inherited = tuple(sorted(peers)), inherited
         neighbor_groups = self._tuning.find_neighbors(self._groups, self._group)
+        if inherited:
+            neighbor_groups |= self._tuning.find_neighbors(
+                self._groups, self._group, inherited.groups
+            )
         neighbors = {peer: peers[peer] for peer in neighbor_groups}
-        lane_count = self._tuning.get_lane_count(len(peers))
+        lane_count = self._connected_lane_count = self._tuning.get_lane_count(len(peers))
         for index in range(len(self._lanes), lane_count):
             self._lanes.append(self._create_lane(index))
         # Lane 0 is last, since it passes the epoch's accepted sockets to the other lanes.
@@ -116,46 +135,87 @@ class Collective:
         The future is cancelled by an abort, or fails with CollectiveError. Once it is done, the
         arrays are no longer accessed. Without `inputs`, all elements are ready. An attempt may have
         several operations, with ascending `phase`. `divisor` replaces the number of contributors.
+
+        A resumable operation may start without outputs. It only exchanges operands until
+        `set_outputs`.
         """
-        self._check_arguments(segments, contributors)
+        self._check_contributors(segments, contributors)
+        self._check_arrays(segments)
         self.abort()
-        key = (self._key[0], step, attempt, phase)
+        key = (self._key[0], attempt, step, phase)
         if key <= self._key:
             refused: Future[None] = Future()
-            reason = f"epoch, step, attempt and phase {key} do not follow {self._key}"
+            reason = f"epoch, attempt, step and phase {key} do not follow {self._key}"
             refused.set_exception(CollectiveError((), reason))
             return refused
         self._key = key
-        tuning, byte_count = self._tuning, sum(segment.output.nbytes for segment in segments)
-        topology = tuning.select_topology(len(self._groups), byte_count)
-        lane_count = tuning.count_active_lanes(len(self._groups), byte_count)
+        tuning, byte_count = self._tuning, sum(segment.output_bytes for segment in segments)
+        slice_groups = self._get_slice_groups(step)
+        group_count = len(slice_groups or self._groups)
+        topology = tuning.select_topology(group_count, byte_count)
+        lane_count = min(
+            tuning.count_active_lanes(group_count, byte_count), self._connected_lane_count
+        )
         window_blocks = tuning.get_window_blocks(lane_count)
-        blocks = self._split_blocks(topology, lane_count, segments, contributors)
-        shapes = [
-            (s.encoding.input_dtype.itemsize, s.output.itemsize, s.output.size) for s in segments
-        ]
+        blocks = self._split_blocks(topology, lane_count, segments, contributors, slice_groups)
+        shapes = [(s.encoding.input_dtype.itemsize, s.output_bytes, s.length) for s in segments]
         divisor = divisor or len(contributors)
-        layout = hash_text(f"{layout_digest} {shapes} {sorted(contributors)} {divisor} {tuning}")
-        reduction = Reduction(key, layout, divisor, lane_count, self._abort_lanes)
+        layout = hash_text(
+            f"{layout_digest} {shapes} {sorted(contributors)} {divisor} {slice_groups} {tuning}"
+        )
+        sum_count = sum(block.plan.final_sum_count for block in blocks)
+        is_resumable = byte_count >= tuning.min_resumable_bytes
+        reduction = Reduction(
+            key, layout, divisor, lane_count, self._abort_lanes, sum_count, is_resumable
+        )
+        outputs = [segment.output for segment in segments if segment.output is not None]
+        is_early = len(outputs) < len(segments)
+        assert is_resumable or not is_early, "only a resumable operation may lack its outputs"
+        reduction.outputs, self._segments = (None, segments) if is_early else (outputs, [])
         # The lanes run beside the program's backward pass, and need the GIL for every frame.
         scope = ExitStack()
         scope.enter_context(shorten_switch_interval())
         reduction.future.add_done_callback(lambda _: scope.close())
         self._reduction = reduction
         lanes = self._lanes[:lane_count]
-
-        def notify_lanes() -> None:
-            for lane in lanes:
-                lane.poller.post_call(lane.read_inputs)
-
-        inputs = inputs or InputProgress([(i, 0, len(s.output)) for i, s in enumerate(segments)])
-        inputs.on_change = notify_lanes
+        inputs = inputs or InputProgress([(i, 0, s.length) for i, s in enumerate(segments)])
+        inputs.on_change = partial(self._notify_lanes, lanes)
         for index, lane in enumerate(lanes):
             share = blocks[index::lane_count]
             call = partial(lane.start_operation, reduction, share, window_blocks, inputs)
             if not lane.poller.post_call(call):
                 reduction.release_lane(False)
         return reduction.future
+
+    def set_outputs(self, outputs: list[Array]) -> None:
+        """Let the operation that has started without outputs compute and receive its results."""
+        pairs = zip(self._segments, outputs, strict=True)
+        self._check_arrays([segment._replace(output=output) for segment, output in pairs])
+        assert self._reduction is not None
+        self._reduction.outputs, self._segments = outputs, []
+        self._notify_lanes(self._lanes)
+
+    def find_result_holders(self, lost_groups: Set[int]) -> set[int]:
+        """Return the groups from which this one can copy the results that it lacks."""
+        groups, slice_groups = self._groups, self._get_slice_groups(self._key[2])
+        neighbors = self._tuning.find_neighbors(groups, self._group, slice_groups)
+        for lost in neighbors & lost_groups:
+            neighbors = neighbors | self._tuning.find_neighbors(groups, lost, slice_groups)
+        return neighbors - lost_groups - {self._group}
+
+    def release_memory(self) -> None:
+        """Free the operands that were kept for a repeated operation."""
+        for lane in self._lanes:
+            lane.poller.post_call(lane.release_memory)
+
+    def _get_slice_groups(self, step: int) -> tuple[int, ...]:
+        inherited = self._inherited
+        return inherited.groups if inherited and step <= inherited.last_step else ()
+
+    @staticmethod
+    def _notify_lanes(lanes: list[Lane]) -> None:
+        for lane in lanes:
+            lane.poller.post_call(lane.read_inputs)
 
     def abort(self) -> None:
         """Cancel the running operation. On return, its arrays are no longer accessed."""
@@ -174,7 +234,8 @@ class Collective:
 
     def is_receiving(self) -> bool | None:
         """Return whether the running operation has recently received data. None if none runs."""
-        if self._reduction is None or self._reduction.released.is_set():
+        reduction = self._reduction
+        if reduction is None or reduction.released.is_set() or reduction.outputs is None:
             return None
         return time.monotonic() - max(lane.received_at for lane in self._lanes) < RECEIVING_SECONDS
 
@@ -184,7 +245,7 @@ class Collective:
         if not self._is_lane_thread():
             for lane in self._lanes:
                 lane.thread.join()
-        self._reduction = None
+        self._reduction, self._segments = None, []
 
     def _create_lane(self, index: int) -> Lane:
         return Lane(index, self._group, self._token, self._route_socket, self._tuning.is_paced)
@@ -205,31 +266,35 @@ class Collective:
                 return
         accepted.close()
 
-    def _check_arguments(self, segments: list[Segment], contributors: frozenset[int]) -> None:
+    def _check_contributors(self, segments: list[Segment], contributors: frozenset[int]) -> None:
         if not contributors or not contributors.issubset(self._groups):
             raise ValueError(
                 f"contributors {sorted(contributors)} must be a non-empty subset of the epoch's "
                 f"groups {list(self._groups)}"
             )
-        for encoding, source, output, _ in segments:
-            if output.dtype != encoding.output_dtype or output.ndim != 1 or not output.flags.carray:
+        if self._group in contributors and any(segment.input is None for segment in segments):
+            raise ValueError(f"input is None, but group {self._group} is a contributor")
+
+    @staticmethod
+    def _check_arrays(segments: list[Segment]) -> None:
+        for segment in segments:
+            encoding, source, output, _ = segment
+            if output is not None and not (
+                output.dtype == encoding.output_dtype and output.ndim == 1 and output.flags.carray
+            ):
                 raise ValueError(
                     f"output {output.dtype}{output.shape} must be a flat contiguous writable "
                     f"{encoding.output_dtype} array"
                 )
             if source is None:
-                if self._group in contributors:
-                    raise ValueError(f"input is None, but group {self._group} is a contributor")
-            elif (source.dtype, source.shape, source.flags.c_contiguous) != (
-                encoding.input_dtype,
-                output.shape,
-                True,
-            ):
+                continue
+            expected = (encoding.input_dtype, (segment.length,), True)
+            if (source.dtype, source.shape, source.flags.c_contiguous) != expected:
                 raise ValueError(
                     f"input {source.dtype}{source.shape} must be a contiguous "
-                    f"{encoding.input_dtype}{output.shape} array"
+                    f"{encoding.input_dtype}{expected[1]} array"
                 )
-            elif np.may_share_memory(source, output):
+            if output is not None and np.may_share_memory(source, output):
                 raise ValueError("inputs and outputs must not overlap")
 
     def _split_blocks(
@@ -238,24 +303,25 @@ class Collective:
         lane_count: int,
         segments: list[Segment],
         contributors: frozenset[int],
+        slice_groups: tuple[int, ...],
     ) -> list[Block]:
-        blocks = []
-        byte_count = sum(segment.output.nbytes for segment in segments)
-        block_bytes = self._tuning.get_block_bytes(topology, self._groups)
+        blocks: list[Block] = []
+        byte_count = sum(segment.output_bytes for segment in segments)
+        block_bytes = self._tuning.get_block_bytes(topology, slice_groups or self._groups)
         max_bytes = min(block_bytes, -(-byte_count // lane_count))
-        for index, (encoding, source, output, tensor_ends) in enumerate(segments):
-            target_length = byte_count // TARGET_BLOCK_COUNT // output.itemsize
-            is_compressed = encoding.decoded_item_bytes > output.itemsize
+        variant_count = count_variants(topology, self._groups, slice_groups)
+        for index, segment in enumerate(segments):
+            encoding, source, _, tensor_ends = segment
+            item_bytes = encoding.output_dtype.itemsize
+            target_length = byte_count // TARGET_BLOCK_COUNT // item_bytes
+            is_compressed = encoding.decoded_item_bytes > item_bytes
             fraction = MIN_COMPRESSED_BLOCK_FRACTION if is_compressed else MIN_BLOCK_FRACTION
             min_bytes = int(fraction * block_bytes)
             min_length = max(1, target_length, min_bytes // encoding.decoded_item_bytes)
-            lengths = min_length, max(1, max_bytes // output.itemsize)
-            for span in _iter_block_ranges(len(output), tensor_ends, *lengths):
-                start, stop = span.start, span.stop
-                plan = get_plan(
-                    topology, self._groups, self._group, contributors, stop - start, encoding
-                )
-                part = None if source is None else source[start:stop]
-                blocks.append(Block(plan, part, output[start:stop], index, start))
-                start = stop
+            lengths = min_length, max(1, max_bytes // item_bytes)
+            for span in _iter_block_ranges(segment.length, tensor_ends, *lengths):
+                shape = (len(span), encoding, slice_groups, len(blocks) % variant_count)
+                plan = get_plan(topology, self._groups, self._group, contributors, *shape)
+                part = None if source is None else source[span.start : span.stop]
+                blocks.append(Block(plan, part, index, span.start, len(span), len(blocks)))
         return blocks

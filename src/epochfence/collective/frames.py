@@ -16,7 +16,8 @@ _CHECKSUM = struct.Struct("<Q")
 HEADER_BYTES = _FIELDS.size + _CHECKSUM.size
 
 OperationKey = tuple[int, int, int, int]
-"""Epoch, step, attempt and phase. Tuple order is the order of operations."""
+"""Epoch, attempt, step and phase. Tuple order is the order of operations, since a retry of a step
+may follow the early start of the next one."""
 
 
 class Kind(IntEnum):
@@ -28,6 +29,12 @@ class Kind(IntEnum):
     PING = 4
     """A keepalive that requests one in return."""
     KEEPALIVE = 5
+    INVENTORY = 6
+    """The checksums of the receiver's operands that the sender holds from an earlier attempt."""
+    REUSE = 7
+    """Replaces a CONTRIBUTION whose checksum is in the receiver's inventory."""
+    READY = 8
+    """The sender has memory for results."""
 
 
 class Marker(IntEnum):
@@ -79,7 +86,10 @@ def decode_header(data: memoryview) -> Header:
     if not is_valid_header(data):
         raise ProtocolError("a frame header has an incorrect checksum")
     header = Header._make(_FIELDS.unpack_from(data)[1:])
-    if Kind.CONTRIBUTION <= header.kind <= Kind.RESULT:
+    if (
+        Kind.CONTRIBUTION <= header.kind <= Kind.RESULT
+        or Kind.INVENTORY <= header.kind <= Kind.READY
+    ):
         if 0 < header.payload_bytes <= MAX_PAYLOAD_BYTES:
             return header
     elif Kind.HELLO <= header.kind <= Kind.KEEPALIVE and not header.payload_bytes:

@@ -5,6 +5,7 @@ import selectors
 import socket
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable
 
 import numpy as np
@@ -19,7 +20,8 @@ from epochfence.collective.frames import (
 )
 from epochfence.collective.link import Link
 from epochfence.collective.mesh import UNREACHABLE_TICKS, Mesh
-from epochfence.collective.operation import Operation, Scratch
+from epochfence.collective.operands import OperandStore
+from epochfence.collective.operation import Operation
 from epochfence.collective.pacing import ReceiveMeter
 from epochfence.collective.poller import Poller
 from epochfence.collective.reduction import Block, CollectiveError, InputProgress, Reduction
@@ -60,7 +62,8 @@ class Lane:
         self._key: OperationKey = (0, BEFORE_FIRST_STEP, 0, 0)
         self._layout = 0
         self._operation: Operation | None = None
-        self._scratch = Scratch()
+        self._operand_stores: dict[int, OperandStore] = defaultdict(OperandStore)
+        """By phase."""
         self._sendable: dict[Link, None] = {}
         self._next_tick: float | None = None
         self._tick_count = self._ticks_without_payload = 0
@@ -99,7 +102,8 @@ class Lane:
             self._resume_parked()
             return
         try:
-            self._operation = Operation(reduction, blocks, window, self._scratch, inputs)
+            store = self._operand_stores[reduction.key[3]]
+            self._operation = Operation(reduction, blocks, window, store, inputs)
         except Exception as error:
             reduction.release_lane(False, CollectiveError((), f"cannot start: {error!r}"))
             return
@@ -117,7 +121,11 @@ class Lane:
         if self._operation is not None and self._operation.reduction is reduction:
             self._end_operation()
 
+    def release_memory(self) -> None:
+        self._operand_stores.clear()
+
     def stop(self) -> None:
+        self.release_memory()
         self._is_running = False
         self.poller.refuse_calls()
 
@@ -239,12 +247,12 @@ class Lane:
             raise ProtocolError(f"unexpected frame of kind {header.kind} from {header.sender}")
         link.retry_seconds = 0.0
         connection.header = header if header.payload_bytes else None
-        key, operation = (header.epoch, header.step, header.attempt, header.phase), self._operation
+        key, operation = (header.epoch, header.attempt, header.step, header.phase), self._operation
         is_rejected = False
         if header.job != self._job or key < self._key or (key == self._key and not operation):
             is_rejected = True
         elif key > self._key:
-            is_same_attempt = (header.epoch, header.attempt) == (self._key[0], self._key[2])
+            is_same_attempt = key[:2] == self._key[:2]
             if (
                 is_same_attempt
                 and operation
@@ -347,7 +355,8 @@ class Lane:
 
     def _encode_header(self, kind: Kind, *fields: int) -> bytes:
         sender = (kind, self._index, self._group, self._job or 0)
-        header = Header(*sender, *self._key[:3], self._layout, *fields, phase=self._key[3])  # type: ignore[misc]
+        epoch, attempt, step, phase = self._key
+        header = Header(*sender, epoch, step, attempt, self._layout, *fields, phase=phase)  # type: ignore[misc]
         return encode_header(header)
 
     def _write_unsent(self, connection: PeerConnection) -> None:
@@ -362,11 +371,10 @@ class Lane:
         link = self._mesh.get_link(connection)
         if link is not None and link.queue:
             self._sendable[link] = None
-        if connection.has_unsent_payload and self._operation is not None:
+        if link is not None and connection.has_unsent_payload and self._operation is not None:
             connection.has_unsent_payload = False
-            self._operation.unsent_count -= 1
-            if self._operation.is_complete():
-                self._end_operation()
+            self._operation.complete_send(link.peer)
+            self._queue_frames(self._operation)
 
     def _schedule_tick(self) -> None:
         if self._next_tick is None:

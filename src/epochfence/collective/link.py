@@ -7,7 +7,7 @@ from collections import deque
 from collections.abc import Callable
 
 from epochfence.collective.connection import PeerConnection
-from epochfence.collective.operation import Payload
+from epochfence.collective.send_queue import Payload
 from epochfence.errors import RefusedError
 from epochfence.protocol.records import Address
 from epochfence.transport.credentials import Token

@@ -1,100 +1,53 @@
 """Executes the plans of one lane's blocks. Does no I/O."""
 
+import struct
 from bisect import bisect_right
 from collections import Counter, defaultdict, deque
-from dataclasses import dataclass
+from collections.abc import Iterator
 from functools import cached_property
 
-import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from epochfence.collective.frames import Header, Kind
+from epochfence.collective.operands import PARTIAL_SUM_SENDER, Operand, OperandKey, OperandStore
 from epochfence.collective.pacing import count_active_flows
-from epochfence.collective.plans import Source, Stage
+from epochfence.collective.plans import Hop, Source, Stage
 from epochfence.collective.reduction import Block, InputProgress, Reduction, ResultSpan, get_bytes
-from epochfence.collective.topology import CACHE_LINE_BYTES, Region
+from epochfence.collective.send_queue import Payload, Priority, SendQueue
 from epochfence.errors import ProtocolError
 from epochfence.state.memory import Array, ArrayChecksum
 
-
-@dataclass(slots=True)
-class Payload:
-    """The data of a frame. Frames with equal data share it, so that it is hashed once."""
-
-    kind: Kind
-    block: int
-    start: int
-    data: memoryview
-    checksum: int | None = None
-
-    def get_checksum(self) -> int:
-        if self.checksum is None:
-            self.checksum = xxh3_64_intdigest(self.data)
-        return self.checksum
+_INVENTORY_ENTRY = struct.Struct("<IIQ")
+"""The block, the first element and the checksum. One byte of padding precedes the entries."""
+_PADDING = b"\0"
 
 
-class Scratch:
-    """The memory for operands and partial sums, reused across blocks and operations."""
-
-    def __init__(self) -> None:
-        self._free: list[Array] = []
-
-    def acquire_slot(self, byte_count: int) -> Array:
-        while self._free:
-            if len(slot := self._free.pop()) >= byte_count:
-                return slot
-        memory = np.empty(byte_count + CACHE_LINE_BYTES, np.uint8)
-        return memory[-memory.ctypes.data % CACHE_LINE_BYTES :]
-
-    def release_slot(self, slot: Array, max_free_count: int) -> None:
-        if len(self._free) < max_free_count:
-            self._free.append(slot)
+def _get_key(block: Block, sender: int, span: range, source: Source) -> OperandKey:
+    byte_count = len(span) * block.plan.dtypes[source].itemsize
+    return (sender, block.output_index, block.start + span.start, byte_count)
 
 
 class _BlockProgress:
-    __slots__ = (
-        "block", "checksums", "expected", "missing_counts", "partial_checksum", "partial_sum",
-        "scratch", "stage_index",
-    )  # fmt: skip
+    __slots__ = ("block", "expected", "missing_counts", "partial_sums", "stage_index")
 
-    def __init__(self, block: Block, scratch: Array) -> None:
-        self.block, self.scratch = block, scratch
+    def __init__(self, block: Block) -> None:
+        self.block = block
         self.expected = block.plan.receives.copy()
         self.missing_counts = block.plan.stage_receive_counts.copy()
         self.stage_index = 0
-        self.partial_sum = (0, scratch)
-        """The index of its first element in the block, and its values."""
-        self.partial_checksum: ArrayChecksum | None = None
-        self.checksums: dict[int, list[tuple[Region, int]]] = {}
-        """By stage, those of the received operands that have waited for it."""
+        self.partial_sums: list[tuple[range, Array, ArrayChecksum]] = []
 
-    def verify_operands(self, stage: Stage) -> bool:
-        """Return whether the values that waited for the current stage are unchanged."""
-        sources = [stage.local_operand] if stage.sum_span else [hop.source for hop in stage.sends]
-        partial = self.partial_checksum if Source.PARTIAL in sources else None
-        return (partial is None or partial.is_intact()) and all(
-            xxh3_64_intdigest(self.scratch[region.start : region.stop].data) == checksum
-            for region, checksum in self.checksums.pop(self.stage_index, ())
-        )
-
-    def get_region(self, region: Region) -> Array:
-        return self.scratch[region.start : region.stop].view(region.dtype)
-
-    def get_elements(self, source: Source, span: range) -> Array:
-        offset, array = 0, self.block.input if source is Source.INPUT else self.block.output
-        if source is Source.PARTIAL:
-            offset, array = self.partial_sum
-        assert array is not None
-        return array[span.start - offset : span.stop - offset]
+    def find_partial_sum(self, span: range) -> tuple[range, Array, ArrayChecksum]:
+        return next(entry for entry in self.partial_sums if span.start in entry[0])
 
 
 class Operation:
-    """Reduces `blocks`, at most a window of them on its own initiative.
+    """Reduces `blocks`, in the order in which their inputs become ready.
 
-    Blocks start in the order in which their inputs become ready, which members need not share.
-    So a member also starts a ready block that a peer has started, and, once all its blocks are
-    ready, the first unfinished one. The latter is the same on all members, which rules out a
-    deadlock.
+    It accepts the operands of any block at any time, so members need not share that order. It
+    hashes and queues the inputs of at most `window_blocks` blocks ahead of the links.
+
+    In a resumable reduction, each peer gets an INVENTORY, and a READY before it may send results.
     """
 
     def __init__(
@@ -102,33 +55,47 @@ class Operation:
         reduction: Reduction,
         blocks: list[Block],
         window_blocks: int,
-        scratch: Scratch,
+        store: OperandStore,
         inputs: InputProgress,
     ) -> None:
         self.reduction = reduction
-        self.outbox: list[tuple[int, Payload]] = []
-        """Frames to send, with their peers. The lane removes them."""
         self.receive_counts: Counter[int] = Counter()
         self.send_counts: Counter[int] = Counter()
         for plan, count in Counter(block.plan for block in blocks).items():
             self.receive_counts.update({p: n * count for p, n in plan.receive_counts.items()})
             self.send_counts.update({p: n * count for p, n in plan.send_counts.items()})
-        self.unsent_count = self.send_counts.total()
-        self._blocks, self._window_blocks, self._scratch = blocks, window_blocks, scratch
-        self._slot_bytes = max((block.plan.scratch_bytes for block in blocks), default=0)
+        peers = self.send_counts.keys() | self.receive_counts.keys()
+        self._control_peers = sorted(peers) if reduction.is_resumable else []
+        for counts in (self.send_counts, self.receive_counts):
+            counts.update(2 * self._control_peers)
+        self._unsent_count = self.send_counts.total()
+        self._queue = SendQueue(peers, self._control_peers)
+        self.outbox = self._queue.outbox
+        """Frames to send, with their peers. The lane removes them, and calls `complete_send`."""
+        self._blocks, self._window_blocks, self._store = blocks, window_blocks, store
         self._inputs, self._range_count = inputs, 0
-        self._block_ends = [(b.output_index, b.start + len(b.output)) for b in blocks]
-        self._unready_counts = {index: len(block.output) for index, block in enumerate(blocks)}
+        self._block_ends = [(b.output_index, b.start + b.length) for b in blocks]
+        self._unready_counts = {index: block.length for index, block in enumerate(blocks)}
         """The missing input elements of each block that is not ready."""
         self._overlaps: dict[int, list[tuple[tuple[int, int, int], int]]] = defaultdict(list)
         """By block, its input ranges and the number of its elements in each."""
         self.has_corrupt_input = False
         """The lane must discard `outbox`, without which no group finishes."""
         self._ready: deque[int] = deque()
-        self._running: set[int] = set()
+        self._started: set[int] = set()
         self._finished: set[int] = set()
-        self._first_unfinished = 0
         self._progress: dict[int, _BlockProgress] = {}
+        self._outputs: list[Array] | None = None
+        self._newest_operand: Operand | None = None
+        """It was verified just now, so its sum need not hash it again."""
+        self._inventory_buffers: dict[int, memoryview] = {}
+        self._missing_inventories = set(self._control_peers)
+        self._held_operands: dict[tuple[int, int, int], int] = {}
+        """The checksums of this member's operands that its peers hold, by peer, block and start."""
+        byte_count = sum(block.plan.scratch_bytes for block in blocks)
+        keys = (key for _, _, key in self._iter_operands())
+        self._is_repeated = store.begin_operation(reduction.step, byte_count, keys)
+        self._send_inventories()
         self.read_inputs()
 
     @cached_property
@@ -136,8 +103,23 @@ class Operation:
         flow_bytes: Counter[int] = sum((block.plan.send_bytes for block in self._blocks), Counter())
         return count_active_flows(flow_bytes.values())
 
+    def _iter_operands(self) -> Iterator[tuple[int, Hop, OperandKey]]:
+        for index, block in enumerate(self._blocks):
+            for _, hop in block.plan.receives.values():
+                if hop.kind is Kind.CONTRIBUTION:
+                    yield index, hop, _get_key(block, hop.peer, hop.span, hop.source)
+
+    def _send_inventories(self) -> None:
+        entries = {peer: [_PADDING] for peer in self._control_peers}
+        for index, hop, key in self._iter_operands() if entries and self._is_repeated else ():
+            if (checksum := self._store.get_checksum(key)) is not None:
+                entries[hop.peer].append(_INVENTORY_ENTRY.pack(index, hop.span.start, checksum))
+        for peer, parts in entries.items():
+            payload = Payload(Kind.INVENTORY, 0, 0, memoryview(b"".join(parts)))
+            self._queue.add_control_frame(peer, payload)
+
     def read_inputs(self) -> None:
-        """Start the blocks whose inputs have become ready."""
+        """Start the blocks whose inputs have become ready, and any sums that lacked the outputs."""
         ranges = self._inputs.ranges[self._range_count :]
         self._range_count += len(ranges)
         for segment, start, stop in ranges:
@@ -151,50 +133,100 @@ class Operation:
                 if not self._unready_counts[index]:
                     del self._unready_counts[index]
                     self._ready.append(index)
-                    if index in self._progress:
-                        self._run_stages(index)
-        self._advance_window()
-
-    def has_all_inputs(self) -> bool:
-        return not self._unready_counts
+        if self._outputs is None and self.reduction.outputs is not None:
+            self._outputs, ready = (
+                self.reduction.outputs,
+                Payload(Kind.READY, 0, 0, memoryview(_PADDING)),
+            )
+            for peer in self._control_peers:
+                self._queue.add_control_frame(peer, ready)
+            for index in sorted(self._started):
+                self._run_stages(index)
+        self._release_frames()
 
     def is_complete(self) -> bool:
-        return not self.unsent_count and len(self._finished) == len(self._blocks)
+        is_awaiting_peers = self._missing_inventories or self._queue.unready_peers
+        return not (self._unsent_count or is_awaiting_peers) and len(self._finished) == len(
+            self._blocks
+        )
+
+    def complete_send(self, peer: int) -> None:
+        self._unsent_count -= 1
+        self._queue.complete_send(peer)
+        self._release_frames()
+
+    def _release_frames(self) -> None:
+        may_start = not (self._is_repeated and self._missing_inventories)
+        while not self.has_corrupt_input:
+            if may_start and self._ready and len(self._queue.input_counts) < self._window_blocks:
+                self._started.add(index := self._ready.popleft())
+                self._run_stages(index)
+            elif not self._queue.release_frames():
+                return
 
     def get_destination(self, header: Header) -> memoryview:
         """Return the memory for the payload. Raises ProtocolError if the plan has no such frame."""
-        if header.block < len(self._blocks) and header.block not in self._finished:
-            progress = self._get_progress(header.block)
-            if entry := progress.expected.get((header.sender, header.kind, header.start)):
-                _, span, region = entry
-                array = (
-                    progress.get_region(region)
-                    if region
-                    else progress.get_elements(Source.OUTPUT, span)
-                )
-                if array.nbytes == header.payload_bytes:
-                    return get_bytes(array)
-        raise ProtocolError(
-            f"unexpected frame of {header.payload_bytes} bytes for block {header.block}, "
-            f"element {header.start}"
-        )
+        destination = self._find_destination(header)
+        if destination is None or len(destination) != header.payload_bytes:
+            raise ProtocolError(
+                f"unexpected frame of kind {header.kind} and {header.payload_bytes} bytes for "
+                f"block {header.block}, element {header.start}"
+            )
+        return destination
+
+    def _find_destination(self, header: Header) -> memoryview | None:
+        sender = header.sender
+        if header.kind == Kind.READY:
+            return memoryview(bytearray(1)) if sender in self._queue.unready_peers else None
+        if header.kind == Kind.INVENTORY:
+            entry_count = header.payload_bytes // _INVENTORY_ENTRY.size
+            if sender not in self._missing_inventories or entry_count > self.send_counts[sender]:
+                return None
+            buffer = memoryview(bytearray(1 + entry_count * _INVENTORY_ENTRY.size))
+            self._inventory_buffers[sender] = buffer
+            return buffer
+        if header.block >= len(self._blocks) or header.block in self._finished:
+            return None
+        progress = self._get_progress(header.block)
+        kind = Kind.CONTRIBUTION if header.kind == Kind.REUSE else header.kind
+        if (entry := progress.expected.get((sender, kind, header.start))) is None:
+            return None
+        if kind == Kind.RESULT:
+            has_outputs = self._outputs is not None
+            return get_bytes(self._get_elements(progress, entry[1])) if has_outputs else None
+        operand = self._get_operand(progress.block, entry[1])
+        if header.kind == Kind.REUSE:
+            is_offered = self._is_repeated and operand.checksum is not None
+            return memoryview(bytearray(1)) if is_offered else None
+        operand.checksum = None
+        return operand.data.data
 
     def complete_receive(self, header: Header) -> None:
         """Run the stages that waited for this frame, whose payload is verified."""
+        if header.kind == Kind.READY:
+            self._queue.unready_peers.remove(header.sender)
+        elif header.kind == Kind.INVENTORY:
+            self._missing_inventories.remove(header.sender)
+            entries = self._inventory_buffers.pop(header.sender)[1:]
+            for index, start, checksum in _INVENTORY_ENTRY.iter_unpack(entries):
+                self._held_operands[header.sender, index, start] = checksum
+        else:
+            self._complete_hop(header)
+        self._release_frames()
+
+    def _complete_hop(self, header: Header) -> None:
         progress = self._progress[header.block]
-        stage_index, span, region = progress.expected.pop(
-            (header.sender, header.kind, header.start)
-        )
+        kind = Kind.CONTRIBUTION if header.kind == Kind.REUSE else header.kind
+        stage_index, hop = progress.expected.pop((header.sender, kind, header.start))
         if header.kind == Kind.RESULT:
-            self._record_result(progress.block, span, header.payload_checksum)
+            self._record_result(progress.block, hop.span, header.payload_checksum)
+        elif header.kind == Kind.CONTRIBUTION:
+            self._newest_operand = self._get_operand(progress.block, hop)
+            self._newest_operand.checksum = header.payload_checksum
         progress.missing_counts[stage_index] -= 1
-        is_waiting = progress.missing_counts[stage_index] or stage_index > progress.stage_index
-        if region and (is_waiting or header.block in self._unready_counts):
-            progress.checksums.setdefault(stage_index, []).append((region, header.payload_checksum))
-        can_advance = not progress.missing_counts[stage_index] or header.block not in self._running
-        if can_advance and header.block not in self._unready_counts:
+        if header.block in self._started and not progress.missing_counts[stage_index]:
             self._run_stages(header.block)
-            self._advance_window()
+        self._newest_operand = None
 
     def _record_result(self, block: Block, span: range, checksum: int) -> None:
         result = ResultSpan(block.output_index, block.start + span.start, len(span), checksum)
@@ -203,49 +235,67 @@ class Operation:
     def _get_progress(self, index: int) -> _BlockProgress:
         progress = self._progress.get(index)
         if progress is None:
-            slot = self._scratch.acquire_slot(self._slot_bytes)
-            progress = self._progress[index] = _BlockProgress(self._blocks[index], slot)
+            progress = self._progress[index] = _BlockProgress(self._blocks[index])
         return progress
 
-    def _advance_window(self) -> None:
-        while self._ready and len(self._running) < self._window_blocks:
-            if (index := self._ready.popleft()) not in self._finished:
-                self._run_stages(index)
-        while self.has_all_inputs() and self._first_unfinished < len(self._blocks):
-            if self._first_unfinished in self._running:
-                return
-            if self._first_unfinished in self._finished:
-                self._first_unfinished += 1
-            else:
-                self._run_stages(self._first_unfinished)
+    def _get_operand(self, block: Block, hop: Hop) -> Operand:
+        return self._store.ensure_operand(_get_key(block, hop.peer, hop.span, hop.source))
+
+    def _get_elements(self, progress: _BlockProgress, hop: Hop) -> Array:
+        block, span = progress.block, hop.span
+        if hop.source is Source.INPUT:
+            assert block.input is not None
+            return block.input[span.start : span.stop]
+        if hop.source is Source.PARTIAL:
+            whole, values, _ = progress.find_partial_sum(span)
+            return values[span.start - whole.start : span.stop - whole.start]
+        assert self._outputs is not None
+        return self._outputs[block.output_index][block.start + span.start : block.start + span.stop]
 
     def _run_stages(self, index: int) -> None:
         progress = self._get_progress(index)
-        stages = progress.block.plan.stages
-        self._running.add(index)
-        while progress.stage_index < len(stages):
-            if progress.missing_counts[progress.stage_index]:
+        plan = progress.block.plan
+        while progress.stage_index < len(plan.stages):
+            is_early = progress.stage_index and self._outputs is None
+            if is_early or progress.missing_counts[progress.stage_index] or self.has_corrupt_input:
                 return
-            stage = stages[progress.stage_index]
-            self.has_corrupt_input |= not progress.verify_operands(stage)
-            checksum = payload = None
-            if stage.sum_span:
-                checksum = self._sum_operands(progress, stage, stage.sum_span)
-            for peer, kind, span, source in stage.sends:
-                if payload is None or payload.start != span.start:
-                    data = get_bytes(progress.get_elements(source, span))
-                    is_sum = kind == Kind.RESULT and span == stage.sum_span
-                    payload = Payload(kind, index, span.start, data, checksum if is_sum else None)
-                    if source is not Source.OUTPUT:
-                        payload.get_checksum()  # The receiver detects any later change.
-                self.outbox.append((peer, payload))
-            if progress.stage_index == progress.block.plan.last_input_stage:
+            stage = plan.stages[progress.stage_index]
+            checksum = (
+                self._sum_operands(progress, stage, stage.sum_span) if stage.sum_span else None
+            )
+            self._queue_sends(index, progress, stage, checksum)
+            if progress.stage_index == plan.last_input_stage:
                 self._verify_inputs(index)
+            # A repair or a learner may copy any recorded result, so this follows the verification.
+            if stage.sum_span and checksum is not None and not self.has_corrupt_input:
+                self._record_result(progress.block, stage.sum_span, checksum)
+                self.reduction.record_final_sum()
             progress.stage_index += 1
-        # The result depends on every frame that was sent from the scratch memory.
-        self._running.remove(index)
+        self._started.remove(index)
         self._finished.add(index)
-        self._scratch.release_slot(self._progress.pop(index).scratch, 2 * self._window_blocks)
+        del self._progress[index]
+
+    def _queue_sends(
+        self, index: int, progress: _BlockProgress, stage: Stage, sum_checksum: int | None
+    ) -> None:
+        payload = None
+        first_copy_index = progress.block.number % max(1, len(stage.sends))
+        for position, hop in enumerate(stage.sends):
+            if payload is None or payload.start != hop.span.start:
+                data = get_bytes(self._get_elements(progress, hop))
+                payload = Payload(hop.kind, index, hop.span.start, data, sum_checksum)
+            if hop.kind is Kind.CONTRIBUTION:
+                # Hashed now, so that the receiver detects any later change.
+                held = self._held_operands.get((hop.peer, index, hop.span.start))
+                if payload.get_checksum() == held:
+                    payload = Payload(Kind.REUSE, index, hop.span.start, memoryview(_PADDING))
+                priority = Priority.PARTIAL_SUM if progress.stage_index else Priority.INPUT
+            elif not stage.is_final_sum:
+                priority = Priority.FORWARDED_RESULT
+            else:
+                is_first = position == first_copy_index
+                priority = Priority.FIRST_COPY if is_first else Priority.FURTHER_COPY
+            self._queue.add_frame(hop.peer, payload, priority)
 
     def _verify_inputs(self, index: int) -> None:
         for elements, element_count in self._overlaps.pop(index, ()):
@@ -254,17 +304,27 @@ class Operation:
 
     def _sum_operands(self, progress: _BlockProgress, stage: Stage, span: range) -> int | None:
         """Return the checksum of the sum if it is final."""
-        plan, index = progress.block.plan, progress.stage_index
-        operands = list(map(progress.get_region, plan.operands[index]))
+        block, plan = progress.block, progress.block.plan
+        operands, is_intact = [], True
+        for hop in stage.receives:
+            operand = self._get_operand(block, hop)
+            if operand is not self._newest_operand:
+                is_intact &= xxh3_64_intdigest(operand.data.data) == operand.checksum
+            operands.append(operand.data.view(plan.dtypes[hop.source]))
         if stage.local_operand is not None:
-            operands.insert(stage.local_index, progress.get_elements(stage.local_operand, span))
-        if not stage.is_final_sum:
-            progress.partial_sum = (span.start, progress.get_region(plan.partial_sums[index]))
-            plan.encoding.sum_operands(operands, progress.partial_sum[1], None)
-            progress.partial_checksum = ArrayChecksum(progress.partial_sum[1])
-            return None
-        output = progress.get_elements(Source.OUTPUT, span)
-        plan.encoding.sum_operands(operands, output, self.reduction.contributor_count)
-        checksum = xxh3_64_intdigest(get_bytes(output))
-        self._record_result(progress.block, span, checksum)
-        return checksum
+            local = Hop(PARTIAL_SUM_SENDER, Kind.CONTRIBUTION, span, stage.local_operand)
+            operands.insert(stage.local_index, self._get_elements(progress, local))
+        if stage.local_operand is Source.PARTIAL:
+            is_intact &= progress.find_partial_sum(span)[2].is_intact()
+        if not is_intact:
+            self.has_corrupt_input = True
+            self._store.discard_operands()
+        if stage.is_final_sum:
+            output = self._get_elements(progress, Hop(PARTIAL_SUM_SENDER, Kind.RESULT, span))
+            plan.encoding.sum_operands(operands, output, self.reduction.divisor)
+            return xxh3_64_intdigest(get_bytes(output))
+        key = _get_key(block, PARTIAL_SUM_SENDER, span, Source.PARTIAL)
+        values = self._store.ensure_operand(key).data.view(plan.encoding.partial_dtype)
+        plan.encoding.sum_operands(operands, values, None)
+        progress.partial_sums.append((span, values, ArrayChecksum(values)))
+        return None

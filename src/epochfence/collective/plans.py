@@ -6,10 +6,10 @@ run.
 
 import math
 from bisect import bisect_left
-from collections.abc import Sequence, Set
+from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from enum import Enum, auto
-from itertools import pairwise
+from itertools import chain, cycle, islice, pairwise
 from typing import NamedTuple
 
 from epochfence.collective.frames import Kind
@@ -24,7 +24,7 @@ frames and connections, but one member without a slice would add over 5% to the 
 class Source(Enum):
     INPUT = auto()
     PARTIAL = auto()
-    """The sender's latest partial sum."""
+    """The sum of the sender's row."""
     OUTPUT = auto()
 
 
@@ -33,6 +33,12 @@ class Hop(NamedTuple):
     kind: Kind
     span: range
     source: Source = Source.OUTPUT
+
+
+class Row(NamedTuple):
+    members: Sequence[int]
+    slices: Sequence[tuple[int, ...]]
+    """A span is split into equal slices, and each of them among its owners."""
 
 
 @dataclass(slots=True)
@@ -83,27 +89,127 @@ def _fill_vacant_columns(row: Sequence[int], numbers: range) -> list[int]:
     return [number if number in row else next(last_groups) for number in numbers[: len(row)]]
 
 
-def _count_slices(rows: list[Sequence[int]], level_count: int, is_sliced: bool) -> list[int]:
-    """Return the number of each row's first members that own a slice."""
+def build_rows(groups: Sequence[int], level_count: int, is_sliced: bool) -> list[Row]:
+    """Without `is_sliced`, the first member of a row sums the whole span, which makes a tree."""
+    rows = split_rows(groups, level_count)
     lengths = list(map(len, rows))
-    if is_sliced and level_count == 2 and max(lengths) <= MAX_UNALIGNED_ROW_LENGTH:
-        return lengths
-    return [min(lengths) if is_sliced else 1] * len(rows)
+    if not (is_sliced and max(lengths) <= MAX_UNALIGNED_ROW_LENGTH):
+        lengths = [min(lengths) if is_sliced else 1] * len(rows)
+    return [
+        Row(row, [(owner,) for owner in row[:length]])
+        for row, length in zip(rows, lengths, strict=True)
+    ]
 
 
-def _split_columns(
-    rows: list[Sequence[int]], slice_counts: list[int], span: range, group: int
-) -> list[tuple[Sequence[int], range]]:
-    """Return the parts of `group`'s slice of `span` that have one owner per row, with those."""
-    unit_count = math.lcm(*slice_counts)
-    bounds = {i * unit_count // count for count in set(slice_counts) for i in range(count + 1)}
-    columns: list[tuple[Sequence[int], range]] = []
+def remove_groups(rows: list[Row], survivors: Set[int], variant: int) -> list[Row]:
+    """Give the slices of the absent groups to the `survivors` of their rows, who keep their own.
+
+    A single row splits each such slice. Of several rows, one member per `variant` takes it whole,
+    since every part would be split again within its column.
+    """
+    remaining = []
+    for row in rows:
+        members, slices = [group for group in row.members if group in survivors], []
+        substitutes = islice(cycle(members), variant, None)
+        for owners in row.slices if members else ():
+            is_split = len(rows) == 1 and len(row.slices) > 1
+            if owners[0] not in survivors:
+                owners = tuple(members) if is_split else (next(substitutes),)
+            slices.append(owners)
+        remaining += [Row(members, slices)] if members else []
+    return remaining
+
+
+def _split_slices(row: Row, span: range) -> list[tuple[int, range]]:
+    """Return each owner with its part of `span`."""
+    slices = zip(row.slices, split_range(span, len(row.slices)), strict=True)
+    pairs = (zip(owners, split_range(part, len(owners)), strict=True) for owners, part in slices)
+    return [(owner, part) for owner, part in chain.from_iterable(pairs) if part]
+
+
+def _split_columns(rows: list[Row], span: range, group: int) -> list[tuple[list[int], range]]:
+    """Return the parts of `group`'s slices of `span` that have one owner per row, with those."""
+    counts = [len(row.slices) for row in rows]
+    unit_count = math.lcm(*counts)
+    bounds = {i * unit_count // count for count in set(counts) for i in range(count + 1)}
+    columns = []
     for start, stop in pairwise(sorted(bounds)):
-        owners = [row[start * n // unit_count] for row, n in zip(rows, slice_counts, strict=True)]
+        owners = [row.slices[start * len(row.slices) // unit_count][0] for row in rows]
         part = span[len(span) * start // unit_count : len(span) * stop // unit_count]
         if part and group in owners:
             columns.append((owners, part))
     return columns
+
+
+class _Exchange:
+    """One member's part in the all-reduce of `span` within a row or a column."""
+
+    def __init__(self, row: Row, group: int, sources: Mapping[int, Source], span: range) -> None:
+        """`sources` has the operand of each member that has one."""
+        # Each member starts with its successor, so that no member is everyone's first target.
+        column = row.members.index(group)
+        self._others = [*row.members[column + 1 :], *row.members[:column]]
+        order = {peer: index for index, peer in enumerate(self._others)}
+        parts = _split_slices(row, span)
+        self.owned = [part for owner, part in parts if owner == group]
+        foreign = sorted(((o, part) for o, part in parts if o != group), key=lambda p: order[p[0]])
+        self._group, self._sources = group, sources
+        self.scatter = [
+            Hop(owner, Kind.CONTRIBUTION, part, sources[group])
+            for owner, part in (foreign if group in sources else ())
+        ]
+        self.results = [Hop(owner, Kind.RESULT, part) for owner, part in foreign]
+
+    def list_gather_sends(self, span: range) -> list[Hop]:
+        return [Hop(peer, Kind.RESULT, span) for peer in self._others]
+
+    def create_sum(self, span: range, *, is_final: bool) -> Stage:
+        # Ascending order makes a mean independent of its slice, as tied weights require.
+        operands = [
+            Hop(peer, Kind.CONTRIBUTION, span, self._sources[peer])
+            for peer in sorted(self._others)
+            if peer in self._sources
+        ]
+        if not (operands or is_final):
+            return Stage()
+        sends = self.list_gather_sends(span) if is_final else []
+        local_index = sum(hop.peer < self._group for hop in operands)
+        return Stage(operands, span, self._sources.get(self._group), is_final, sends, local_index)
+
+
+def _find_column_sources(
+    rows: list[Row], owners: list[int], contributors: Set[int]
+) -> dict[int, Source]:
+    """The only contributor of its row sends its input unchanged."""
+    by_row = (contributors & set(row.members) for row in rows)
+    return {
+        owner: Source.PARTIAL if peers - {owner} else Source.INPUT
+        for owner, peers in zip(owners, by_row, strict=True)
+        if peers
+    }
+
+
+def build_stages(
+    rows: list[Row], group: int, contributors: Set[int], span: range, is_sliced: bool
+) -> list[Stage]:
+    """Reduce-scatter within the row, all-reduce within the columns, then gather within the row."""
+    row = next(row for row in rows if group in row.members)
+    sources = {member: Source.INPUT for member in row.members if member in contributors}
+    exchange = _Exchange(row, group, sources, span)
+    row_sums = [exchange.create_sum(part, is_final=len(rows) == 1) for part in exchange.owned]
+    stages = [Stage(sends=exchange.scatter), *row_sums]
+    if len(rows) > 1:
+        forwarding = Stage()
+        for owners, part in _split_columns(rows, span, group):
+            column = Row(owners, [(owner,) for owner in (owners if is_sliced else owners[:1])])
+            inner = _Exchange(column, group, _find_column_sources(rows, owners, contributors), part)
+            index = next(i for i, owned in enumerate(exchange.owned) if part.start in owned)
+            row_sums[index].sends += inner.scatter
+            stages += [inner.create_sum(owned, is_final=True) for owned in inner.owned]
+            forwarding.receives += inner.results
+        forwarding.sends = [h for part in exchange.owned for h in exchange.list_gather_sends(part)]
+        stages.append(forwarding)
+    return [*stages, Stage(exchange.results)]
 
 
 def build_grid_plan(
@@ -114,57 +220,5 @@ def build_grid_plan(
     level_count: int,
     is_sliced: bool,
 ) -> list[Stage]:
-    """Reduce-scatter within rows, recurse into the columns, then gather in reverse order.
-
-    Without `is_sliced`, the first member of a row sums the whole span, which makes a tree.
-    """
-    stages = [Stage()]
-    gathers: list[tuple[list[Hop], list[Hop]]] = []
-    local = Source.INPUT if group in contributors else None
-    summers: set[int] = set()
-    columns = [(groups, span)]  # Only the last level can have several.
-    for remaining_levels in range(level_count, 0, -1):
-        scatter, operand, parts, columns = stages[-1], local, columns, []
-        gathers.append(([], []))
-        for members, part in parts:
-            rows = split_rows(members, remaining_levels)
-            slice_counts = _count_slices(rows, remaining_levels, is_sliced)
-            row = next(row for row in rows if group in row)
-            column = row.index(group)
-            slices = split_range(part, slice_counts[rows.index(row)])
-            # Each member starts with its successor, so that no member is everyone's first target.
-            others = [index % len(row) for index in range(column + 1, column + len(row))]
-            owners = [(row[i], slices[i]) for i in others if i < len(slices) and slices[i]]
-            if operand is not None:
-                scatter.sends += [Hop(p, Kind.CONTRIBUTION, s, operand) for p, s in owners]
-            gathers[-1][1].extend(Hop(p, Kind.RESULT, s) for p, s in owners)
-            if column >= len(slices) or not (owned := slices[column]):
-                continue
-            gathers[-1][0].extend(Hop(row[i], Kind.RESULT, owned) for i in others)
-            # Ascending order makes a mean independent of its slice, as tied weights require.
-            operands = [
-                Hop(p, Kind.CONTRIBUTION, owned, Source.PARTIAL if p in summers else Source.INPUT)
-                for p in sorted(map(row.__getitem__, others))
-                if p in contributors
-            ]
-            if operands or len(rows) == 1:
-                stages.append(Stage(operands, owned, operand, is_final_sum=len(rows) == 1))
-                stages[-1].local_index = sum(hop.peer < group for hop in operands)
-                local = Source.PARTIAL
-            else:
-                stages.append(Stage())
-            if len(rows) > 1:
-                columns = _split_columns(rows, slice_counts, part, group)
-                row_contributors = {
-                    owner: contributors & set(row)
-                    for column_members, _ in columns
-                    for owner, row in zip(column_members, rows, strict=True)
-                }
-                summers |= {owner for owner, peers in row_contributors.items() if peers - {owner}}
-                contributors = {owner for owner, peers in row_contributors.items() if peers}
-        if not columns:
-            break
-    for sends, receives in reversed(gathers):
-        stages[-1].sends += sends
-        stages.append(Stage(receives))
-    return stages
+    rows = build_rows(groups, level_count, is_sliced)
+    return build_stages(rows, group, contributors, span, is_sliced)

@@ -27,9 +27,20 @@ class Segment(NamedTuple):
     encoding: Encoding
     input: Array | None
     """None on a member with weight zero."""
-    output: Array
+    output: Array | None
+    """None in an operation that starts early."""
     tensor_ends: Sequence[int] = ()
     """Ascending indexes at which a block should end, since its input is then complete sooner."""
+
+    @property
+    def length(self) -> int:
+        array = self.input if self.output is None else self.output
+        assert array is not None
+        return len(array)
+
+    @property
+    def output_bytes(self) -> int:
+        return self.length * self.encoding.output_dtype.itemsize
 
 
 @dataclass
@@ -71,10 +82,12 @@ class CollectiveError(EpochfenceError):
 class Block(NamedTuple):
     plan: Plan
     input: Array | None
-    output: Array
     output_index: int
     start: int
-    """The first element of `output` in the caller's output array `output_index`."""
+    """The first element of the block in the caller's segment `output_index`."""
+    length: int
+    number: int
+    """The index of the block in the whole operation."""
 
 
 class ResultSpan(NamedTuple):
@@ -97,13 +110,20 @@ class Reduction:
         self,
         key: OperationKey,
         layout: int,
-        contributor_count: int,
+        divisor: int,
         lane_count: int,
         abort_lanes: Callable[["Reduction"], None],
+        final_sum_count: int,
+        is_resumable: bool,
     ) -> None:
-        self.key = key
+        self.key, self.step = key, key[2]
         self.layout = layout
-        self.contributor_count = contributor_count
+        self.divisor = divisor
+        self.is_resumable = is_resumable
+        self.outputs: list[Array] | None = None
+        """Until the caller sets them, the lanes only exchange operands."""
+        self.missing_sum_count = final_sum_count
+        """The results that this member owns and has not computed."""
         self.future: Future[None] = Future()
         self.released = threading.Event()
         self.finished_spans: list[ResultSpan] = []
@@ -121,6 +141,10 @@ class Reduction:
         with self._lock:
             self._read_counts[elements] += element_count
             return self._read_counts[elements] == elements[2] - elements[1]
+
+    def record_final_sum(self) -> None:
+        with self._lock:
+            self.missing_sum_count -= 1
 
     def release_lane(self, is_complete: bool, error: CollectiveError | None = None) -> None:
         with self._lock:

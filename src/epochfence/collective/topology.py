@@ -5,11 +5,20 @@ from collections.abc import Sequence, Set
 from dataclasses import dataclass
 from enum import StrEnum
 from functools import lru_cache
-from typing import NamedTuple
 
 from epochfence.collective.frames import MAX_PAYLOAD_BYTES, Kind
-from epochfence.collective.plans import Source, Stage, build_grid_plan, split_rows
-from epochfence.state.encodings import Dtype, Encoding
+from epochfence.collective.plans import (
+    Hop,
+    Source,
+    Stage,
+    build_grid_plan,
+    build_rows,
+    build_stages,
+    remove_groups,
+    split_rows,
+)
+from epochfence.protocol.records import MIN_RESUMABLE_BYTES
+from epochfence.state.encodings import Encoding
 
 CACHE_LINE_BYTES = 64
 MAX_SINGLE_LEVEL_GROUPS = 16
@@ -19,7 +28,7 @@ MIN_THREE_LANE_BYTES = 64 << 20
 MAX_UNSLICED_BYTES = 32 << 10
 MAX_BLOCK_BYTES = 8 << 20
 MAX_CONCURRENT_BLOCKS = 4
-"""The total over all lanes. With MAX_BLOCK_BYTES, this bounds the scratch memory."""
+"""The blocks whose inputs are hashed and queued ahead of the links, over all lanes."""
 
 
 class Topology(StrEnum):
@@ -47,11 +56,13 @@ class Tuning:
     frame_bytes: int = 1 << 20
     """The largest payload of a frame of results."""
     window_blocks: int | None = None
-    """The blocks that a lane reduces concurrently."""
+    """The blocks whose inputs a lane hashes and queues ahead of the links."""
     is_paced: bool = True
     """Whether the flows on a saturated link get equal, small windows."""
     min_lane_bytes: int = 2 << 20
     """An operation uses at most one lane per this many bytes."""
+    min_resumable_bytes: int = MIN_RESUMABLE_BYTES
+    """From this size on, an operation may start without outputs, and reuses earlier operands."""
 
     def __post_init__(self) -> None:
         if not 8 <= self.frame_bytes <= MAX_PAYLOAD_BYTES // 2:
@@ -82,27 +93,27 @@ class Tuning:
     def get_window_blocks(self, lane_count: int) -> int:
         if self.window_blocks is not None:
             return self.window_blocks
-        return max(1, MAX_CONCURRENT_BLOCKS // lane_count)
+        return max(2, MAX_CONCURRENT_BLOCKS // lane_count)
 
     def get_block_bytes(self, topology: Topology, groups: Sequence[int]) -> int:
         level_count, is_sliced = _GRIDS[topology]
         slice_count = min(map(len, split_rows(groups, level_count))) if is_sliced else 1
         return min(MAX_BLOCK_BYTES, self.frame_bytes * slice_count)
 
-    def find_neighbors(self, groups: tuple[int, ...], group: int) -> set[int]:
+    def find_neighbors(
+        self, groups: tuple[int, ...], group: int, slice_groups: tuple[int, ...] = ()
+    ) -> set[int]:
         """Return the groups that `group` exchanges frames with, for payloads of any size."""
         # The unsliced topologies use a subset of the connections of the sliced ones.
-        topology = self.select_topology(len(groups), MAX_UNSLICED_BYTES + 1)
-        stages = _build_stages(topology, groups, group, frozenset(groups), 1 << 32)
-        return {item.peer for stage in stages for item in (*stage.sends, *stage.receives)}
-
-
-class Region(NamedTuple):
-    """An array in a block's scratch memory."""
-
-    start: int
-    stop: int
-    dtype: Dtype
+        topology = self.select_topology(len(slice_groups or groups), MAX_UNSLICED_BYTES + 1)
+        return {
+            hop.peer
+            for variant in range(count_variants(topology, groups, slice_groups))
+            for stage in _build_stages(
+                topology, groups, group, frozenset(groups), 1 << 32, slice_groups, variant
+            )
+            for hop in (*stage.sends, *stage.receives)
+        }
 
 
 class Plan:
@@ -112,17 +123,13 @@ class Plan:
         self.stages, self.encoding = stages, encoding
         self.send_counts = Counter(send.peer for stage in stages for send in stage.sends)
         self.receive_counts = Counter(item.peer for stage in stages for item in stage.receives)
-        dtypes = dict(
-            zip(
-                Source,
-                (encoding.input_dtype, encoding.partial_dtype, encoding.output_dtype),
-                strict=True,
-            )
-        )
+        dtypes = (encoding.input_dtype, encoding.partial_dtype, encoding.output_dtype)
+        self.dtypes = dict(zip(Source, dtypes, strict=True))
         self.send_bytes: Counter[int] = Counter()
         for send in (send for stage in stages for send in stage.sends):
-            self.send_bytes[send.peer] += len(send.span) * dtypes[send.source].itemsize
+            self.send_bytes[send.peer] += len(send.span) * self.dtypes[send.source].itemsize
         self.stage_receive_counts = [len(stage.receives) for stage in stages]
+        self.final_sum_count = sum(stage.is_final_sum for stage in stages)
         self.last_input_stage = max(
             (
                 index
@@ -131,34 +138,47 @@ class Plan:
             ),
             default=None,
         )
-        self.scratch_bytes = 0
-        self.operands: list[list[Region]] = [[] for _ in stages]
-        self.partial_sums: dict[int, Region] = {}
-        """By stage."""
-        self.receives: dict[tuple[int, int, int], tuple[int, range, Region | None]] = {}
-        """Peer, kind and start, to stage index, elements and a contribution's destination."""
-        for index, stage in enumerate(stages):
-            for peer, kind, span, source in stage.receives:
-                region = None
-                if kind is Kind.CONTRIBUTION:
-                    is_input = source is Source.INPUT
-                    dtype = encoding.input_dtype if is_input else encoding.partial_dtype
-                    self.operands[index].append(region := self._add_region(len(span), dtype))
-                self.receives[peer, kind, span.start] = (index, span, region)
-            if stage.sum_span and not stage.is_final_sum:
-                region = self._add_region(len(stage.sum_span), encoding.partial_dtype)
-                self.partial_sums[index] = region
+        self.receives: dict[tuple[int, int, int], tuple[int, Hop]] = {
+            (hop.peer, hop.kind, hop.span.start): (index, hop)
+            for index, stage in enumerate(stages)
+            for hop in stage.receives
+        }
+        """Each received frame with the index of its stage, by peer, kind and start."""
+        regions = [
+            (h.span, h.source) for _, h in self.receives.values() if h.kind is Kind.CONTRIBUTION
+        ]
+        regions += [
+            (s.sum_span, Source.PARTIAL) for s in stages if s.sum_span and not s.is_final_sum
+        ]
+        self.scratch_bytes = sum(
+            len(span) * self.dtypes[source].itemsize + CACHE_LINE_BYTES for span, source in regions
+        )
 
-    def _add_region(self, length: int, dtype: Dtype) -> Region:
-        start = self.scratch_bytes + -self.scratch_bytes % CACHE_LINE_BYTES
-        self.scratch_bytes = start + length * dtype.itemsize
-        return Region(start, self.scratch_bytes, dtype)
+
+@lru_cache(maxsize=16)
+def count_variants(
+    topology: Topology, groups: tuple[int, ...], slice_groups: tuple[int, ...]
+) -> int:
+    """Return the number of ways in which blocks assign the slices of the absent `slice_groups`."""
+    rows = split_rows(slice_groups, _GRIDS[topology][0]) if slice_groups else []
+    counts = ((len(set(groups).intersection(row)), len(row)) for row in rows if len(rows) > 1)
+    return max([1, *(present for present, length in counts if present < length)])
 
 
 def _build_stages(
-    topology: Topology, groups: tuple[int, ...], group: int, contributors: Set[int], length: int
+    topology: Topology,
+    groups: tuple[int, ...],
+    group: int,
+    contributors: Set[int],
+    length: int,
+    slice_groups: tuple[int, ...],
+    variant: int,
 ) -> list[Stage]:
-    return build_grid_plan(groups, group, contributors, range(length), *_GRIDS[topology])
+    level_count, is_sliced = _GRIDS[topology]
+    if not slice_groups:
+        return build_grid_plan(groups, group, contributors, range(length), level_count, is_sliced)
+    rows = remove_groups(build_rows(slice_groups, level_count, is_sliced), set(groups), variant)
+    return build_stages(rows, group, contributors, range(length), is_sliced)
 
 
 @lru_cache(maxsize=128)
@@ -169,5 +189,9 @@ def get_plan(
     contributors: Set[int],
     length: int,
     encoding: Encoding,
+    slice_groups: tuple[int, ...] = (),
+    variant: int = 0,
 ) -> Plan:
-    return Plan(_build_stages(topology, groups, group, contributors, length), encoding)
+    """With `slice_groups`, a superset of `groups`, each group owns the slice that it had there."""
+    stages = _build_stages(topology, groups, group, contributors, length, slice_groups, variant)
+    return Plan(stages, encoding)

@@ -22,6 +22,8 @@ LAST_CHECKPOINT_TIMEOUT_SECONDS = 1800.0
 NO_STEP = -1
 MAX_GROUP_COUNT = 65536
 STRIPE_COPY_COUNT = 3
+MIN_RESUMABLE_BYTES = 8 << 20
+"""A smaller update is cheaper to reduce again than to start early, resume or repair."""
 
 
 class Record(msgspec.Struct, frozen=True, gc=False):
@@ -337,6 +339,16 @@ class AdoptedStep(Record, frozen=True):
 
     value: StepValue
     claims: tuple[Claim, ...] = ()
+
+
+class InheritedSlices(Record, frozen=True):
+    """Up to `last_step`, each group owns the slices of the all-reduce that it had among `groups`.
+
+    It can then reuse the operands that it received before the other groups failed.
+    """
+
+    groups: tuple[int, ...]
+    last_step: int
 
 
 class Configuration(Record, frozen=True):

@@ -40,7 +40,7 @@ class RowReduction:
                 zeros = np.zeros(mean.values.shape, rows.values.dtype)
                 rows = SparseGradient(mean.indexes, zeros, rows.shape)
             segment = Segment(*gradients.sparse.create_segment(name, rows, mean))
-            elements = (len(self.segments), 0, len(segment.output))
+            elements = (len(self.segments), 0, segment.length)
             self.segments.append(segment)
             self.inputs.ranges.append(elements)
             if segment.input is not None:
@@ -48,7 +48,7 @@ class RowReduction:
                 self.inputs.checksums[elements] = [*sources, ArrayChecksum(segment.input)]
         self._first_index = len(self.update.segments)
         self._dense_spans = [s for s in dense_spans if s.output_index < self._first_index]
-        self.update.segments += [segment.output for segment in self.segments]
+        self.update.segments += [s.output for s in self.segments if s.output is not None]
 
     def join_spans(self, row_spans: Sequence[ResultSpan]) -> list[ResultSpan]:
         """Return the results of both all-reduces, with the indexes of `update.segments`."""

@@ -170,7 +170,7 @@ class UpdateWorker:
             inputs.may_be_outlier, moments = effect.may_be_outlier, inputs.moments
             inputs.update_moments()  # The gradient may have been released already.
         segments.append(Segment(FLOAT64_ENCODING, moments, means))
-        update.segments.append(segments[-1].output)
+        update.segments.append(means)
         bitmap = gradients.sparse.bitmap
         union = np.empty_like(bitmap)
         if gradients.sparse.slots:

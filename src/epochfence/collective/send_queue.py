@@ -1,0 +1,84 @@
+"""The order in which one lane's frames leave.
+
+All contributions precede the results, and one copy of each result precedes the others. So a crash
+finds either no result that must be discarded, or every result on two members, except during a short
+interval between the two (journal/crash-repair.md).
+"""
+
+from collections import deque
+from collections.abc import Iterable
+from dataclasses import dataclass
+from enum import IntEnum
+
+from xxhash import xxh3_64_intdigest
+
+from epochfence.collective.frames import Kind
+
+
+class Priority(IntEnum):
+    """No frame leaves while one with a lower value is queued for any peer."""
+
+    INPUT = 0
+    PARTIAL_SUM = 1
+    FIRST_COPY = 2
+    FURTHER_COPY = 3
+    FORWARDED_RESULT = 4
+
+
+@dataclass(slots=True)
+class Payload:
+    """The data of a frame. Frames with equal data share it, so that it is hashed once."""
+
+    kind: Kind
+    block: int
+    start: int
+    data: memoryview
+    checksum: int | None = None
+
+    def get_checksum(self) -> int:
+        if self.checksum is None:
+            self.checksum = xxh3_64_intdigest(self.data)
+        return self.checksum
+
+
+class SendQueue:
+    """Hands the lane one frame per peer at a time, so that a later one can still overtake."""
+
+    def __init__(self, peers: Iterable[int], unready_peers: Iterable[int]) -> None:
+        self.outbox: list[tuple[int, Payload]] = []
+        self.unready_peers = set(unready_peers)
+        """They have no memory for results yet."""
+        self.input_counts: dict[int, int] = {}
+        """The number of queued inputs, by block."""
+        self._busy_counts = dict.fromkeys(peers, 0)
+        self._queues: list[dict[int, deque[Payload]]] = [{} for _ in Priority]
+
+    def add_control_frame(self, peer: int, payload: Payload) -> None:
+        self._busy_counts[peer] += 1
+        self.outbox.append((peer, payload))
+
+    def add_frame(self, peer: int, payload: Payload, priority: Priority) -> None:
+        self._queues[priority].setdefault(peer, deque()).append(payload)
+        if priority is Priority.INPUT:
+            self.input_counts[payload.block] = self.input_counts.get(payload.block, 0) + 1
+
+    def complete_send(self, peer: int) -> None:
+        self._busy_counts[peer] -= 1
+
+    def release_frames(self) -> bool:
+        """Move frames of the first priority to `outbox`, and return whether there were any."""
+        priority = next((index for index, queues in enumerate(self._queues) if queues), None)
+        if priority is None:
+            return False
+        queues, busy_counts = self._queues[priority], self._busy_counts
+        blocked = self.unready_peers if priority >= Priority.FIRST_COPY else ()
+        peers = [peer for peer in queues if not (busy_counts[peer] or peer in blocked)]
+        for peer in peers:
+            self.add_control_frame(peer, payload := queues[peer].popleft())
+            if not queues[peer]:
+                del queues[peer]
+            if priority == Priority.INPUT:
+                self.input_counts[payload.block] -= 1
+                if not self.input_counts[payload.block]:
+                    del self.input_counts[payload.block]
+        return bool(peers)
