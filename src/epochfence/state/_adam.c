@@ -1,15 +1,26 @@
 /* One step of Adam in one pass over memory, with every rounding of torch's separate operations. */
 
 #include "native.h"
+#include "xxh3.h"
 
 #include <fenv.h>
 #include <math.h>
 
 enum { PARAMETER, FIRST_MOMENT, SECOND_MOMENT, GRADIENT, BUFFER_COUNT };
+#define OUTPUT_COUNT GRADIENT
 
 typedef struct {
     float decay, first_weight, beta2, second_weight, correction, epsilon, step_size;
 } Scalars;
+
+typedef struct {
+    Py_buffer views[BUFFER_COUNT];
+    Scalars scalars;
+    int is_bfloat16;
+    Py_ssize_t offsets[OUTPUT_COUNT]; /* These are in the state, or negative if not recorded. */
+    BlockSums table;
+    Parity parity;
+} Task;
 
 #define INLINED static inline __attribute__((always_inline))
 
@@ -31,11 +42,16 @@ INLINED void store_value(void *values, Py_ssize_t index, float value, bool is_bf
 #define ROUND(value) round_value(value, is_bfloat16)
 #define LOAD(values) load_value(values, i, is_bfloat16)
 
-/* torch fuses these two multiply-adds, and fmaf is correctly rounded on every CPU. */
-INLINED void step_elements(void *restrict parameters, void *restrict first_moments,
-                           void *restrict second_moments, const void *restrict gradients,
-                           Py_ssize_t length, Scalars scalars, bool is_bfloat16) {
+/* torch fuses these two multiply-adds, and fmaf is correctly rounded on every CPU.
+ *
+ * With `restrict` instead of the pragma, GCC moves loads behind the stores. The arrays have equal
+ * page offsets, so those loads wait for the stores, and a step takes 1.5 times as long.
+ */
+INLINED void step_elements(void *parameters, void *first_moments, void *second_moments,
+                           const void *gradients, Py_ssize_t length, Scalars scalars,
+                           bool is_bfloat16) {
     float epsilon = ROUND(scalars.epsilon), first_weight = scalars.first_weight;
+#pragma GCC ivdep
     for (Py_ssize_t i = 0; i < length; i++) {
         float gradient = LOAD(gradients), first = LOAD(first_moments);
         float second = ROUND(LOAD(second_moments) * scalars.beta2);
@@ -50,64 +66,95 @@ INLINED void step_elements(void *restrict parameters, void *restrict first_momen
     }
 }
 
-INLINED void step_buffers(const Py_buffer *views, Scalars scalars, bool is_bfloat16) {
-    void *parameters = views[PARAMETER].buf, *gradients = views[GRADIENT].buf;
-    void *first = views[FIRST_MOMENT].buf, *second = views[SECOND_MOMENT].buf;
-    Py_ssize_t size = views[PARAMETER].len;
-    if (is_bfloat16) step_elements(parameters, first, second, gradients, size / 2, scalars, true);
-    else step_elements(parameters, first, second, gradients, size / 4, scalars, false);
+/* Each output's blocks are hashed as soon as they are complete, from the first-level cache. */
+INLINED void step_buffers(Task *task) {
+    SumBlock *sum_block = select_sum_block();
+    uint8_t *data[BUFFER_COUNT], *is_recorded = task->table.is_recorded.buf;
+    for (int k = 0; k < BUFFER_COUNT; k++) data[k] = task->views[k].buf;
+    Py_ssize_t size = task->views[PARAMETER].len, block_starts[OUTPUT_COUNT];
+    for (int k = 0; k < OUTPUT_COUNT; k++)
+        block_starts[k] = task->offsets[k] < 0 ? size : -task->offsets[k] & (BLOCK_BYTES - 1);
+    for (Py_ssize_t start = 0; start < size; start += BLOCK_BYTES) {
+        Py_ssize_t count = Py_MIN(BLOCK_BYTES, size - start);
+        uint8_t *parameters = data[PARAMETER] + start, *gradients = data[GRADIENT] + start;
+        uint8_t *first = data[FIRST_MOMENT] + start, *second = data[SECOND_MOMENT] + start;
+        if (task->is_bfloat16)
+            step_elements(parameters, first, second, gradients, count / 2, task->scalars, true);
+        else step_elements(parameters, first, second, gradients, count / 4, task->scalars, false);
+        for (int k = 0; k < OUTPUT_COUNT; k++) {
+            if (block_starts[k] + BLOCK_BYTES > start + count) continue;
+            Py_ssize_t offset = task->offsets[k] + block_starts[k], index = offset / BLOCK_BYTES;
+            sum_block(data[k] + block_starts[k], (Lanes *)task->table.sums.buf + index,
+                      get_columns(&task->parity, offset));
+            is_recorded[index] = true;
+            block_starts[k] += BLOCK_BYTES;
+        }
+    }
 }
 
 /* VECTORIZED cannot name a target with both AVX2 and FMA. */
 #ifdef __x86_64__
-__attribute__((target("avx2,fma"))) static void step_with_avx2(const Py_buffer *views,
-                                                               Scalars scalars, bool is_bfloat16) {
-    step_buffers(views, scalars, is_bfloat16);
-}
+__attribute__((target("avx2,fma"))) static void step_with_avx2(Task *task) { step_buffers(task); }
 
-__attribute__((target("avx512f,avx512bw,avx512vl,fma"))) static void step_with_avx512(
-    const Py_buffer *views, Scalars scalars, bool is_bfloat16) {
-    step_buffers(views, scalars, is_bfloat16);
+__attribute__((target("avx512f,avx512bw,avx512vl,fma"))) static void step_with_avx512(Task *task) {
+    step_buffers(task);
 }
 #endif
 
-static void dispatch_step(const Py_buffer *views, Scalars scalars, bool is_bfloat16) {
+static void dispatch_step(Task *task) {
 #ifdef __x86_64__
     if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl"))
-        step_with_avx512(views, scalars, is_bfloat16);
-    else if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma"))
-        step_with_avx2(views, scalars, is_bfloat16);
+        step_with_avx512(task);
+    else if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) step_with_avx2(task);
     else
 #endif
-        step_buffers(views, scalars, is_bfloat16);
+        step_buffers(task);
+}
+
+static const char *find_task_error(const Task *task) {
+    Py_ssize_t size = task->views[PARAMETER].len;
+    for (int k = 0; k < BUFFER_COUNT; k++)
+        if (task->views[k].len != size) return "parameter, moments and gradient differ in length";
+    for (int k = 0; k < OUTPUT_COUNT; k++)
+        if (task->offsets[k] >= 0 &&
+            task->offsets[k] > task->table.is_recorded.len * BLOCK_BYTES - size)
+            return "one of offsets is outside block_sums";
+    return NULL;
+}
+
+static void run_task(Task *task) {
+    PyThreadState *thread = release_gil(task->views[PARAMETER].len * BUFFER_COUNT);
+    /* A helper thread may have inherited a mode that flushes subnormal numbers. */
+    fenv_t environment;
+    fegetenv(&environment);
+    fesetenv(FE_DFL_ENV);
+    dispatch_step(task);
+    fesetenv(&environment);
+    restore_gil(thread);
+    if (task->table.parity.obj) merge_parity(task->table.parity.buf, &task->parity);
 }
 
 static PyObject *step_adam(PyObject *module, PyObject *arguments) {
-    Py_buffer views[BUFFER_COUNT];
-    Scalars scalars;
-    int is_bfloat16;
-    if (!PyArg_ParseTuple(arguments, "(w*w*w*y*)(fffffff)p", &views[PARAMETER],
+    Task task = {.offsets = {-1, -1, -1}};
+    Py_buffer *views = task.views;
+    Scalars *scalars = &task.scalars;
+    PyObject *block_sums = Py_None;
+    if (!PyArg_ParseTuple(arguments, "(w*w*w*y*)(fffffff)p|O(nnn)", &views[PARAMETER],
                           &views[FIRST_MOMENT], &views[SECOND_MOMENT], &views[GRADIENT],
-                          &scalars.decay, &scalars.first_weight, &scalars.beta2,
-                          &scalars.second_weight, &scalars.correction, &scalars.epsilon,
-                          &scalars.step_size, &is_bfloat16))
+                          &scalars->decay, &scalars->first_weight, &scalars->beta2,
+                          &scalars->second_weight, &scalars->correction, &scalars->epsilon,
+                          &scalars->step_size, &task.is_bfloat16, &block_sums,
+                          &task.offsets[PARAMETER], &task.offsets[FIRST_MOMENT],
+                          &task.offsets[SECOND_MOMENT]))
         return NULL;
-    bool is_valid = true;
-    for (int k = 0; k < BUFFER_COUNT; k++) is_valid &= views[k].len == views[PARAMETER].len;
-    if (is_valid) {
-        PyThreadState *thread = release_gil(views[PARAMETER].len * BUFFER_COUNT);
-        /* A helper thread may have inherited a mode that flushes subnormal numbers. */
-        fenv_t environment;
-        fegetenv(&environment);
-        fesetenv(FE_DFL_ENV);
-        dispatch_step(views, scalars, is_bfloat16);
-        fesetenv(&environment);
-        restore_gil(thread);
-    } else {
-        PyErr_SetString(PyExc_ValueError, "parameter, moments and gradient differ in length");
+    if (acquire_block_sums(block_sums, &task.table)) {
+        const char *error = find_task_error(&task);
+        if (error) PyErr_SetString(PyExc_ValueError, error);
+        else run_task(&task);
     }
+    release_block_sums(&task.table);
     for (int k = 0; k < BUFFER_COUNT; k++) PyBuffer_Release(&views[k]);
-    return is_valid ? Py_NewRef(Py_None) : NULL;
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 
 static PyMethodDef METHODS[] = {{"step_adam", step_adam, METH_VARARGS, NULL}, {NULL}};

@@ -2,4 +2,11 @@ from collections.abc import Sequence
 
 from epochfence.state.memory import Array
 
-def step_adam(buffers: Sequence[Array], scalars: Sequence[float], is_bfloat16: bool, /) -> None: ...
+def step_adam(
+    buffers: Sequence[Array],
+    scalars: Sequence[float],
+    is_bfloat16: bool,
+    block_sums: tuple[Array, Array, Array] | None = None,
+    offsets: Sequence[int] = ...,
+    /,
+) -> None: ...

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any, Protocol
 
 from epochfence.protocol.service_messages import StateModified
+from epochfence.state.block_sums import BlockSums, offer_sums
 from epochfence.state.guard import StateGuard
 from epochfence.state.manifest import Manifest
 from epochfence.state.memory import Array
@@ -75,17 +76,23 @@ class HostBackend:
         self._guard = StateGuard(state, self.shard, update_only)
         self._applied_digests: dict[int, bytes] = {}
         """The digests of the chunks that a computation can read, after the last update."""
+        self._sums: BlockSums | None = None
+        """What the last update has hashed itself."""
 
     def apply_update(self, gradients: Any, step: int) -> object:
-        with self._guard.allow_writes():
+        self._sums = self.shard.prepare_block_sums()
+        with self._guard.allow_writes(), offer_sums(self._sums):
             result = self._apply_update(self.state, gradients, step)
             self.shard.check_bindings()
         return result
 
     def record_applied_state(self, manifest: Manifest | None) -> Callable[[], Manifest]:
         # Hashed later, they could include a write of the loop that no replay repeats.
-        exposed_digests = self._applied_digests = self.shard.hash_exposed_chunks(manifest)
-        parity = self.shard.compute_exposed_parity()
+        sums, self._sums = self._sums, None
+        exposed_digests, parity = self.shard.hash_with_parity(sums)
+        if manifest is not None:
+            exposed_digests = {index: manifest.get_digest(index) for index in exposed_digests}
+        self._applied_digests = exposed_digests
 
         def complete_manifest() -> Manifest:
             complete = manifest or self.shard.compute_manifest(exposed_digests)

@@ -112,8 +112,8 @@ class StateGuard:
     def ensure_parity(self) -> None:
         """Record the parity of an initial or healed state, unless that has already changed."""
         if (checksum := self._shard.position[1]) not in self._parities:
-            parity = self._shard.compute_exposed_parity()
-            if not self._shard.find_suspect_tensors():
+            digests, parity = self._shard.hash_with_parity()
+            if not self._shard.find_changed_tensors(digests):
                 self.record_parity(checksum, parity)
 
     def _refuse_write(self, suspects: Sequence[str]) -> None:
@@ -121,7 +121,7 @@ class StateGuard:
         parity = self._parities.get(self._shard.position[1])
         if parity is None:
             return
-        difference = (self._shard.compute_exposed_parity() ^ parity).view(np.uint8)
+        difference = (self._shard.hash_with_parity()[1] ^ parity).view(np.uint8)
         bit_indexes = np.flatnonzero(np.unpackbits(difference, bitorder="little"))
         has_adjacent_bits = (np.diff(bit_indexes) < MIN_FLIP_DISTANCE_BITS).any()
         # The state has changed, so an equal parity means that several changes cancel each other.

@@ -11,7 +11,8 @@ import numpy as np
 from numpy.lib.recfunctions import repack_fields
 
 from epochfence.errors import ConfigurationError
-from epochfence.state import _rows, _small_tensors
+from epochfence.state import _hashes, _rows, _small_tensors
+from epochfence.state.block_sums import BlockSums, create_parity
 from epochfence.state.manifest import (
     LOCKED_SLICE_BYTES,
     MIN_UNLOCKED_HASH_BYTES,
@@ -29,8 +30,6 @@ MIN_BLOCK_BYTES = 4 << 20
 """Copied and then hashed from the cache. Smaller blocks lose more to GIL handovers."""
 MAX_SMALL_TENSOR_BYTES = 4 << 10
 """Up to this size, an additional copy is cheaper than a Python call."""
-PARITY_WORD_COUNT = 509
-"""A prime, so that a strided write spreads over the columns."""
 _X87_MANTISSA_BITS = 63
 
 
@@ -187,21 +186,6 @@ def _create_runs(pieces: list[_Piece]) -> list[_Run]:
     ]
 
 
-def _hash_runs(runs: list[_Run]) -> bytes:
-    return compute_digest(map(_Run.read_bytes, runs))
-
-
-def _compute_run_parity(runs: list[_Run]) -> Array:
-    parity = np.zeros(PARITY_WORD_COUNT, np.uint64)
-    for run in runs:
-        data = np.frombuffer(run.read_bytes(), np.uint8)
-        if split_index := len(data) - len(data) % parity.nbytes:
-            rows = data[:split_index].view(np.uint64).reshape(-1, PARITY_WORD_COUNT)
-            parity ^= np.bitwise_xor.reduce(rows)
-        parity.view(np.uint8)[: len(data) - split_index] ^= data[split_index:]
-    return parity
-
-
 def _copy_runs(runs: list[_Run], flat: memoryview, *, to_flat: bool) -> None:
     for run in runs:
         pieces = run.pieces
@@ -244,6 +228,7 @@ class Layout:
         # Threads only contend for the GIL on tensors that are processed while it is held.
         sizes = [tensor.byte_count for tensor in self._tensors]
         self._parallel_bytes = sum(size for size in sizes if size >= MIN_UNLOCKED_COPY_BYTES)
+        self._hashed_bytes = sum(size for size in sizes if size > MAX_SMALL_TENSOR_BYTES)
         # All splits share these. More objects per tensor would trigger more garbage collections.
         self._whole_pieces = [
             _Piece(tensor.data, slice(*span), tensor, 0, tensor.byte_count)
@@ -259,6 +244,18 @@ class Layout:
     def _blocks(self) -> list[list[_Run]]:
         """Empty if the copy of one block could change bytes of another. Built on first use."""
         return self._split_pieces(self._block_bytes) if _are_disjoint(self._tensors) else []
+
+    @cached_property
+    def block_sums(self) -> BlockSums | None:
+        """None if a write to one tensor could change another."""
+        if not self._blocks:
+            return None
+        offsets = {
+            (tensor.array.ctypes.data, tensor.byte_count): offset
+            for tensor, offset in zip(self._tensors, self._offsets, strict=False)
+            if tensor.byte_count > MAX_SMALL_TENSOR_BYTES
+        }
+        return BlockSums(offsets, self.byte_count)
 
     def _split_pieces(self, range_bytes: int) -> list[list[_Run]]:
         """Return the pieces of each range of `range_bytes`."""
@@ -297,29 +294,38 @@ class Layout:
     def get_tensor_names(self, chunk_index: int) -> list[str]:
         return [piece.tensor.spec.name for run in self._chunks[chunk_index] for piece in run.pieces]
 
-    def hash_chunks(self, indexes: Sequence[int]) -> dict[int, bytes]:
-        chunks = [self._chunks[index] for index in indexes]
-        byte_count = min(self._parallel_bytes, len(chunks) * self.chunk_bytes)
-        return dict(zip(indexes, map_parallel(_hash_runs, chunks, byte_count), strict=True))
+    def _hash_chunk(
+        self, index: int, parity: Array | None = None, sums: BlockSums | None = None
+    ) -> bytes:
+        pieces = [run.read_bytes() for run in self._chunks[index]]
+        offset, buffers = index * self.chunk_bytes, sums.buffers if sums else None
+        # XXH3 has other algorithms for up to 240 bytes.
+        return _hashes.hash_pieces(pieces, offset, parity, buffers) or compute_digest(pieces)
 
-    def compute_parity(self, indexes: Sequence[int]) -> Array:
-        """XOR the rows of chunks `indexes`. A flipped bit flips exactly one bit of the result."""
-        chunks = [self._chunks[index] for index in indexes]
-        byte_count = min(self._parallel_bytes, len(chunks) * self.chunk_bytes)
-        parity = _compute_run_parity([])
-        for chunk_parity in map_parallel(_compute_run_parity, chunks, byte_count):
-            parity ^= chunk_parity
-        return parity
+    def hash_chunks(
+        self, indexes: Sequence[int], parity: Array | None = None, sums: BlockSums | None = None
+    ) -> dict[int, bytes]:
+        """Also XOR the chunks into `parity`, but for the blocks that are taken from `sums`."""
+        is_unlocked = self.chunk_bytes >= MIN_UNLOCKED_HASH_BYTES
+        byte_count = min(self._hashed_bytes, len(indexes) * self.chunk_bytes) * is_unlocked
+        hash_chunk = partial(self._hash_chunk, parity=parity, sums=sums)
+        return dict(zip(indexes, map_parallel(hash_chunk, indexes, byte_count), strict=True))
+
+    def hash_with_parity(
+        self, indexes: Sequence[int], sums: BlockSums | None = None
+    ) -> tuple[dict[int, bytes], Array]:
+        """A flipped bit flips exactly one bit of the parity. `sums` needs all `indexes`."""
+        parity = sums.parity.copy() if sums else create_parity()
+        return self.hash_chunks(indexes, parity, sums), parity
 
     def find_parity_tensors(self, difference: Array) -> set[str]:
         """Return the tensors that contribute to a nonzero byte of a parity's `difference`."""
-        columns, names = np.flatnonzero(difference), set()
-        for run in (run for chunk in self._chunks for run in chunk):
-            for piece in run.pieces:
-                offset = piece.flat_range.start - run.pieces[0].flat_range.start
-                if ((columns - offset) % len(difference) < piece.stop - piece.start).any():
-                    names.add(piece.tensor.spec.name)
-        return names
+        columns = np.flatnonzero(difference)
+        return {
+            tensor.spec.name
+            for tensor, offset in zip(self._tensors, self._offsets, strict=False)
+            if ((columns - offset) % len(difference) < tensor.byte_count).any()
+        }
 
     def compute_manifest(self, known_digests: Mapping[int, bytes] | None = None) -> Manifest:
         """Hash the chunks that `known_digests` lacks."""
@@ -379,8 +385,8 @@ class Layout:
 
         def load_block(index: int) -> bytes:
             _copy_runs(self._blocks[index], flat, to_flat=False)
-            chunks = self._chunks[index * chunk_count : (index + 1) * chunk_count]
-            return b"".join(map(_hash_runs, chunks))
+            chunks = range(self.chunk_count)[index * chunk_count : (index + 1) * chunk_count]
+            return b"".join(map(self._hash_chunk, chunks))
 
         indexes = range(len(self._blocks))
         return self._create_manifest(map_parallel(load_block, indexes, self._parallel_bytes))

@@ -9,6 +9,7 @@ import numpy as np
 from epochfence.errors import ConfigurationError
 from epochfence.protocol.records import NO_STEP, Stripe
 from epochfence.state.bindings import Bindings
+from epochfence.state.block_sums import BlockSums
 from epochfence.state.layout import Layout
 from epochfence.state.manifest import ChunkSet, Manifest, compute_digests, split_chunks
 from epochfence.state.memory import Array, stop_helper_threads
@@ -46,24 +47,33 @@ class Shard:
         """Hash the live arrays, but for the chunks in `known_digests`."""
         return self._layout.compute_manifest(known_digests)
 
-    def hash_exposed_chunks(self, manifest: Manifest | None = None) -> dict[int, bytes]:
-        """Hash the chunks that a computation can read or write, or take them from `manifest`."""
-        if manifest is not None:
-            return {index: manifest.get_digest(index) for index in self._exposed_chunks}
+    def hash_exposed_chunks(self) -> dict[int, bytes]:
+        """Hash the chunks that a computation can read or write."""
         return self._layout.hash_chunks(self._exposed_chunks)
 
-    def compute_exposed_parity(self) -> Array:
-        return self._layout.compute_parity(self._exposed_chunks)
+    def hash_with_parity(self, sums: BlockSums | None = None) -> tuple[dict[int, bytes], Array]:
+        """Like `hash_exposed_chunks`, with the parity of those chunks."""
+        return self._layout.hash_with_parity(self._exposed_chunks, sums)
+
+    def prepare_block_sums(self) -> BlockSums | None:
+        """Return empty sums for the next update, unless their parity would cover other chunks."""
+        is_exposed = len(self._exposed_chunks) == self._layout.chunk_count
+        if sums := self._layout.block_sums if is_exposed else None:
+            sums.clear_blocks()
+        return sums
 
     def find_parity_tensors(self, difference: Array) -> set[str]:
         return self._layout.find_parity_tensors(difference)
 
     def find_suspect_tensors(self) -> list[str]:
         """Return the tensors in the exposed chunks that differ from the position."""
+        return self.find_changed_tensors(self.hash_exposed_chunks())
+
+    def find_changed_tensors(self, digests: Mapping[int, bytes]) -> list[str]:
         manifest = self._manifest
         names = (
             name
-            for index, digest in self.hash_exposed_chunks().items()
+            for index, digest in digests.items()
             if manifest is None or digest != manifest.get_digest(index)
             for name in self._layout.get_tensor_names(index)
         )

@@ -11,7 +11,8 @@ import torch
 from torch import Tensor, nn
 
 from epochfence.state._adam import step_adam
-from epochfence.state.memory import Array, map_parallel
+from epochfence.state.block_sums import NO_OFFSET, get_offered_sums
+from epochfence.state.memory import map_parallel
 from epochfence.torch.tensors import get_dense_strides, view_as_array
 
 MIN_ELEMENT_COUNT = 1 << 12
@@ -61,7 +62,8 @@ def _supports_operands(operands: _Operands, reference: _Reference) -> bool:
 
 def _step_natively(rows: Sequence[_Operands], options: dict[str, Any]) -> None:
     beta1, beta2, rate, weight_decay, epsilon = (options[name] for name in _PROBE_NUMBERS)
-    tasks: list[tuple[list[Array], tuple[float, ...], bool]] = []
+    tasks: list[tuple[Any, ...]] = []
+    sums = get_offered_sums()
     for parameter, gradient, first_moment, second_moment, step_count in rows:
         step = step_count.add_(1).item()
         scalars = (
@@ -71,9 +73,14 @@ def _step_natively(rows: Sequence[_Operands], options: dict[str, Any]) -> None:
         outputs = (parameter, first_moment, second_moment)
         torch.autograd.graph.increment_version(outputs)
         buffers = [view_as_array(t).ravel("K").view(np.uint8) for t in (*outputs, gradient)]
+        offsets = [
+            sums.claim_tensor(t.data_ptr(), t.nbytes) if sums else NO_OFFSET for t in outputs
+        ]
+        is_bfloat16 = parameter.dtype == torch.bfloat16
         for start in range(0, parameter.nbytes, TASK_BYTES):
             pieces = [buffer[start : start + TASK_BYTES] for buffer in buffers]
-            tasks.append((pieces, scalars, parameter.dtype == torch.bfloat16))
+            starts = [offset if offset == NO_OFFSET else offset + start for offset in offsets]
+            tasks.append((pieces, scalars, is_bfloat16, sums and sums.buffers, starts))
     map_parallel(lambda task: step_adam(*task), tasks, sum(4 * row[0].nbytes for row in rows))
 
 

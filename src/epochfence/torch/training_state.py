@@ -9,6 +9,7 @@ import numpy as np
 from torch import Tensor, nn
 
 from epochfence.errors import ConfigurationError, create_unsaved_change_error
+from epochfence.state.block_sums import offer_sums
 from epochfence.state.gradients import Gradients
 from epochfence.state.memory import Array
 from epochfence.state.sparse import ChangedRows
@@ -101,7 +102,7 @@ class TrainingState:
         self._extra_state = ExtraState(model, self.optimizers.members, self._unowned | self._frozen)
         self.is_updating = False
         self.on_optimizers_stepped: Callable[[int], object] = lambda _: None
-        """Receives the step index, while each parameter still has its mean gradient."""
+        """Receives the step index, while `grad` is still the mean. It must not write a tensor."""
         self.gradient_norm: float | None = None
 
     def load_objects(self) -> None:
@@ -317,10 +318,14 @@ class TrainingState:
         if self._has_hooks_or_containers():  # A hook may write any optimizer's parameter.
             rows = {}
         changed = {k: v for step in self._steps for k, v in step.predict_changes(rows).items()}
+        # Such code may write a tensor after its hash. Schedulers and `state_dict` methods also
+        # run outside the update, where the verification refuses a write.
+        has_user_code = self.optimizers.containers or any(s.runs_user_code() for s in self._steps)
         self.is_updating = True
         try:
-            for step in self._outermost_steps:
-                step.run_step(update, step_index)
+            with offer_sums(None) if has_user_code else nullcontext():
+                for step in self._outermost_steps:
+                    step.run_step(update, step_index)
             self.on_optimizers_stepped(step_index)
         finally:
             self.is_updating = False
