@@ -9,8 +9,8 @@ import ml_dtypes  # noqa: F401  Registers the names of its dtypes with numpy.
 import numpy as np
 
 from epochfence.protocol.records import MAX_GROUP_COUNT
-from epochfence.state import _sums
-from epochfence.state.memory import Array
+from epochfence.state import _hashes, _sums
+from epochfence.state.memory import Array, ArrayChecksum
 
 Dtype = np.dtype[Any]
 NATIVE_FORMATS = {
@@ -18,6 +18,8 @@ NATIVE_FORMATS = {
     for index, name in enumerate(("float32", "bfloat16", "float16", "float64"))
 }
 """As numbered in native.h."""
+MIN_FUSED_BYTES = 241
+"""XXH3 has other algorithms for shorter inputs."""
 
 
 @dataclass(frozen=True)
@@ -80,8 +82,26 @@ def _get_magnitude_limit(dtype: Dtype) -> int:
 def find_magnitude(values: Array) -> float:
     """Return the largest absolute value, or infinity if it could overflow a sum or is NaN."""
     # Integers order the magnitudes of floats, NaN last, and are fast in 16 bits too.
-    limit, size = _get_magnitude_limit(values.dtype), values.itemsize
+    size = values.itemsize
     largest_positive = int(values.view(f"i{size}").max())
     largest_negative = int(values.view(f"u{size}").max()) - (1 << (8 * size - 1))
-    bits = max(largest_positive, largest_negative)
-    return float(np.array(bits, f"u{size}").view(values.dtype)) if bits <= limit else np.inf
+    return _decode_magnitude(max(largest_positive, largest_negative), values.dtype)
+
+
+def copy_floats(target: Array, source: Array) -> tuple[float, ArrayChecksum]:
+    """Copy `source`, which may be `target`, and return the copy's magnitude and checksum.
+
+    Both arrays are flat, contiguous and of one dtype. This makes one pass over memory.
+    """
+    if target.nbytes < MIN_FUSED_BYTES:
+        target[:] = source
+        return find_magnitude(target), ArrayChecksum(target)
+    checksum, bits = _hashes.copy_floats(
+        target.view(np.uint8), source.view(np.uint8), target.itemsize
+    )
+    return _decode_magnitude(bits, target.dtype), ArrayChecksum(target, checksum)
+
+
+def _decode_magnitude(bits: int, dtype: Dtype) -> float:
+    limit = _get_magnitude_limit(dtype)
+    return float(np.array(bits, f"u{dtype.itemsize}").view(dtype)) if bits <= limit else np.inf

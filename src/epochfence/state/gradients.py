@@ -12,7 +12,7 @@ import numpy as np
 
 from epochfence.errors import ConfigurationError
 from epochfence.state import _small_tensors
-from epochfence.state.encodings import Dtype, Encoding, MaximumEncoding, find_magnitude
+from epochfence.state.encodings import Dtype, Encoding, MaximumEncoding, copy_floats
 from epochfence.state.layout import copy_elements, group_small_items
 from epochfence.state.manifest import ChunkSet, Manifest, TensorSpec, choose_chunk_bytes
 from epochfence.state.memory import Array, ArrayChecksum, BufferPool, allocate_buffer, map_parallel
@@ -32,7 +32,7 @@ from epochfence.state.update import Packing, Update
 Gradients = Mapping[str, Any]
 """Each value is an array or a SparseGradient."""
 BLOCK_BYTES = 4 << 20
-"""A block is copied and then range-checked while it is in the cache."""
+"""The unit of a copy, of its checksum and of its release to the all-reduce."""
 MIN_PARALLEL_PIECE_BYTES = 256 << 10
 """With smaller pieces, threads spend their time handing over the GIL."""
 MAX_PLANS_PER_TENSOR = 2
@@ -201,6 +201,14 @@ class _Block:
     elements: ElementRange
     pieces: list[_Piece]
     runs: list[_Run] = field(default_factory=list)
+
+    def find_source(self, arrays: tuple[Array, ...], values: Array) -> Array | None:
+        """Return the block's elements if one of `arrays` holds them exactly as `values` will."""
+        if len(self.pieces) == 1:
+            array, start = arrays[self.runs[0].indexes[0]], self.pieces[0][1]
+            if array.dtype == values.dtype and array.flags.c_contiguous:
+                return np.ravel(array)[start : start + len(values)]
+        return None
 
 
 @dataclass(slots=True)
@@ -380,21 +388,21 @@ class GradientBuffer:
         sparse_checksums = {}
 
         def store_block(block: _Block) -> float:
-            block_magnitude = copy_block(block)
-            checksums[block.elements] = [ArrayChecksum(self._get_values(block))]
+            block_magnitude, checksum = copy_block(block, self._get_values(block))
+            checksums[block.elements] = [checksum]
             return block_magnitude
 
-        def copy_block(block: _Block) -> float:
+        def copy_block(block: _Block, target: Array) -> tuple[float, ArrayChecksum]:
             if isinstance(encoding := self.encodings[block.elements.segment], QuantizedEncoding):
-                return max(run.encode_arrays(values, encoding, step) for run in block.runs)
+                largest = max(run.encode_arrays(values, encoding, step) for run in block.runs)
+                return largest, ArrayChecksum(target)
+            is_numeric = not isinstance(encoding, MaximumEncoding)
+            if is_numeric and (source := block.find_source(values, target)) is not None:
+                return copy_floats(target, source)
             with np.errstate(all="ignore"):
                 for run in block.runs:
                     run.store_arrays(values)
-            return (
-                0.0
-                if isinstance(encoding, MaximumEncoding)
-                else find_magnitude(self._get_values(block))
-            )
+            return copy_floats(target, target) if is_numeric else (0.0, ArrayChecksum(target))
 
         piece_count = sum(len(block.pieces) for block in blocks)
         byte_count = sum(self._get_values(block).nbytes for block in blocks)

@@ -56,9 +56,10 @@ def allocate_buffer(byte_count: int) -> Array:
 class ArrayChecksum:
     """Detects later changes of a contiguous `array`."""
 
-    def __init__(self, array: Array) -> None:
+    def __init__(self, array: Array, checksum: int | None = None) -> None:
+        """`checksum` is the array's XXH3-64, if the caller has it."""
         self._data = array.reshape(-1).view(np.uint8).data
-        self._checksum = xxh3_64_intdigest(self._data)
+        self._checksum = xxh3_64_intdigest(self._data) if checksum is None else checksum
 
     def is_intact(self) -> bool:
         return xxh3_64_intdigest(self._data) == self._checksum
