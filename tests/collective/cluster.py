@@ -96,10 +96,12 @@ class Cluster:
         self.addresses[group] = Address(*listener.getsockname())
         asyncio.run_coroutine_threadsafe(accept_clients(listener, TOKEN, pass_socket), self._loop)
 
-    def set_epoch(self, epoch: int, groups: Iterable[int] | None = None, inherited=None) -> None:
+    def set_epoch(
+        self, epoch: int, groups: Iterable[int] | None = None, inherited=None, sites=()
+    ) -> None:
         peers = {group: self.addresses[group] for group in groups or self.addresses}
         for group in peers.keys() & self.members.keys():
-            self.members[group].set_epoch(JOB_ID, epoch, peers, inherited)
+            self.members[group].set_epoch(JOB_ID, epoch, peers, inherited, sites=sites)
 
     def start_round(
         self,

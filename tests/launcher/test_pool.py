@@ -236,7 +236,7 @@ def test_machine_with_another_shape_or_a_used_directory_is_refused(workspace):
     ("options", "text"),
     [
         ("--pool", "--pool needs --quorum and --data-dir"),
-        ("--health-check=true", "need --pool"),
+        ("--health-check=true", "needs --pool"),
         ("POOL --group=1", "--pool excludes --group"),
         ("POOL --group-size=4 --members-per-machine=3", "neither a divisor nor a multiple"),
         ("POOL --group-size=2 --members-per-machine=1 --restart-scope=rank", "whole groups"),

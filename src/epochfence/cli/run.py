@@ -48,18 +48,12 @@ def _choose_position(index: int | None, count: int | None, has_quorum: bool) -> 
     return LauncherPosition()
 
 
-def _validate_pool(
-    members_per_machine: int, group_size: int, restart_scope: RestartScope, missing: list[str]
-) -> None:
-    if missing:
-        raise ConfigurationError(f"--pool needs {' and '.join(missing)}")
-    if max(members_per_machine, group_size) % min(members_per_machine, group_size):
+def _validate_member_count(member_count: int, group_size: int) -> None:
+    if max(member_count, group_size) % min(member_count, group_size):
         raise ConfigurationError(
-            f"--members-per-machine={members_per_machine} is neither a divisor nor a multiple of "
+            f"--members-per-machine={member_count} is neither a divisor nor a multiple of "
             f"--group-size={group_size}"
         )
-    if restart_scope is RestartScope.RANK and members_per_machine < group_size:
-        raise ConfigurationError("with --pool, --restart-scope rank needs whole groups per machine")
 
 
 def _validate_program(program: str) -> None:
@@ -117,7 +111,7 @@ def run_members(
     ] = False,
     members_per_machine: Annotated[
         int | None,
-        typer.Option(min=1, help="The members on each machine of a pool. Default: --group-size."),
+        typer.Option(min=1, help="Members per launcher. Default in a pool: --group-size."),
     ] = None,
     health_check: Annotated[
         str | None,
@@ -126,6 +120,14 @@ def run_members(
     health_check_interval: Annotated[
         float, typer.Option(metavar="SECONDS", help="Time between two runs of --health-check.")
     ] = PoolSettings.health_check_interval,
+    failure_domain: Annotated[
+        str | None,
+        typer.Option(
+            envvar="EPOCHFENCE_FAILURE_DOMAIN",
+            metavar="SITE/RACK",
+            help="What fails together with this machine, from the widest to the narrowest.",
+        ),
+    ] = None,
     advertise_host: Annotated[
         str | None,
         typer.Option(
@@ -219,6 +221,7 @@ def run_members(
     from epochfence.member.settings import MAX_GROUP_SIZE, parse_port_range
     from epochfence.monitoring.access import load_tls_context
     from epochfence.monitoring.logs import LOG_FORMAT_VARIABLE, configure_logging
+    from epochfence.protocol.failure_domains import parse_failure_domain
     from epochfence.protocol.member_settings import DEFAULT_DATA_DIRECTORY, get_default_directory
     from epochfence.protocol.records import MAX_GROUP_COUNT, Address, parse_address, parse_addresses
     from epochfence.transport.credentials import find_run_id
@@ -244,23 +247,30 @@ def run_members(
         ports = None if port_range is None else parse_port_range(port_range)
     except ValueError as error:
         raise ConfigurationError(f"--port-range={port_range!r} is invalid: {error}") from error
+    failure_domain = parse_failure_domain(failure_domain) if failure_domain else ""
     token = load_token(token_file=token_file)
     run_id = find_run_id(run_id, os.environ)
     addresses = () if quorum is None else parse_addresses(quorum)
     if is_pool:
-        required = {"--quorum": addresses, "--data-dir": data_directory}
         members_per_machine = members_per_machine or group_size
-        missing = [name for name, value in required.items() if not value]
-        _validate_pool(members_per_machine, group_size, restart_scope, missing)
-        options.require_positive("--health-check-interval", health_check_interval)
+        required = {"--quorum": addresses, "--data-dir": data_directory}
+        if missing := [name for name, value in required.items() if not value]:
+            raise ConfigurationError(f"--pool needs {' and '.join(missing)}")
         if selected_groups or launcher_count:
             raise ConfigurationError("--pool excludes --group and --launcher-count")
-    elif members_per_machine or health_check is not None:
-        raise ConfigurationError("--members-per-machine and --health-check need --pool")
+        if restart_scope is RestartScope.RANK and members_per_machine < group_size:
+            raise ConfigurationError("in a pool, --restart-scope rank needs whole groups")
+        options.require_positive("--health-check-interval", health_check_interval)
+    elif health_check is not None:
+        raise ConfigurationError("--health-check needs --pool")
     position = _choose_position(launcher_index, launcher_count, has_quorum=bool(addresses))
+    if members_per_machine:
+        _validate_member_count(members_per_machine, group_size)
+        if selected_groups or not addresses:
+            raise ConfigurationError("--members-per-machine needs --quorum, and excludes --group")
+        position = dataclasses.replace(position, count=None, member_count=members_per_machine)
     if is_pool:  # A scheduler's index only selects the launchers of the listed services.
-        position = dataclasses.replace(position, count=None, local_index=None)
-
+        position = dataclasses.replace(position, local_index=None)
     has_service = quorum is None or listen is not None
     # The count of an existing service is not known yet, so any count must pass the checks.
     group_count = groups or (1 if has_service else MAX_GROUP_COUNT)
@@ -318,7 +328,7 @@ def run_members(
         listen_address = Address(host if host in ("0.0.0.0", "::") else "", port)
         template = ServiceSettings(listen_address, None, tuple(service_options))
         standby = template if index and not service else None
-        if members_per_machine:
+        if is_pool and members_per_machine:
             pool = PoolSettings(
                 members_per_machine, template, standbys, health_check, health_check_interval
             )
@@ -328,6 +338,7 @@ def run_members(
         "EPOCHFENCE_HISTORY_DIR": history_directory and history_directory.absolute(),
         "EPOCHFENCE_TOKEN_FILE": token_file and token_file.absolute(),
         "EPOCHFENCE_ADVERTISE_HOST": advertise_host,
+        "EPOCHFENCE_FAILURE_DOMAIN": failure_domain,
         "EPOCHFENCE_RUN_ID": run_id,
         "EPOCHFENCE_PORT_RANGE": port_range,
         LOG_FORMAT_VARIABLE: log_format,
@@ -363,6 +374,8 @@ def run_members(
         export_keep=export_keep,
         export_interval_steps=export_every,
         is_export_weights_only=export_weights_only,
+        failure_domain=failure_domain,
+        pool=pool,
     )
     if pool is None:
         launcher = Launcher(settings)

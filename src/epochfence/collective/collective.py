@@ -22,7 +22,9 @@ from epochfence.collective.reduction import (
     ResultSpan,
     Segment,
 )
+from epochfence.collective.send_meter import SendMeter
 from epochfence.collective.topology import Topology, Tuning, count_variants, get_plan
+from epochfence.protocol.failure_domains import Sites
 from epochfence.protocol.records import Address, InheritedSlices
 from epochfence.state.memory import Array, shorten_switch_interval
 from epochfence.transport.credentials import Token
@@ -64,6 +66,8 @@ class Collective:
         self._groups: tuple[int, ...] = ()
         self._connected_lane_count = 1
         self._inherited: InheritedSlices | None = None
+        self._sites: Sites = ()
+        self._send_meter = SendMeter()
         self._segments: list[Segment] = []
         """Those of an operation that waits for its outputs."""
         self._key: OperationKey = (0, BEFORE_FIRST_STEP, 0, 0)
@@ -97,15 +101,22 @@ class Collective:
         epoch: int,
         peers: dict[int, Address],
         inherited: InheritedSlices | None = None,
+        *,
+        sites: Sites = (),
     ) -> None:
-        """Abort the running operation and connect to `peers`, which includes this group."""
+        """Abort the running operation and connect to `peers`, which includes this group.
+
+        `sites` divides the peers into sets that each send the others only their sum. They replace
+        `inherited`, since the site of an absent group is unknown.
+        """
+        self._sites, inherited = sites, None if sites else inherited
         if self._group not in peers:
             raise ValueError(f"peers {sorted(peers)} do not include group {self._group}")
         self.abort()
         if (job_id, epoch) != (self._job_id, self._key[0]):
             self._job_id, self._key = job_id, (epoch, BEFORE_FIRST_STEP, 0, 0)
         self._groups, self._inherited = tuple(sorted(peers)), inherited
-        neighbor_groups = self._tuning.find_neighbors(self._groups, self._group)
+        neighbor_groups = self._tuning.find_neighbors(self._groups, self._group, sites=sites)
         if inherited:
             neighbor_groups |= self._tuning.find_neighbors(
                 self._groups, self._group, inherited.groups
@@ -198,9 +209,11 @@ class Collective:
     def find_result_holders(self, lost_groups: Set[int]) -> set[int]:
         """Return the groups from which this one can copy the results that it lacks."""
         groups, slice_groups = self._groups, self._get_slice_groups(self._key[2])
-        neighbors = self._tuning.find_neighbors(groups, self._group, slice_groups)
+        neighbors = self._tuning.find_neighbors(groups, self._group, slice_groups, self._sites)
         for lost in neighbors & lost_groups:
-            neighbors = neighbors | self._tuning.find_neighbors(groups, lost, slice_groups)
+            neighbors = neighbors | self._tuning.find_neighbors(
+                groups, lost, slice_groups, self._sites
+            )
         return neighbors - lost_groups - {self._group}
 
     def release_memory(self) -> None:
@@ -231,6 +244,13 @@ class Collective:
     def get_unreachable(self) -> tuple[int, ...]:
         """Return the groups that the running operation needs and that are silent for a second."""
         return tuple(sorted({peer for lane in self._lanes for peer in lane.unreachable}))
+
+    def measure_send_seconds(self) -> float:
+        """Return for how long this member's link was busy. Call this once after each step's end."""
+        return self._send_meter.measure_step(self._iter_sockets())
+
+    def _iter_sockets(self) -> Iterator[socket.socket]:
+        yield from self._lanes[0].list_sockets()
 
     def is_receiving(self) -> bool | None:
         """Return whether the running operation has recently received data. None if none runs."""
@@ -307,7 +327,9 @@ class Collective:
     ) -> list[Block]:
         blocks: list[Block] = []
         byte_count = sum(segment.output_bytes for segment in segments)
-        block_bytes = self._tuning.get_block_bytes(topology, slice_groups or self._groups)
+        block_bytes = self._tuning.get_block_bytes(
+            topology, slice_groups or self._groups, self._sites
+        )
         max_bytes = min(block_bytes, -(-byte_count // lane_count))
         variant_count = count_variants(topology, self._groups, slice_groups)
         for index, segment in enumerate(segments):
@@ -320,7 +342,13 @@ class Collective:
             min_length = max(1, target_length, min_bytes // encoding.decoded_item_bytes)
             lengths = min_length, max(1, max_bytes // item_bytes)
             for span in _iter_block_ranges(segment.length, tensor_ends, *lengths):
-                shape = (len(span), encoding, slice_groups, len(blocks) % variant_count)
+                shape = (
+                    len(span),
+                    encoding,
+                    slice_groups,
+                    len(blocks) % variant_count,
+                    self._sites,
+                )
                 plan = get_plan(topology, self._groups, self._group, contributors, *shape)
                 part = None if source is None else source[span.start : span.stop]
                 blocks.append(Block(plan, part, index, span.start, len(span), len(blocks)))

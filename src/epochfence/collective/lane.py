@@ -112,6 +112,11 @@ class Lane:
         self._send_frames()
         self._resume_parked()
 
+    def list_sockets(self) -> list[socket.socket]:
+        """Return those of the neighbors. Any thread may call this."""
+        connections = [link.connection for link in list(self._mesh.links.values())]
+        return [connection.socket for connection in connections if connection]
+
     def read_inputs(self) -> None:
         if (operation := self._operation) is not None:
             operation.read_inputs()

@@ -101,6 +101,11 @@ def build_rows(groups: Sequence[int], level_count: int, is_sliced: bool) -> list
     ]
 
 
+def build_site_rows(sites: Sequence[Sequence[int]], is_sliced: bool) -> list[Row]:
+    """Only the columns cross between sites, and each carries a part of the sites' sums."""
+    return [Row(site, [(owner,) for owner in (site if is_sliced else site[:1])]) for site in sites]
+
+
 def remove_groups(rows: list[Row], survivors: Set[int], variant: int) -> list[Row]:
     """Give the slices of the absent groups to the `survivors` of their rows, who keep their own.
 
@@ -145,7 +150,7 @@ class _Exchange:
     """One member's part in the all-reduce of `span` within a row or a column."""
 
     def __init__(self, row: Row, group: int, sources: Mapping[int, Source], span: range) -> None:
-        """`sources` has the operand of each member that has one."""
+        """`sources` has the operand of each member that has one, in the order of their sum."""
         # Each member starts with its successor, so that no member is everyone's first target.
         column = row.members.index(group)
         self._others = [*row.members[column + 1 :], *row.members[:column]]
@@ -164,16 +169,16 @@ class _Exchange:
         return [Hop(peer, Kind.RESULT, span) for peer in self._others]
 
     def create_sum(self, span: range, *, is_final: bool) -> Stage:
-        # Ascending order makes a mean independent of its slice, as tied weights require.
+        # One order makes a mean independent of its slice, as tied weights require.
         operands = [
             Hop(peer, Kind.CONTRIBUTION, span, self._sources[peer])
-            for peer in sorted(self._others)
-            if peer in self._sources
+            for peer in self._sources
+            if peer != self._group
         ]
         if not (operands or is_final):
             return Stage()
         sends = self.list_gather_sends(span) if is_final else []
-        local_index = sum(hop.peer < self._group for hop in operands)
+        local_index = [*self._sources, self._group].index(self._group)
         return Stage(operands, span, self._sources.get(self._group), is_final, sends, local_index)
 
 
@@ -194,7 +199,7 @@ def build_stages(
 ) -> list[Stage]:
     """Reduce-scatter within the row, all-reduce within the columns, then gather within the row."""
     row = next(row for row in rows if group in row.members)
-    sources = {member: Source.INPUT for member in row.members if member in contributors}
+    sources = {member: Source.INPUT for member in sorted(row.members) if member in contributors}
     exchange = _Exchange(row, group, sources, span)
     row_sums = [exchange.create_sum(part, is_final=len(rows) == 1) for part in exchange.owned]
     stages = [Stage(sends=exchange.scatter), *row_sums]

@@ -6,6 +6,7 @@ from concurrent.futures import Future
 from typing import Protocol
 
 from epochfence.collective.reduction import InputProgress, ResultSpan, Segment
+from epochfence.protocol.failure_domains import Sites
 from epochfence.protocol.records import Address
 
 
@@ -20,7 +21,9 @@ class Reducer(Protocol):
 
     def accept(self, accepted: socket.socket) -> None: ...
 
-    def set_epoch(self, job_id: str, epoch: int, peers: dict[int, Address]) -> None: ...
+    def set_epoch(
+        self, job_id: str, epoch: int, peers: dict[int, Address], *, sites: Sites = ()
+    ) -> None: ...
 
     def start_reduce(
         self,
@@ -37,5 +40,7 @@ class Reducer(Protocol):
     def abort(self) -> None: ...
 
     def get_unreachable(self) -> tuple[int, ...]: ...
+
+    def measure_send_seconds(self) -> float: ...
 
     def is_receiving(self) -> bool | None: ...

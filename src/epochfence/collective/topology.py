@@ -13,10 +13,12 @@ from epochfence.collective.plans import (
     Stage,
     build_grid_plan,
     build_rows,
+    build_site_rows,
     build_stages,
     remove_groups,
     split_rows,
 )
+from epochfence.protocol.failure_domains import Sites
 from epochfence.protocol.records import MIN_RESUMABLE_BYTES
 from epochfence.state.encodings import Encoding
 
@@ -95,13 +97,17 @@ class Tuning:
             return self.window_blocks
         return max(2, MAX_CONCURRENT_BLOCKS // lane_count)
 
-    def get_block_bytes(self, topology: Topology, groups: Sequence[int]) -> int:
+    def get_block_bytes(self, topology: Topology, groups: Sequence[int], sites: Sites = ()) -> int:
         level_count, is_sliced = _GRIDS[topology]
-        slice_count = min(map(len, split_rows(groups, level_count))) if is_sliced else 1
+        slice_count = min(map(len, sites or split_rows(groups, level_count))) if is_sliced else 1
         return min(MAX_BLOCK_BYTES, self.frame_bytes * slice_count)
 
     def find_neighbors(
-        self, groups: tuple[int, ...], group: int, slice_groups: tuple[int, ...] = ()
+        self,
+        groups: tuple[int, ...],
+        group: int,
+        slice_groups: tuple[int, ...] = (),
+        sites: Sites = (),
     ) -> set[int]:
         """Return the groups that `group` exchanges frames with, for payloads of any size."""
         # The unsliced topologies use a subset of the connections of the sliced ones.
@@ -110,7 +116,7 @@ class Tuning:
             hop.peer
             for variant in range(count_variants(topology, groups, slice_groups))
             for stage in _build_stages(
-                topology, groups, group, frozenset(groups), 1 << 32, slice_groups, variant
+                topology, groups, group, frozenset(groups), 1 << 32, slice_groups, variant, sites
             )
             for hop in (*stage.sends, *stage.receives)
         }
@@ -173,8 +179,12 @@ def _build_stages(
     length: int,
     slice_groups: tuple[int, ...],
     variant: int,
+    sites: Sites,
 ) -> list[Stage]:
     level_count, is_sliced = _GRIDS[topology]
+    if sites:
+        rows = build_site_rows(sites, is_sliced)
+        return build_stages(rows, group, contributors, range(length), is_sliced)
     if not slice_groups:
         return build_grid_plan(groups, group, contributors, range(length), level_count, is_sliced)
     rows = remove_groups(build_rows(slice_groups, level_count, is_sliced), set(groups), variant)
@@ -191,7 +201,10 @@ def get_plan(
     encoding: Encoding,
     slice_groups: tuple[int, ...] = (),
     variant: int = 0,
+    sites: Sites = (),
 ) -> Plan:
     """With `slice_groups`, a superset of `groups`, each group owns the slice that it had there."""
-    stages = _build_stages(topology, groups, group, contributors, length, slice_groups, variant)
+    stages = _build_stages(
+        topology, groups, group, contributors, length, slice_groups, variant, sites
+    )
     return Plan(stages, encoding)

@@ -232,6 +232,7 @@ class ServiceSession:
             reason = "; ".join(filter(None, (transfer.reason, "the learner lost a rank")))
             transfer = replace(transfer, state="aborted", reason=reason)
         commit = self._last_commit
+        domains = tuple(join.failure_domain for join in joins)
         return messages.Report(
             membership,
             context.progress,
@@ -249,6 +250,7 @@ class ServiceSession:
                 self._identity.has_exclusive_service and not membership.has_known_standby
             ),
             was_member=self.was_member,
+            failure_domains=domains if any(domains) else (),
             last_commit_age=commit and (commit[0], self._now - commit[1]),
             stored_group=max(
                 (join.stored_group for join in joins if join.stored_group is not None), default=None

@@ -10,6 +10,7 @@ from epochfence.group.context import Gather, GroupContext
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol.adoption import has_same_update
 from epochfence.protocol.batch_counts import get_batch_count
+from epochfence.protocol.failure_domains import list_sites
 from epochfence.protocol.records import (
     NO_STEP,
     Acknowledgement,
@@ -150,6 +151,7 @@ class StepDriver:
         self._directory = {group: known[group] for group in epoch.groups}
         head = self.commit.value if self.commit else self._get_adopted_value()
         assert head is not None
+        sites = list_sites(epoch.groups, epoch.failure_domains)
         for rank in self._context.joined_ranks:
             peers = {group: addresses[rank] for group, addresses in self._directory.items()}
             layout = layouts[rank] if layouts else ""
@@ -162,6 +164,7 @@ class StepDriver:
                 layout,
                 epoch.job.fork,
                 epoch.job.id_number,
+                sites=sites,
             )
             self._context.send_command(rank, command)
         if directive.revision:  # The group has missed the epoch's first directive.
@@ -472,6 +475,8 @@ class StepDriver:
         step = value.step
         batch_list = self._get_batch_list(step)
         durations, wait_seconds = [0.0], 0.0
+        reduced = self._reduced.get_replies() if self._reduced and self._reduced.is_complete else ()
+        send_times = [reply.send_seconds for reply in reduced] or [0.0]
         if self._gradient and batch_list and not self._get_adopted_value():
             batch_list, durations = self._gradient.batch_indexes, self._gradient.list_durations()
             wait_seconds = max(0.0, self._gradient.reduced_at - self._gradient.computed_at)
@@ -498,5 +503,7 @@ class StepDriver:
                 not self._context.compute_times.last_seconds,
                 apply_seconds=max(reply.apply_seconds for reply in replies),
                 reduce_wait_seconds=wait_seconds,
+                send_seconds=max(send_times),
+                slowest_sender=send_times.index(max(send_times)),
             )
         )

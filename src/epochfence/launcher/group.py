@@ -89,7 +89,10 @@ class GroupSupervisor:
         ranks = assignment.ranks
         if settings.restart_scope is RestartScope.GROUP and len(ranks) < settings.group_size:
             self.rendezvous = RendezvousClient(
-                self.group, ranks.start // len(ranks), settings.group_size // len(ranks)
+                self.group,
+                ranks.start // len(ranks),
+                settings.group_size // len(ranks),
+                is_pooled=settings.pool is not None,
             )
         self._processes: dict[int, ChildProcess] = {}
         self._recorders: dict[int, ExceptionRecorder] = {}

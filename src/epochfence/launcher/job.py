@@ -193,8 +193,11 @@ class Launcher:
 
     def _check_placement(self) -> None:
         """Fail before anything starts."""
-        if self._settings.group_count is not None:
-            assign_ranks(self._settings, self._settings.group_count)
+        settings = self._settings
+        # A stored job may have grown since the launcher count was chosen.
+        has_job = settings.position.count not in (None, 1) and self._credentials.find_job_id()
+        if settings.group_count is not None and not has_job:
+            assign_ranks(settings, settings.group_count)
 
     def _start_standby(self, standby: StandbySupervisor) -> None:
         run = partial(self._run_standby, standby)

@@ -18,6 +18,8 @@ class LauncherPosition:
     source: str = "the options"
     machine_index: int | None = None
     """The scheduler's index of this machine, which may have several launchers."""
+    member_count: int | None = None
+    """If it is set, the launcher runs this many members in a job of any size."""
 
 
 @dataclass(frozen=True)
@@ -87,12 +89,16 @@ def assign_members(
     position: LauncherPosition, group_count: int, group_size: int
 ) -> list[Assignment]:
     launcher_count = group_count if position.count is None else position.count
+    if position.member_count:
+        launcher_count = -(-group_count * group_size // position.member_count)
     if not 0 <= position.index < launcher_count:
         raise ConfigurationError(
             f"launcher index {position.index} (from {position.source}) is outside "
             f"0..{launcher_count - 1}; check --launcher-count"
         )
     member_count, remainder = divmod(group_count * group_size, launcher_count)
+    if position.member_count:
+        member_count, remainder = position.member_count, 0
     if remainder or (member_count % group_size and group_size % member_count):
         raise ConfigurationError(
             f"{group_count} groups of {group_size} ranks cannot be divided among {launcher_count} "
@@ -105,4 +111,4 @@ def assign_members(
         group, rank = divmod(position.index * member_count + offset, group_size)
         local_index = (position.local_index or 0) * member_count + offset
         assignments.append(Assignment(group, range(rank, rank + rank_count), local_index))
-    return assignments
+    return [assignment for assignment in assignments if assignment.group < group_count]

@@ -48,6 +48,8 @@ class LauncherState(Message, frozen=True):
     """When the launcher opened this connection. The machines' clocks need not agree."""
     has_finished: bool = False
     """Its members have closed their last Replica, and exited with code 0."""
+    is_pooled: bool = False
+    """The pool has given it this index, so its predecessor's refusal is no incident."""
 
 
 class StartRound(Message, frozen=True):
@@ -130,7 +132,11 @@ class RendezvousServer:
             replaced = previous
             if previous.state.launcher_id != state.launcher_id:
                 replaced = previous if _is_replacement(arrival, previous, peers) else arrival
-                self._send_refusal(replaced.connection, f"another process replaced {name}")
+                reason = f"another process replaced {name}"
+                if state.is_pooled:
+                    replaced.connection.send_message(Refusal(reason))
+                else:
+                    self._send_refusal(replaced.connection, reason)
             replaced.connection.close()
             if replaced is arrival:
                 return
@@ -162,8 +168,8 @@ class RendezvousServer:
 
 
 class RendezvousClient:
-    def __init__(self, group: int, index: int, count: int) -> None:
-        self._state = LauncherState(group, index, count, secrets.randbits(62))
+    def __init__(self, group: int, index: int, count: int, *, is_pooled: bool = False) -> None:
+        self._state = LauncherState(group, index, count, secrets.randbits(62), is_pooled=is_pooled)
         self._connection: Connection[ServerMessage] | None = None
         self._starts: asyncio.Queue[StartRound] = asyncio.Queue()
         self._refusal: Refusal | None = None

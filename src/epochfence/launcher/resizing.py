@@ -11,7 +11,11 @@ from epochfence.errors import ConfigurationError
 from epochfence.launcher.placement import Assignment, assign_groups, assign_members
 from epochfence.launcher.settings import LauncherSettings
 from epochfence.launcher.watcher import StatusWatcher
-from epochfence.protocol.member_settings import DEFAULT_DATA_DIRECTORY
+from epochfence.protocol.member_settings import (
+    DEFAULT_DATA_DIRECTORY,
+    get_default_directory,
+    get_rank_directory,
+)
 from epochfence.protocol.records import MAX_GROUP_COUNT
 from epochfence.protocol.status import LauncherStatus
 
@@ -117,13 +121,40 @@ class GroupSelection:
             return self.select_added_groups(status) + self._assign_whole_groups(unreleased)
         return self._select_groups(self._assign_part(status))
 
+    def _is_stored(self, assignments: list[Assignment]) -> bool:
+        root = self._settings.data_directory or get_default_directory(self._watcher.quorum)
+        return all(
+            exists(get_rank_directory(root, each.group, rank))
+            for each in assignments
+            for rank in each.ranks
+        )
+
+    def _divide_members(self, status: LauncherStatus) -> list[Assignment]:
+        """The launcher count may be that of the job's size before a resize."""
+        settings = self._settings
+        count = settings.group_count or status.group_limit
+        if not status.earlier_group_counts or settings.group_count in status.earlier_group_counts:
+            return assign_ranks(settings, count)
+        choices: dict[int, list[Assignment]] = {}
+        for each in (count, *status.earlier_group_counts):
+            with suppress(ConfigurationError):
+                choices[each] = assign_ranks(settings, each)
+        stored = {each: choice for each, choice in choices.items() if self._is_stored(choice)}
+        if len(choices := stored or choices) > 1:
+            member_counts = sorted(sum(len(a.ranks) for a in each) for each in choices.values())
+            raise ConfigurationError(
+                f"job {status.job_id} was resized, so each of {settings.position.count} launchers "
+                f"could run {' or '.join(map(str, member_counts))} members; pass that number as "
+                "--members-per-machine"
+            )
+        return next(iter(choices.values()), None) or assign_ranks(settings, count)
+
     def _assign_part(self, status: LauncherStatus) -> list[Assignment]:
         settings, assignments = self._settings, []
-        has_fixed_groups = settings.groups or settings.position.count is None
-        count = settings.group_count or (
-            MAX_GROUP_COUNT if has_fixed_groups else status.group_limit
-        )
-        candidates = assign_ranks(settings, count)
+        if settings.groups or settings.position.count is None:
+            candidates = assign_ranks(settings, settings.group_count or MAX_GROUP_COUNT)
+        else:
+            candidates = self._divide_members(status)
         has_known_group = any(each.group < status.waiting_group_limit for each in candidates)
         # The recovery may need the known groups, and the members of the others wait for it.
         is_needed = has_known_group and status.saved_step is None

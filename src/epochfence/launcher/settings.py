@@ -81,3 +81,4 @@ class LauncherSettings:
     is_export_weights_only: bool = False
     """Not of the final export, which may be the only copy of the optimizer's state."""
     failure_domain: str = ""
+    pool: PoolSettings | None = None

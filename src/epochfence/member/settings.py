@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import TypedDict, TypeVar, Unpack, cast
 
 from epochfence.errors import ConfigurationError
+from epochfence.protocol.failure_domains import parse_failure_domain
 from epochfence.protocol.inputs import INPUT_NAME_PATTERN
 from epochfence.protocol.member_settings import (
     MemberSettings,
@@ -36,6 +37,7 @@ class SettingKeywords(TypedDict, total=False):
     token: str | None
     token_file: str | Path | None
     advertise_host: str | None
+    failure_domain: str | None
     port_range: str | None
     heal_rate_limit: float | None
     stall_timeout: float | None
@@ -147,6 +149,7 @@ def load_settings(**keywords: Unpack[SettingKeywords]) -> MemberSettings:
         highest_group=read_setting("highest_group", _parse_index),
         run_file_path=read_setting("run_file", Path),
         program_file_path=read_setting("program_file", Path),
+        failure_domain=read_setting("failure_domain", parse_failure_domain) or "",
         warmup_check=read_setting("warmup_check", _parse_boolean) is not False,
         gradient_compression=read_setting("gradient_compression", _parse_compression),
     )

@@ -100,6 +100,11 @@ def _iter_incident_metrics(status: Status) -> Iterator[Metric]:
     yield CounterMetricFamily(
         "epochfence_training_seconds", "Time that was not lost.", status.incidents.training_seconds
     )
+    yield CounterMetricFamily(
+        "epochfence_degraded_seconds",
+        "Training time that absent groups and slow steps have cost.",
+        status.incidents.degraded_seconds,
+    )
 
 
 def _iter_machine_metrics(status: Status) -> Iterator[Metric]:

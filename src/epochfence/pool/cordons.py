@@ -96,7 +96,7 @@ class Cordons:
             del self._commands[connection]
             self._table.outputs.append(Reply(connection, result))
 
-    def _find_obstacle(self, machine: Machine, view: JobView, now: float) -> str | None:
+    def find_obstacle(self, machine: Machine, view: JobView, now: float) -> str | None:
         """Return why `machine` must keep its position for now."""
         table = self._table
         if not (view.is_training or table.has_spare()):
@@ -114,7 +114,7 @@ class Cordons:
     def request_cordon(self, machine: Machine, cordon: Cordon, view: JobView, now: float) -> bool:
         """Return whether the limits on automatic cordons have allowed this one."""
         if machine.position is not None:
-            if obstacle := self._find_obstacle(machine, view, now):
+            if obstacle := self.find_obstacle(machine, view, now):
                 machine.detail = f"{cordon.reason}; not cordoned, since {obstacle}"
                 return False
             self._cordoned_at = now

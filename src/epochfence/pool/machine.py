@@ -11,6 +11,7 @@ from epochfence.pool.cordons import Cordons
 from epochfence.pool.machines import ABSENCE_SECONDS, Machine
 from epochfence.pool.standbys import assign_standbys
 from epochfence.pool.table import MachineEvent, MachineTable, Reply
+from epochfence.pool.trials import StragglerTrials
 from epochfence.pool.view import JobView
 from epochfence.protocol.pool import (
     NO_EPOCH,
@@ -44,6 +45,7 @@ class PoolMachine:
     def __init__(self) -> None:
         self._table = MachineTable()
         self._cordons = Cordons(self._table)
+        self._trials = StragglerTrials(self._table, self._cordons)
         self._connections: dict[int, Machine] = {}
         self._arrivals: dict[str, Machine] = {}
         self.review_at = math.inf
@@ -215,6 +217,7 @@ class PoolMachine:
             self._cordons.review_machines(
                 view, now, is_job_short=is_open and self._is_job_short(view)
             )
+            self._trials.review_stragglers(view, now)
             positions.restore_recorded_positions(table, view, may_fill=is_open)
             if is_open:
                 may_mix_domains = now - self._arrived_at > DOMAIN_WAIT_SECONDS

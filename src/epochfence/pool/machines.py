@@ -29,6 +29,8 @@ class Machine:
         self.is_absent = True
         self.is_provisional = True
         """No epoch is known to have had the machine at `position` since it last left the job."""
+        self.is_on_trial = False
+        """It has left a slow group, and gets no position until its replacement is measured."""
         self.detail = ""
         self.heard_at = self.arrived_at = now
         self.unanswered_since = math.inf
@@ -47,7 +49,9 @@ class Machine:
     @property
     def is_spare(self) -> bool:
         is_idle = self.position is None and self.is_settled and not self.is_absent
-        return is_idle and self.cordon is None and not self.report.health_error
+        return (
+            is_idle and self.cordon is None and not (self.report.health_error or self.is_on_trial)
+        )
 
     def get_recorded_epoch(self, position: int | None) -> EpochKey:
         return self.report.record.get_recorded_epoch(position)

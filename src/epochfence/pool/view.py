@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
+from epochfence.pool.stragglers import Straggler
 from epochfence.protocol.pool import NO_EPOCH, EpochKey
 from epochfence.protocol.records import Address
 
@@ -13,6 +14,8 @@ class GroupView:
 
     launcher_id: str | None
     is_member: bool
+    sample_count: int = 0
+    """The detector of stragglers has this many samples of its current processes."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -33,6 +36,8 @@ class JobView:
     standby_address: Address | None = None
     """This is the service's own address, if it was started as a standby."""
     member_count: int = 0
+    stragglers: tuple[Straggler, ...] = ()
+    """The costliest comes first."""
 
     @property
     def is_training(self) -> bool:

@@ -58,7 +58,9 @@ class IncidentSummary(Record, frozen=True):
     recent: tuple[Incident, ...] = ()
     training_seconds: float = 0.0
     goodput: float | None = None
-    """`training_seconds` without the abandoned steps, divided by the whole time with the losses."""
+    """This is the useful part of `training_seconds`, divided by the whole time with the losses."""
+    degraded_seconds: float = 0.0
+    """Absent groups and slow steps have cost this part of `training_seconds`."""
 
 
 class IncidentEntry(Message, frozen=True):
@@ -89,6 +91,8 @@ class TrainingClock(Message, frozen=True):
     abandoned_seconds: float = 0.0
     """The part of `training_seconds` whose steps the forks up to `fork_epoch` have abandoned."""
     fork_epoch: int = 0
+    degraded_seconds: float = 0.0
+    """Absent groups and slow steps have cost this part of `training_seconds`."""
 
     @property
     def order(self) -> tuple[float, Version]:

@@ -63,3 +63,4 @@ class MemberSettings:
     gradient_compression: str | None = None
     """Off, since it changes the arithmetic. Set it if the all-reduce outlasts the backward pass:
     "int4" sends 27% of the bytes of bfloat16. See journal/gradient-compression.md."""
+    failure_domain: str = ""

@@ -61,6 +61,8 @@ class EnterEpoch(Message, frozen=True):
     """A rank that has not computed fetches this layout from `peers`, to take part in a Reduce."""
     fork: Fork | None = None
     id_number: int = 0
+    sites: tuple[tuple[int, ...], ...] = ()
+    """The all-reduce first sums within each of these sets of groups."""
 
 
 class Compute(Message, frozen=True):
@@ -281,6 +283,7 @@ class Join(Message, frozen=True):
     """Its program has opened these stages in this order. The last one is that of this Replica."""
     has_left_stage: bool = False
     """Its program had already opened a later stage before its restart."""
+    failure_domain: str = ""
 
 
 class RankHeartbeat(Message, frozen=True):
@@ -318,6 +321,8 @@ class Reduced(Message, frozen=True):
     request_id: int
     summand: float | None = None
     """This rank's part of `Apply.group_sum`."""
+    send_seconds: float = 0.0
+    """This rank's own link was busy for this long; see `collective.send_meter`."""
 
 
 class ReduceError(Message, frozen=True):

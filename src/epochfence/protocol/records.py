@@ -153,6 +153,8 @@ class JobRecord(Record, frozen=True):
     log_id: int = 0
     """That of the service which proposed the epoch."""
     store: StoreSettings | None = None
+    earlier_group_counts: tuple[int, ...] = ()
+    """A launcher's command may have been written for one of these sizes, the latest last."""
 
     @property
     def fork_epoch(self) -> int:
@@ -388,6 +390,8 @@ class EpochRecord(Message, frozen=True):
     """The last epoch of each earlier size, if no step was saved since the resize that ended it."""
     epoch_ends: tuple[EpochEnd, ...] = ()
     """Of the last epochs that a group has left, which may have missed their last commit."""
+    failure_domains: dict[str, tuple[int, ...]] = msgspec.field(default_factory=dict)
+    """This has the groups by the domain of their rank 0, if they have declared one."""
 
     @property
     def order(self) -> tuple[int, Term, int]:

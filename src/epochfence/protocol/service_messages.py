@@ -124,6 +124,8 @@ class Report(Message, frozen=True):
     """The leader's files were copied or restored since the group's last acknowledgement."""
     stages: tuple[str, ...] = ()
     """This is `Join.stages` of the rank that is in the earliest stage."""
+    failure_domains: tuple[str, ...] = ()
+    """These are by rank, unless no rank has declared one."""
 
 
 class Vote(Message, frozen=True):
@@ -215,6 +217,9 @@ class Acknowledge(Message, frozen=True):
     apply_seconds: float = 0.0
     reduce_wait_seconds: float = 0.0
     """From the end of the computation to the end of the all-reduce."""
+    send_seconds: float = 0.0
+    """The link of rank `slowest_sender` was busy for this long."""
+    slowest_sender: int = 0
 
 
 class ReduceFailed(Message, frozen=True):

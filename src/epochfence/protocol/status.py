@@ -163,6 +163,8 @@ class Status(Message, frozen=True, omit_defaults=False):
     incidents: IncidentSummary = field(default_factory=IncidentSummary)
     machines: tuple[MachineStatus, ...] = ()
     """These are the machines of the pool, by position."""
+    earlier_group_counts: tuple[int, ...] = ()
+    """The job had these sizes before its resizes."""
 
 
 class ProgramReport(Message, frozen=True):
@@ -202,6 +204,7 @@ class LauncherStatus(Message, frozen=True, rename={
     "has_run_ended": "o", "run_number": "r", "first_run_number": "i", "drained_groups": "c",
     "exporting_group": "x", "group_limit": "l", "waiting_group_limit": "w", "peers": "p",
     "is_resuming": "u", "is_uploading": "up", "upload_error": "ue",
+    "earlier_group_counts": "h",
 }):  # fmt: skip
     """The part of a Status that concerns one launcher. Thousands get it, so its keys are short."""
 
@@ -233,6 +236,7 @@ class LauncherStatus(Message, frozen=True, rename={
     """The leaving groups wait for the upload of the last saved step."""
     upload_error: str = ""
     """The last saved step is not uploaded for this reason."""
+    earlier_group_counts: tuple[int, ...] = ()
 
 
 def get_refresh_seconds(group_count: int) -> float:

@@ -1,8 +1,9 @@
 """Checkpoints: when to write one, which one a learner copies, and what may be deleted."""
 
-from epochfence.protocol.records import NO_STEP, STRIPE_COPY_COUNT, Snapshot, order_holders
+from epochfence.protocol.records import NO_STEP, STRIPE_COPY_COUNT, Snapshot
 from epochfence.protocol.service_messages import Retain, StorageFailed, WriteCheckpoint
 from epochfence.quorum import restore_points
+from epochfence.quorum.domains import order_stripes
 from epochfence.quorum.removal import suspend_storage
 from epochfence.quorum.state import Counter, Group, JobState
 from epochfence.quorum.state.departure import DeparturePhase
@@ -37,12 +38,6 @@ def get_head_holders(state: JobState) -> list[Group]:
 
 def list_possible_writers(state: JobState) -> list[Group]:
     return [group for group in get_head_holders(state) if group.id < state.settings.group_count]
-
-
-def order_by_host(groups: list[Group]) -> tuple[int, ...]:
-    """Return a stripe order in which the copies of a chunk are on different machines."""
-    hosts = {g.id: g.session.addresses[0].host for g in groups if g.session.addresses}
-    return order_holders((group.id for group in groups), hosts)
 
 
 def _get_steps_per_shard(state: JobState) -> float:
@@ -183,7 +178,7 @@ def start_checkpoint(state: JobState) -> bool:
         writers = [state.groups[group] for group in state.epoch.holders]
     if not writers or not all(group.has_reported for group in writers):
         return False
-    holders = order_by_host(writers)
+    holders = order_stripes(writers)
     is_intact = set(holders) == set(state.epoch.holders)
     _start_write(state, holders, is_intact=is_intact)
     return True
@@ -250,7 +245,7 @@ def _repair_stalled_job(state: JobState) -> None:
     if state.now >= table.failed_at + STALLED_REPAIR_SECONDS:
         writers = list_possible_writers(state)
         if any(state.now < group.disk.retry_at for group in writers):
-            _start_write(state, order_by_host(writers), is_intact=False)
+            _start_write(state, order_stripes(writers), is_intact=False)
 
 
 def _is_required_base_writer(state: JobState, group: Group) -> bool:

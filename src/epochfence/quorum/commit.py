@@ -59,7 +59,7 @@ def handle_acknowledge(state: JobState, group: Group, message: Acknowledge) -> N
     state.attempt.record_result(group.id, acknowledgement.value)
     state.checkpoints.record_sizes(update_bytes=message.update_bytes)
     state.checkpoints.record_apply_time(step, message.apply_seconds)
-    group.steps.record_step(message)
+    group.steps.record_step(message, len(indexes))
     if state.schedule.batch_counts:
         group.steps.record_speed(len(indexes))
     if state.change.causes:

@@ -33,6 +33,7 @@ from epochfence.quorum import (
     rejections,
     restore_points,
     sessions,
+    speeds,
     stages,
     status,
     stopping,
@@ -186,6 +187,7 @@ class QuorumMachine:
             boundary.resolve_hold(state)
             membership.advance_membership(state)
             commit.try_commit(state)
+            speeds.sample_step(state)
             checkpoints.advance_checkpoints(state)
             restore_points.advance_repairs(state)
             if not initial_state.is_replacement_pending(state):

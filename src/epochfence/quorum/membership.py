@@ -12,6 +12,7 @@ from epochfence.protocol.service_messages import Directive, Propose, Resize
 from epochfence.protocol.status import RESIZE_CAUSE
 from epochfence.quorum import adoption, ancestry, checkpoints, quarantine, restore_points, transfers
 from epochfence.quorum.departures import remove_at_head
+from epochfence.quorum.domains import order_stripes, record_domains
 from epochfence.quorum.quorums import (
     find_missing_confirmation,
     list_next_predecessors,
@@ -82,7 +83,7 @@ def select_holders(
     by_retry_time = sorted(groups, key=lambda group: max(group.disk.retry_at, state.now))
     working_count = sum(state.now >= group.disk.retry_at for group in groups)
     chosen = by_retry_time[: max(working_count, get_required_holder_count(state, job))]
-    return checkpoints.order_by_host(chosen)
+    return order_stripes(chosen)
 
 
 def _remove_finished_members(state: JobState) -> None:
@@ -170,6 +171,7 @@ def _create_record(state: JobState, groups: list[Group], resize: Resize | None) 
         ancestry.list_term_ends(state),
         list_next_predecessors(state, job),
         epoch_ends=ancestry.list_epoch_ends(state, group_ids),
+        failure_domains=record_domains(groups),
     )
 
 

@@ -22,7 +22,11 @@ def _find_retention(state: JobState) -> tuple[tuple[int, ...], int] | None:
 def create_job_view(state: JobState, standby_address: Address | None) -> JobView:
     job = state.job or (state.epoch.job if state.epoch else None)
     groups = {
-        group.id: GroupView(group.session.hello.launcher_id, group.is_member)
+        group.id: GroupView(
+            group.session.hello.launcher_id,
+            group.is_member,
+            state.stragglers.count_samples(group.id, group.session.hello.process_id),
+        )
         for group in state.groups
         if group.session.hello and state.is_responsive(group)
     }
@@ -44,4 +48,9 @@ def create_job_view(state: JobState, standby_address: Address | None) -> JobView
         _find_retention(state),
         standby_address,
         sum(group.is_member for group in groups.values()),
+        tuple(
+            each
+            for each in state.stragglers.stragglers
+            if each.group in groups and groups[each.group].sample_count
+        ),
     )

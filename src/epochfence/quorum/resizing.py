@@ -7,17 +7,26 @@ from epochfence.protocol.service_messages import Resize
 from epochfence.quorum.quorums import find_missing_old_quorum, find_participants
 from epochfence.quorum.state import Group, JobState, format_groups
 
+MAX_EARLIER_COUNTS = 64
+
+
+def list_earlier_group_counts(job: JobRecord) -> tuple[int, ...]:
+    """A record from before version 0.6.0 has only the sizes from which the job has grown."""
+    return job.earlier_group_counts or tuple(first for first, _ in job.additions)
+
 
 def resize_job(job: JobRecord, command: Resize, epoch_number: int) -> JobRecord:
     additions = tuple(entry for entry in job.additions if entry[0] < command.group_count)
     if command.group_count > job.group_count:
         additions += ((job.group_count, epoch_number),)
+    counts = dict.fromkeys((*list_earlier_group_counts(job), job.group_count))
     return replace(
         job,
         group_count=command.group_count,
         min_replicas=command.min_replicas,
         resize_epoch=epoch_number,
         additions=additions,
+        earlier_group_counts=tuple(counts)[-MAX_EARLIER_COUNTS:],
     )
 
 

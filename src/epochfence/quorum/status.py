@@ -25,14 +25,20 @@ from epochfence.protocol.status import (
 from epochfence.quorum import adoption, membership
 from epochfence.quorum.checkpoints import get_head_holders, lacks_base_checkpoint
 from epochfence.quorum.compression import suggest_compression
+from epochfence.quorum.domains import suggest_domains
 from epochfence.quorum.initial_state import find_awaited_groups, is_waiting_for_group_zero
 from epochfence.quorum.links import HEAL_TIMEOUT_SECONDS
 from epochfence.quorum.quarantine import describe_blocking_batch
 from epochfence.quorum.quorums import FORCE_COMMAND, find_missing_confirmation
 from epochfence.quorum.recovery import find_forced_size
-from epochfence.quorum.resizing import find_missing_resize_quorum, is_shrink_unfinished
+from epochfence.quorum.resizing import (
+    find_missing_resize_quorum,
+    is_shrink_unfinished,
+    list_earlier_group_counts,
+)
 from epochfence.quorum.runs import get_run_number, is_waiting
 from epochfence.quorum.sessions import MAX_STALE_REPORTS, count_proof_groups
+from epochfence.quorum.speeds import describe_stragglers
 from epochfence.quorum.state import Group, JobState, format_groups
 from epochfence.quorum.state.group import Role
 from epochfence.quorum.state.heal import RECONNECT_SECONDS
@@ -332,6 +338,7 @@ def create_status(state: JobState) -> Status:
     next_step = max(1, state.saved_step + 1)
     contributors = set(state.schedule.contributors if epoch else ())
     job = state.job or (epoch.job if epoch else None)
+    slow_groups = describe_stragglers(state)
     return Status(
         job_id=job.full_id if job else None,
         term=state.term.counter,
@@ -369,7 +376,7 @@ def create_status(state: JobState) -> Status:
                 group.steps.compute_seconds,
                 group.steps.slowest_rank,
                 group.steps.sync_seconds,
-                warning=group.session.heartbeat.warning,
+                warning=group.session.heartbeat.warning or slow_groups.get(group.id, ""),
                 is_launcher_stopping=group.run.is_launcher_stopping,
                 is_drain_confirmed=group.run.is_drain_confirmed,
             )
@@ -382,7 +389,7 @@ def create_status(state: JobState) -> Status:
         ),
         quarantined_batches=state.schedule.quarantined if epoch else (),
         exporting_group=state.readers.get_exporting_group(state.now),
-        suggestions=suggest_compression(state, step_seconds),
+        suggestions=(*suggest_domains(state), *suggest_compression(state, step_seconds)),
         retained_checkpoints=tuple(map(_create_checkpoint_status, state.restore_points.points)),
         retention_candidate_step=point.step if (point := state.restore_points.candidate) else None,
         planned_contributor_count=get_batch_count(state.settings.batch_counts, 1)
@@ -397,6 +404,7 @@ def create_status(state: JobState) -> Status:
         skipped_batches=state.schedule.skipped if epoch else (),
         is_surplus_needed=is_shrink_unfinished(state),
         group_limit=state.group_limit,
+        earlier_group_counts=list_earlier_group_counts(job) if job else (),
         waiting_group_limit=max(state.waiting_group_limit, count_proof_groups(state)),
         operation=_describe_operation(state),
         upload=create_upload_status(state),

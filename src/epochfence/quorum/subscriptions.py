@@ -124,6 +124,7 @@ class Subscriptions:
             first_run_number=status.first_run_number,
             has_run_ended=status.has_run_ended,
             group_limit=status.group_limit,
+            earlier_group_counts=status.earlier_group_counts,
             waiting_group_limit=status.waiting_group_limit,
             exporting_group=status.exporting_group,
             peers=self._summarize_peers(connection),

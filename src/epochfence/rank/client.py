@@ -247,6 +247,7 @@ class MemberClient:
             description,
             self._declaration,
             stored_group=self._stored_group,
+            failure_domain=settings.failure_domain,
             closed_replica_count=self._closed_replica_count,
             stages=self._stages,
             has_left_stage=self._has_left_stage,

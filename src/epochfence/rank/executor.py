@@ -13,6 +13,8 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
 
+from msgspec.structs import replace
+
 from epochfence.collective.reducer import Reducer
 from epochfence.errors import MemberReleased, ProgramRefusedError, ProtocolError
 from epochfence.group.session import ImplicitData
@@ -72,7 +74,13 @@ class RankExecutor:
             has_summand=bool(callbacks.compute_summand),
             can_calibrate=settings.warmup_check,
         )
-        runner = RankRunner(self._machine, self._execute_effect, send_reply)
+
+        def send_measured_reply(reply: ranks.RankReply) -> None:
+            if type(reply) is ranks.Reduced:
+                reply = replace(reply, send_seconds=self._collective.measure_send_seconds())
+            send_reply(reply)
+
+        runner = RankRunner(self._machine, self._execute_effect, send_measured_reply)
         self.execute_command = runner.execute_command
         self._send_reply: Callable[[ranks.RankReply], None]
         self._send_reply = lambda reply: call_on_loop(partial(send_reply, reply))

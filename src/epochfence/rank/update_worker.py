@@ -75,7 +75,7 @@ class UpdateWorker:
     def enter_epoch(self, epoch: EnterEpoch) -> None:
         self._epoch_ended.set()
         self._epoch, self._epoch_ended = epoch, threading.Event()
-        self._collective.set_epoch(epoch.job_id, epoch.epoch, epoch.peers)
+        self._collective.set_epoch(epoch.job_id, epoch.epoch, epoch.peers, sites=epoch.sites)
 
     def _adopt_buffer(self, gradients: GradientBuffer) -> GradientBuffer:
         with self._gradients_lock:

@@ -9,6 +9,8 @@ from typing import NamedTuple
 _TCP_INFO = struct.Struct("=20xII24xI64xQQ8xII")
 """Linux's tcpi_rcv_mss, tcpi_unacked, tcpi_last_data_recv, tcpi_bytes_acked, tcpi_bytes_received,
 tcpi_notsent_bytes and tcpi_min_rtt."""
+_BUSY_TIME = struct.Struct("=168xQ")
+"""This is tcpi_busy_time, in microseconds."""
 
 
 class TcpProgress(NamedTuple):
@@ -27,4 +29,13 @@ def read_tcp_progress(connection: socket.socket | None) -> TcpProgress | None:
         if connection is not None and sys.platform == "linux":
             info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
             return TcpProgress(*_TCP_INFO.unpack(info))
+    return None
+
+
+def read_busy_seconds(connection: socket.socket) -> float | None:
+    """Return for how long the connection has had unacknowledged data, if the kernel counts it."""
+    with suppress(OSError, struct.error):
+        if sys.platform == "linux":
+            info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _BUSY_TIME.size)
+            return float(_BUSY_TIME.unpack(info)[0]) / 1e6
     return None

@@ -119,6 +119,12 @@ class IncidentHistory:
             self._summary = (now, summary)
         summary, seconds = self._summary[1], self.clock.training_seconds
         seconds_lost = sum(total.seconds_lost for total in summary.totals.values())
-        useful_seconds = seconds - self.clock.abandoned_seconds
+        degraded_seconds = self.clock.degraded_seconds
+        useful_seconds = max(0.0, seconds - self.clock.abandoned_seconds - degraded_seconds)
         goodput = useful_seconds / (seconds + seconds_lost) if seconds else None
-        return replace(summary, training_seconds=round(seconds, 3), goodput=goodput)
+        return replace(
+            summary,
+            training_seconds=round(seconds, 3),
+            goodput=goodput,
+            degraded_seconds=round(degraded_seconds, 3),
+        )

@@ -21,6 +21,7 @@ from epochfence.protocol.incidents import (
 )
 from epochfence.protocol.status import DRAIN_CAUSE, STARTING_REASON, StallKind
 from epochfence.quorum.effects import IncidentEvent
+from epochfence.quorum.incidents.efficiency import EfficiencyMeter
 from epochfence.quorum.incidents.history import IncidentHistory
 from epochfence.quorum.state import JobState
 from epochfence.quorum.status import find_stall, is_run_over
@@ -102,6 +103,7 @@ class IncidentTracker:
         """The last commit before the open incidents. None between runs."""
         self._event_at = 0.0
         self._stored_clock = history.clock
+        self._meter = EfficiencyMeter()
         self._roster_key: object = None
         self._recovered_state: JobState | None = None
         self.open_incidents: list[_OpenIncident] = []
@@ -245,10 +247,19 @@ class IncidentTracker:
         if incident != self._history.incidents.get(entry.incident_id):
             self._history.store_record(replace(entry, incident=incident))
 
-    def _store_clock(self, state: JobState, mark: StepMark | None, seconds: float = 0.0) -> None:
+    def _store_clock(
+        self,
+        state: JobState,
+        mark: StepMark | None,
+        seconds: float = 0.0,
+        lost_seconds: float = 0.0,
+    ) -> None:
         clock = _count_abandoned_steps(self._history.clock, state)
         total_seconds = clock.training_seconds + max(0.0, seconds)
-        clock = replace(clock, training_seconds=total_seconds, mark=mark)
+        degraded_seconds = clock.degraded_seconds + lost_seconds
+        clock = replace(
+            clock, training_seconds=total_seconds, mark=mark, degraded_seconds=degraded_seconds
+        )
         if clock != self._history.clock:
             version = _increment_version(clock.version, state)
             self._history.store_record(replace(clock, version=version))
@@ -267,7 +278,10 @@ class IncidentTracker:
         )
         if previous is None or mark.time >= previous.time:
             self._mark = mark
-            self._store_clock(state, mark, mark.time - previous.time if previous else 0.0)
+            start = previous or mark
+            seconds = mark.time - start.time
+            lost_seconds = self._meter.measure_loss(state, mark.step - start.step, seconds)
+            self._store_clock(state, mark, seconds, lost_seconds)
 
     def _charge_gap(self, state: JobState, until: float, *, is_ongoing: bool) -> None:
         mark, ended_at = self._mark, until + self._clock_offset

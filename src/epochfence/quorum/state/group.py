@@ -35,6 +35,7 @@ class Session:
         self.welcomed_epoch: EpochRecord | None = None
         self.report: Report | None = None
         self.addresses: tuple[Address, ...] = ()
+        self.failure_domains: tuple[str, ...] = ()
         self.heartbeat = Heartbeat()
         self.heartbeat_at = self.heard_at = self.reported_at = -math.inf
         self.longest_busy_seconds = 0.0
@@ -65,6 +66,8 @@ class Session:
 
     def record_report(self, report: Report, now: float) -> None:
         self.report, self.addresses, self.final_step = report, report.addresses, report.final_step
+        is_valid = len(report.failure_domains) == len(report.addresses)
+        self.failure_domains = report.failure_domains if is_valid else ()
         self.reported_at = now
         self.record_liveness(now)
 
@@ -145,6 +148,7 @@ class StepStatistics:
         self.compute_seconds = self.sync_seconds = self.reduce_wait_seconds = 0.0
         self.is_first_computation = False
         self.slowest_rank = 0
+        self.send_seconds, self.slowest_sender, self.batch_count = 0.0, 0, 0
         self.rejected_gradient_count = 0
         self.batch_seconds = deque[float](maxlen=SPEED_SAMPLE_COUNT)
         """The time per batch in its recent steps with a fixed global batch."""
@@ -153,7 +157,9 @@ class StepStatistics:
         if batch_count and self.compute_seconds and not self.is_first_computation:
             self.batch_seconds.append(self.compute_seconds / batch_count)
 
-    def record_step(self, message: Acknowledge) -> None:
+    def record_step(self, message: Acknowledge, batch_count: int) -> None:
+        self.send_seconds, self.slowest_sender = message.send_seconds, message.slowest_sender
+        self.batch_count = batch_count
         self.compute_seconds, self.slowest_rank = message.compute_seconds, message.slowest_rank
         self.sync_seconds = message.sync_seconds
         self.reduce_wait_seconds = message.reduce_wait_seconds

@@ -4,6 +4,7 @@ import dataclasses
 from collections.abc import Iterable
 from enum import StrEnum, auto
 
+from epochfence.pool.stragglers import StragglerDetector
 from epochfence.protocol.incidents import IncidentKind
 from epochfence.protocol.records import (
     NO_STEP,
@@ -83,6 +84,7 @@ class JobState:
         self.change = EpochChange()
         self.adoption = Adoption()
         self.suspicion = Suspicion()
+        self.stragglers = StragglerDetector()
         self.checkpoints = Checkpoints()
         self.readers = Readers()
         self.declarations = DeclarationTable()

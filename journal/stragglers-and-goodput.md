@@ -1,0 +1,35 @@
+# Stragglers and a true goodput
+
+## Problem
+
+One link at a quarter of its rate cost 56% of the throughput, and nothing named it. With two machines of 15 dead, the status
+showed a goodput of 97.5% while 37% was lost.
+
+## Finding a slow link
+
+Every member of a sliced all-reduce waits for the slowest, so durations do not tell them apart. Options, of which only the last was built:
+
+| Signal | Why not, or result |
+|---|---|
+| The peer whose frame arrives last | With two levels, most members blame a peer that only relays the delay. |
+| A bandwidth probe between launchers | It needs a suspicion first, and competes with the all-reduce that it should explain. |
+| The kernel's `tcpi_busy_time`, less `tcpi_rwnd_limited` | Pacing limits the windows on exactly the saturated links, so the subtraction would remove the signal. |
+| `tcpi_busy_time` of all flows but the slowest, less the group's lead in computation | Chosen. A link at a quarter of its rate measured 3.8 and 4.0 times the median. |
+
+The lead matters because a group that finishes early fills the windows of peers that do not read yet, and would look slow.
+
+## Uneven batches
+
+A rule of "15 of 16 steps above 1.2 times the median" gives about 1.6 false verdicts per million steps of a group if 35% of
+its steps are that slow by chance, which is dozens in a large job. The mean logarithm must therefore exceed seven standard
+errors. Batch lengths that repeat with the group count look exactly like a slow machine, and move to another group after an
+epoch change. A machine without a normal baseline in the same epoch is therefore only exchanged, and judged by the result.
+
+## Goodput
+
+The best step time ever seen would be a simple reference, but a program that later takes longer steps by design would then
+lose goodput for good. The reference is instead the median of recent intervals without a known disturbance.
+
+The first version showed 78.0% where the members' records gave 72.6%, with one slow link in 85 s. The steps before a
+suspicion had counted as undisturbed. They are now charged once the straggler is named. Charging them at the suspicion would
+count the random runs of long batches as losses.
