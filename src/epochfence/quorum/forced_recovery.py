@@ -30,7 +30,10 @@ def _is_force_required_for_rollback(state: JobState) -> bool:
     if job is None or state.history.rollback or not state.restore_points.points:
         return False
     has_minimum = sum(group < job.group_count for group in responsive) >= job.min_replicas
-    return has_minimum and find_missing_old_quorum(state, job, responsive) is not None
+    return (
+        has_minimum
+        and find_missing_old_quorum(state.create_quorum_view(), job, responsive) is not None
+    )
 
 
 def _describe_risk(state: JobState) -> str:

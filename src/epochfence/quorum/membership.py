@@ -150,7 +150,7 @@ def _create_record(state: JobState, groups: list[Group], resize: Resize | None) 
     is_new_history = state.epoch is not None and job.history_key != state.epoch.job.history_key
     points = state.restore_points.points if is_new_history else ()
     group_ids = tuple(sorted(group.id for group in groups))
-    job = record_disks(state, job, set(group_ids), number)
+    job = record_disks(state.create_quorum_view(), job, set(group_ids), number)
     admitted = [group.id for group in groups if not group.is_member]
     schedule = plan_next_schedule(state, group_ids, admitted, job)
     if len(causes) > MAX_LISTED_CAUSES:
@@ -169,7 +169,7 @@ def _create_record(state: JobState, groups: list[Group], resize: Resize | None) 
         state.adopted,
         tuple(point for point in points if point.step <= state.saved_step),
         ancestry.list_term_ends(state),
-        list_next_predecessors(state, job),
+        list_next_predecessors(state.create_quorum_view(), job),
         epoch_ends=ancestry.list_epoch_ends(state, group_ids),
         failure_domains=record_domains(groups),
     )
@@ -219,8 +219,11 @@ def _needs_ineligible_groups(state: JobState, proposal: Proposal) -> bool:
         return False
     job, confirmers = proposal.record.job, proposal.confirmers
     return not proposal.ineligible.isdisjoint(proposal.record.groups) or (
-        find_missing_confirmation(state, job, confirmers) is not None
-        and find_missing_confirmation(state, job, confirmers | proposal.ineligible) is None
+        find_missing_confirmation(state.create_quorum_view(), job, confirmers) is not None
+        and find_missing_confirmation(
+            state.create_quorum_view(), job, confirmers | proposal.ineligible
+        )
+        is None
     )
 
 
@@ -310,5 +313,10 @@ def advance_membership(state: JobState) -> None:
         _propose_epoch(state)
     if proposal := state.change.proposal:
         _send_proposal(state, proposal)
-        if find_missing_confirmation(state, proposal.record.job, proposal.confirmers) is None:
+        if (
+            find_missing_confirmation(
+                state.create_quorum_view(), proposal.record.job, proposal.confirmers
+            )
+            is None
+        ):
             _start_epoch(state, proposal.record)

@@ -139,7 +139,9 @@ def _advance_resize(state: JobState, operation: JobOperation, command: Resize) -
     missing, proposal = find_missing_resize_quorum(state, command), _get_operation_proposal(state)
     if proposal:
         if state.has_reached(proposal.proposed_at + SYNC_TIMEOUT_SECONDS) and (
-            missing := find_missing_confirmation(state, proposal.record.job, proposal.confirmers)
+            missing := find_missing_confirmation(
+                state.create_quorum_view(), proposal.record.job, proposal.confirmers
+            )
         ):
             fail_operation(state, missing)
     elif missing is None:
@@ -150,7 +152,9 @@ def _advance_resize(state: JobState, operation: JobOperation, command: Resize) -
 
 def _start_rollback(state: JobState, operation: JobOperation, command: RollBackJob) -> None:
     assert state.job is not None
-    if missing := find_missing_confirmation(state, state.job, state.get_responsive_ids()):
+    if missing := find_missing_confirmation(
+        state.create_quorum_view(), state.job, state.get_responsive_ids()
+    ):
         if state.has_reached(operation.quorum_seen_at + QUORUM_TIMEOUT_SECONDS):
             fail_operation(state, f"its epoch could not start: {missing}")
         return

@@ -182,7 +182,9 @@ def _find_missing_proof(
     commit = find_newest_commit(state, epoch)
     records: list[EpochRecord | Configuration] = [epoch, *proposals]
     for record in (*records, *get_predecessors(epoch, commit)):
-        if missing := find_missing_reports(state, record, epoch, groups, commit):
+        if missing := find_missing_reports(
+            state.create_quorum_view(), record, epoch, groups, commit
+        ):
             return f"a history newer than epoch {epoch.number} may exist: {missing}"
     has_witness = any(report.knows_saved_step for report in _get_all_reports(state))
     if has_witness and commit is None and _may_replace_step_zero(state, epoch):
@@ -248,7 +250,7 @@ def _adopt_history(state: JobState, epoch: EpochRecord, newer: list[EpochRecord]
         if _is_same_history(report.membership.epoch, epoch.job)
     )
     adopted = find_adopted_step(epoch, state.saved_step, records, revision)
-    if adopted and not has_proposing_log(state, epoch):
+    if adopted and not has_proposing_log(state.create_quorum_view(), epoch):
         claims = tuple(replace(claim, is_log_missing=True) for claim in adopted.claims)
         adopted = replace(adopted, claims=claims)
     state.history.adopt_step(adopted)
@@ -428,7 +430,7 @@ def review_job_id(state: JobState) -> None:
     epoch, job = state.epoch, state.job
     if epoch is None or job is None or state.commit or job.id_offset != epoch.job.id_offset:
         return
-    if has_lost_quorum(state, epoch):
+    if has_lost_quorum(state.create_quorum_view(), epoch):
         state.history.configure_job(_assign_new_id(state, job))
         state.change.add_cause("too few disks remember the start of the job")
 

@@ -47,7 +47,7 @@ def find_growth_error(state: JobState, command: Resize) -> str | None:
 def find_missing_resize_quorum(state: JobState, command: Resize) -> str | None:
     assert state.job is not None
     job = resize_job(state.job, command, state.epoch_number + 1)
-    return find_missing_old_quorum(state, job, state.get_responsive_ids())
+    return find_missing_old_quorum(state.create_quorum_view(), job, state.get_responsive_ids())
 
 
 def can_resize(state: JobState, groups: list[Group]) -> bool:
@@ -58,7 +58,10 @@ def can_resize(state: JobState, groups: list[Group]) -> bool:
     return (
         len(kept) >= command.min_replicas
         and not state.history.unresolved_proposals
-        and bool(state.recovery.is_forced or find_participants(state, state.job, kept))
+        and bool(
+            state.recovery.is_forced
+            or find_participants(state.create_quorum_view(), state.job, kept)
+        )
         and find_missing_resize_quorum(state, command) is None
     )
 

@@ -46,7 +46,7 @@ def find_obstacle(state: JobState, blocked_groups: Set[int] = frozenset()) -> st
         return f"{len(reached)} groups are below min_replicas={state.settings.min_replicas}"
     if state.epoch is None:
         return None
-    missing = find_missing_confirmation(state, state.epoch.job, reached)
+    missing = find_missing_confirmation(state.create_quorum_view(), state.epoch.job, reached)
     return missing and f"no epoch could start: {missing}"
 
 

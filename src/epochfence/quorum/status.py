@@ -218,12 +218,12 @@ def _describe_unconfirmed_epoch(state: JobState, reconnecting: set[int]) -> str 
         # Each of their sessions may replace the proposal before it is REPORT_DELAY_SECONDS old.
         present = (responsive - reconnecting) | (proposal.confirmers if proposal else set())
         job = proposal.record.job if proposal else state.job
-        if missing := find_missing_confirmation(state, job, present):
+        if missing := find_missing_confirmation(state.create_quorum_view(), job, present):
             return f"the next epoch cannot start: {missing}{_describe_link_faults(reconnecting)}"
     if proposal is None or state.now - proposal.proposed_at <= REPORT_DELAY_SECONDS:
         return None
     present = proposal.confirmers | (proposal.ineligible & responsive)
-    missing = find_missing_confirmation(state, proposal.record.job, present)
+    missing = find_missing_confirmation(state.create_quorum_view(), proposal.record.job, present)
     return f"epoch {proposal.record.number} cannot start: {missing}"
 
 

@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from collections.abc import Callable
 from enum import Enum, auto
 
 from msgspec.structs import replace
@@ -225,8 +226,8 @@ class Role(Enum):
 
 
 class Group:
-    def __init__(self, group_id: int) -> None:
-        self.id = group_id
+    def __init__(self, group_id: int, on_role_change: Callable[[], None] = lambda: None) -> None:
+        self.id, self._on_role_change = group_id, on_role_change
         self.session = Session()
         self.role = Role.OUTSIDE
         self.position: Position | None = None
@@ -273,8 +274,13 @@ class Group:
         self.departure.handle_event(DepartureEvent.SESSION_END)
         self.position = None
 
+    def _set_role(self, role: Role) -> None:
+        if role is not self.role:
+            self.role = role
+            self._on_role_change()
+
     def end_incarnation(self) -> None:
-        self.role = Role.OUTSIDE
+        self._set_role(Role.OUTSIDE)
         self.departure.handle_event(DepartureEvent.PROCESS_END)
 
     def reset_run(self) -> None:
@@ -293,24 +299,26 @@ class Group:
         self.position = None
 
     def record_position(self, position: Position) -> None:
-        self.role, self.position = Role.OUTSIDE, position
+        self._set_role(Role.OUTSIDE)
+        self.position = position
 
     def resume_membership(self) -> None:
-        self.role = Role.MEMBER
+        self._set_role(Role.MEMBER)
 
     def enter_epoch(self, now: float) -> None:
-        self.role, self.position, self.heal = Role.MEMBER, None, HealState()
+        self._set_role(Role.MEMBER)
+        self.position, self.heal = None, HealState()
         self.failures.record_admission(now)
         self.session.reset_busy_times()
 
     def leave_epoch(self, cause: str, commit: CommitRecord | None, role: Role) -> None:
-        self.role = role
+        self._set_role(role)
         self.position = self.blocking_since = None
         self.removal_cause, self.last_commit = cause, commit
         self.steps.set_rejection_count(0)
 
     def mark_hung(self) -> None:
-        self.role = Role.HUNG
+        self._set_role(Role.HUNG)
 
     def record_cause(self, cause: str) -> None:
         self.removal_cause = cause

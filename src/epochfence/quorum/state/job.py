@@ -3,6 +3,7 @@
 import dataclasses
 from collections.abc import Iterable
 from enum import StrEnum, auto
+from types import MappingProxyType
 
 from epochfence.pool.stragglers import StragglerDetector
 from epochfence.protocol.incidents import IncidentKind
@@ -25,12 +26,14 @@ from epochfence.protocol.service_messages import (
 )
 from epochfence.protocol.stripe_sources import StripeOffer
 from epochfence.quorum.effects import Append, Close, Effect, IncidentEvent, Notice, Send
+from epochfence.quorum.quorum_view import QuorumView
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.quorum.state.attempt import Attempt
 from epochfence.quorum.state.declarations import DeclarationTable
 from epochfence.quorum.state.epoch_change import Adoption, EpochChange
 from epochfence.quorum.state.group import Group
 from epochfence.quorum.state.history import JobHistory
+from epochfence.quorum.state.membership import Membership
 from epochfence.quorum.state.operation import JobOperation, OperationPhase
 from epochfence.quorum.state.recovery import Recovery
 from epochfence.quorum.state.restore_points import RestorePointTable
@@ -39,7 +42,6 @@ from epochfence.quorum.state.storage import Checkpoints, Readers
 from epochfence.quorum.state.store import StoreState
 from epochfence.quorum.state.suspicion import Suspicion
 
-MAX_LISTED_GROUPS = 16
 ADVANCE_SECONDS_PER_GROUP = 1e-5
 
 
@@ -77,7 +79,9 @@ class JobState:
         self.now = self.started_at = self.wake_at = self._advanced_at = now
         self.effects: list[Effect] = []
         self.counters = dict.fromkeys(Counter, 0)
-        self.groups = [Group(index) for index in range(settings.group_count)]
+        membership = Membership(settings.group_count)
+        self.groups, self.add_groups = membership.groups, membership.add_groups
+        self.get_members = membership.get_members
         self.recovery = Recovery(now)
         self.history = JobHistory(log)
         self.attempt = Attempt()
@@ -95,10 +99,6 @@ class JobState:
         self.operation: JobOperation | None = None
         if self.epoch:
             self.adopt_size(self.epoch.job)
-
-    def add_groups(self, group_count: int) -> None:
-        """`groups` covers this term's recorded sizes and connected groups, and never shrinks."""
-        self.groups += map(Group, range(len(self.groups), group_count))
 
     def adopt_size(self, job: JobRecord) -> None:
         self.options = self.options.inherit_values(job, len(self.restore_points.points))
@@ -279,9 +279,6 @@ class JobState:
         is_claimed = self.min_final_step > self.saved_step
         return is_iterating and is_claimed
 
-    def get_members(self) -> list[Group]:
-        return [group for group in self.groups if group.is_member]
-
     def get_directory(self, groups: Iterable[Group]) -> Directory:
         return {group.id: group.session.addresses for group in groups if group.session.addresses}
 
@@ -319,6 +316,22 @@ class JobState:
         # An advance visits every group, so a burst of requests must share one.
         earliest = self._advanced_at + ADVANCE_SECONDS_PER_GROUP * len(self.groups)
         self.wake_at = min(self.wake_at, max(self.now, earliest))
+
+    def create_quorum_view(self) -> QuorumView:
+        history, proposal = self.history, self.change.proposal
+        return QuorumView(
+            MappingProxyType(self.recovery.reports),
+            history.epoch,
+            history.commit,
+            history.logged_commit,
+            proposal.record if proposal else None,
+            tuple(history.unresolved_proposals),
+            tuple(epoch for epoch, _ in history.recent_epochs),
+            self.term.service_id,
+            history.term_record.log_id,
+            self.recovery.is_exclusive,
+            self.recovery.is_forced,
+        )
 
     def create_directive(self) -> Directive:
         is_closing = self.change.closing_since is not None
@@ -382,11 +395,3 @@ class JobState:
         host = address.host if (address := addresses.get(rank or 0)) else None
         group_id = group.id if group else None
         self.effects.append(IncidentEvent(kind, cause, group_id, rank, host, delays_step))
-
-
-def format_groups(group_ids: Iterable[int]) -> str:
-    ordered = sorted(group_ids)
-    text = ", ".join(map(str, ordered[:MAX_LISTED_GROUPS]))
-    if len(ordered) > MAX_LISTED_GROUPS:
-        text += f" and {len(ordered) - MAX_LISTED_GROUPS} more"
-    return f"group {text}" if len(ordered) == 1 else f"groups {text}"
