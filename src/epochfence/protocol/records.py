@@ -460,6 +460,8 @@ class TransferRecord(Message, frozen=True):
     sources: tuple[int, ...]
     state: Literal["open", "completed", "aborted"] = "open"
     reason: str = ""
+    is_rollback: bool = False
+    """The learner loads a restore point."""
 
 
 class Conflict(Record, frozen=True):

@@ -27,7 +27,8 @@ MAX_ANNOUNCEMENTS_PER_ADVANCE = 16
 """Each has the addresses of all groups, and stays in memory until the advance has ended."""
 RETRY_SECONDS = 0.1
 LEASE_SECONDS = 60.0
-ROLLBACK_REASON = "loads a restore point"
+LEGACY_ROLLBACK_REASON = "loads a restore point"
+"""A log from before version 0.6.0 has this `reason` in place of `is_rollback`."""
 SILENCE_TIMEOUTS = 4
 """Heartbeat timeouts before an abort. A copy delays the learner's heartbeats and blocks no step."""
 
@@ -64,7 +65,7 @@ def restore_transfers(state: JobState, records: Iterable[TransferRecord]) -> Non
     for transfer in {record.transfer_id: record for record in records}.values():
         if transfer.state != "open":
             state.recovery.evidence.record_transfer_end(transfer.transfer_id)
-        elif transfer.reason == ROLLBACK_REASON:
+        elif transfer.is_rollback or transfer.reason == LEGACY_ROLLBACK_REASON:
             _log_abort(state, transfer, "the service restarted during the rollback")
         else:
             state.add_groups(transfer.group + 1)
@@ -129,11 +130,7 @@ def _is_available(state: JobState, transfer: TransferRecord) -> bool:
     """Return whether the job's log continues the snapshot of `transfer`."""
     assert state.job is not None
     snapshot = transfer.snapshot
-    if (
-        transfer.epoch < state.job.fork_epoch
-        or ROLLBACK_REASON in transfer.reason
-        or state.history.rollback
-    ):
+    if transfer.epoch < state.job.fork_epoch or transfer.is_rollback or state.history.rollback:
         return False
     # A recovery may have only adopted the step that an earlier term had saved.
     if state.head is None or snapshot.step > state.head.step:
@@ -190,7 +187,7 @@ def _open_transfer(state: JobState, group: Group, snapshot: Snapshot) -> None:
         group.id,
         snapshot,
         state.recovery.evidence.interner.intern_value(sources),
-        reason=ROLLBACK_REASON if state.history.rollback else "",
+        is_rollback=state.history.rollback is not None,
     )
     group.heal.open_transfer(transfer, state.now)
     state.append_record(transfer)
