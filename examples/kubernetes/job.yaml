@@ -1,6 +1,8 @@
 # 4 groups of 2 ranks, one rank per pod, and a spare pod. Replace IMAGE with an image that has
-# epochfence and the training program, and RUN_ID with a name that no other run has, then:
+# epochfence and the training program, RUN_ID with a name that no other run has, and BUCKET/JOB with
+# an S3 prefix that no other job uses. The job then outlives all its disks (docs/uploads.md).
 #
+#   kubectl create secret generic epochfence-store --from-env-file=aws.env  # AWS_* variables
 #   kubectl create secret generic epochfence-token --from-literal=token="$(openssl rand -hex 32)"
 #   kubectl apply -f examples/kubernetes/job.yaml
 apiVersion: v1
@@ -34,6 +36,8 @@ spec:
       labels:
         app: epochfence-quorum
     spec:
+      # A signalled service outlasts the pods' last upload.
+      terminationGracePeriodSeconds: 600
       # Kubernetes would define EPOCHFENCE_QUORUM_* variables for the Service.
       enableServiceLinks: false
       # By default, a pod stays on a lost node for 300 s.
@@ -55,10 +59,14 @@ spec:
             - --groups=4
             - --listen=0.0.0.0:29510
             - --http=0.0.0.0:29511
+            - --checkpoint-url=s3://BUCKET/JOB
             - --run-id=RUN_ID
             - --data-dir=/data
             - --token-file=/secrets/token
             - --log-format=json
+          envFrom:
+            - secretRef:
+                name: epochfence-store
           livenessProbe:
             httpGet:
               path: /healthz
@@ -98,7 +106,8 @@ spec:
     spec:
       restartPolicy: Never
       enableServiceLinks: false
-      terminationGracePeriodSeconds: 30
+      # A deleted job needs this time for its last checkpoint and its upload.
+      terminationGracePeriodSeconds: 600
       # The Job controller delays a replacement by 10 s or more. For a pod on a lost node it counts
       # from when the pod became unready. Nothing sets this condition, so that is the pod's start.
       # Members connect by pod IP, which needs no readiness.
@@ -140,6 +149,9 @@ spec:
             - python
             - examples/train_numpy.py
             - --steps=2000
+          envFrom:
+            - secretRef:
+                name: epochfence-store
           env:
             - name: EPOCHFENCE_ADVERTISE_HOST
               valueFrom:
@@ -159,7 +171,8 @@ spec:
               mountPath: /secrets
               readOnly: true
       volumes:
-        # Each pod uses its own subdirectory. With emptyDir, the loss of all pods loses the job.
+        # Each pod uses its own subdirectory. With emptyDir, the loss of all pods without an
+        # orderly stop loses the steps since the newest upload.
         - name: data
           persistentVolumeClaim:
             claimName: epochfence-data

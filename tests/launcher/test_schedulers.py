@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import signal
 import sys
 import time
@@ -171,19 +172,27 @@ def test_kubernetes_example_commands(workspace):
     # A repeated option overrides the earlier one.
     addresses = ("--listen=127.0.0.1:0", "--http=127.0.0.1:0")
     paths = ("--data-dir=data", "--token-file=token")
-    quorum = workspace.start_command(
-        *get_arguments("Deployment"), *addresses, *paths
-    ).wait_for_address()
+    store = f"--checkpoint-url=file://{workspace.directory}/store"
 
-    def start_pod(index):
+    def start_pod(index, quorum, *options):
         arguments = [
             argument.replace("=/data", "=data").replace("$(JOB_COMPLETION_INDEX)", str(index))
             for argument in get_arguments("Job")
         ]
-        arguments += ["--token-file=token", f"--quorum={quorum}", "--", *EXAMPLE]
+        arguments += ["--token-file=token", f"--quorum={quorum}", "--", *EXAMPLE, *options]
         return workspace.start_command(*arguments, JOB_COMPLETION_INDEX=index, OMP_NUM_THREADS=1)
 
-    pods = list(map(start_pod, range(specs["Job"]["completions"])))
-    assert [pod.wait_for_exit() for pod in pods] == [0] * 9
-    groups = re.findall(r"group (\d) finished", "".join(pod.stdout for pod in pods))
-    assert sorted(groups) == list("00112233")
+    def run_job(*options):
+        service = workspace.start_command(*get_arguments("Deployment"), *addresses, *paths, store)
+        quorum = service.wait_for_address()
+        pods = [start_pod(index, quorum, *options) for index in range(specs["Job"]["completions"])]
+        assert [pod.wait_for_exit() for pod in pods] == [0] * 9
+        groups = re.findall(r"group (\d) finished", "".join(pod.stdout for pod in pods))
+        assert sorted(groups) == list("00112233")
+        service.process.terminate()
+        service.wait_for_exit()
+        return service
+
+    run_job()
+    shutil.rmtree(workspace.directory / "data")
+    assert re.search("resumes as job .* from the upload", run_job("--steps=60").stderr)

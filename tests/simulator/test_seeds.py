@@ -1,9 +1,11 @@
 import pytest
 
 from epochfence.testing.simulator import simulate_seed
+from epochfence.testing.simulator.job import FIRST_STORE_SEED
 
 QUICK_SEED_COUNT = 400
 BATCH_SIZE = 50
+STORE_BATCH_SIZE = 30
 
 
 @pytest.mark.parametrize("first_seed", range(0, QUICK_SEED_COUNT, BATCH_SIZE))
@@ -20,3 +22,11 @@ def test_a_seed_reproduces_its_trace():
     for seed, trace in zip((7, 7, 8), traces, strict=True):
         simulate_seed(seed, trace.append)
     assert traces[0] == traces[1] != traces[2]
+
+
+@pytest.mark.parametrize("offset", range(0, 2 * STORE_BATCH_SIZE, STORE_BATCH_SIZE))
+def test_seeds_with_a_store_keep_every_promise(offset):
+    seeds = range(FIRST_STORE_SEED + offset, FIRST_STORE_SEED + offset + STORE_BATCH_SIZE)
+    assert {
+        result.seed: result.failure for result in map(simulate_seed, seeds) if result.failure
+    } == {}

@@ -29,9 +29,20 @@ _DESCRIPTIONS = {
     "job's; `none` ends its uploads.",
     "upload_interval": "The seconds between uploads. Default: the stored job's, or 600.",
     "retained_uploads": "The uploads that are kept. Default: the stored job's, or 3.",
+    "no_witness": "Use the store only for uploads, so that no recovery waits for it.",
+    "allow_upload_rollback": "If all disks are lost without an orderly stop, continue from the "
+    "newest upload, and abandon later steps.",
     "retention_interval": "The time between two retained checkpoints; shorter in a young job.",
 }
 _OPTION_NAMES = {"batches_per_step": ("--batches-per-step", "--contributors")}
+
+
+def _format_option_name(field_name: str) -> str:
+    return f"--{field_name.replace('_', '-')}"
+
+
+def _format_option(field_name: str, value: object) -> str:
+    return _format_option_name(field_name) + ("" if value is True else f"={value}")
 
 
 def _create_parameter(field: dataclasses.Field[Any]) -> inspect.Parameter:
@@ -39,6 +50,7 @@ def _create_parameter(field: dataclasses.Field[Any]) -> inspect.Parameter:
     has_default = field.default is not dataclasses.MISSING and not is_inherited
     value_type: Any = field.type
     option = typer.Option(
+        *([_format_option_name(field.name)] if value_type is bool else []),
         *_OPTION_NAMES.get(field.name, ()),
         metavar={float: "SECONDS", str: "COUNTS"}.get(value_type),
         help=_DESCRIPTIONS[field.name]
@@ -82,7 +94,7 @@ def format_job_options(group_count: int, job_options: JobOptions) -> list[str]:
     settings = create_quorum_settings(group_count, job_options)
     defaults = create_quorum_settings(group_count, {})
     return [
-        f"--{name.replace('_', '-')}={getattr(settings, name)}"
+        _format_option(name, getattr(settings, name))
         for name in job_options
         if getattr(settings, name) != getattr(defaults, name)
         or (name in INHERITED_SETTINGS and name not in settings.inherited_settings)

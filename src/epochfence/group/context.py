@@ -5,7 +5,14 @@ from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
 from epochfence.protocol.rank_messages import Computed, Finish, RankCommand, RankReply
-from epochfence.protocol.records import NO_STEP, CommitRecord, HardState, ProgressRecord, Record
+from epochfence.protocol.records import (
+    NO_STEP,
+    CommitRecord,
+    EpochRecord,
+    HardState,
+    ProgressRecord,
+    Record,
+)
 from epochfence.protocol.service_messages import Stop, ToService
 
 ReplyT = TypeVar("ReplyT", bound=RankReply)
@@ -100,6 +107,8 @@ class GroupContext:
         self.finished_step = NO_STEP
         self.stop = Stop()
         self.has_computed = self.knows_saved_step = False
+        self.sealed_epoch: EpochRecord | None = None
+        """A service may have sealed the witness at the end of this epoch."""
         self.stage_end_step: int | None = None
         """Once the job or a rank has left the earliest rank's stage, this limits `final_step`."""
         self.has_other_update = False

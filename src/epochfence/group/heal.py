@@ -143,6 +143,7 @@ class HealDriver:
                 opening.environment,
                 opening.gradient_layouts[rank] if opening.gradient_layouts else "",
                 id_number=opening.id_number,
+                upload=opening.upload,
                 is_job_running=opening.warmup is not None,
                 has_stage_ended=context.stage_end_step is not None,
             )

@@ -254,6 +254,8 @@ class GroupMachine:
             case InputsAccepted() | ReplacementNotice():
                 self._inputs.handle_answer(message)
             case messages.ConfirmReport():
+                if message.precedes_seal:
+                    context.sealed_epoch = context.membership.epoch
                 context.send_when_durable(messages.ReportConfirmed(message.round_number))
             case messages.Propose():
                 self._handle_proposal(message)

@@ -264,6 +264,7 @@ class ServiceSession:
                 role.get_checksums() if isinstance(role, HealDriver) and not is_broken else ()
             ),
             finished_step=context.finished_step,
+            may_be_sealed=bool(epoch_number) and context.sealed_epoch == context.membership.epoch,
             stages=self._ranks.get_stages(),
             has_copied_disk=(
                 self._identity.has_copied_disk

@@ -14,6 +14,8 @@ from epochfence.healing.exchange import ConnectionPool, Exchange
 from epochfence.healing.messages import TransferTag
 from epochfence.healing.pacing import MIN_BATCH_BYTES, LinkEstimate, RateLimiter
 from epochfence.healing.provisional import count_dense_bytes, create_provisional_manifest
+from epochfence.objectstore.chunks import UploadedShard, transfer_chunks
+from epochfence.objectstore.client import StoreError
 from epochfence.protocol.records import Address
 from epochfence.state import Manifest, Update
 from epochfence.state.manifest import group_ranges
@@ -116,6 +118,9 @@ class Fetcher:
         self.state_bytes = self.update_bytes = self.rejected_chunk_count = 0
         self.missing: dict[str, str] = {}
         """What each running fetch lacks, by checksum."""
+        self.upload: UploadedShard | None = None
+        """Its state is read from there if the local disks lack it, and only then from sources."""
+        self.upload_error = ""
         self._stores = stores
         self._rate_limit = rate_limit
         self._lock = threading.Lock()
@@ -161,6 +166,8 @@ class Fetcher:
             text = _describe_missing(description, checksum, indexes)
             if silent := sorted(map(str, download.list_silent_sources())):
                 text += f", but {silent[0]}{' and others' * (len(silent) > 1)} did not answer"
+            if self.upload_error and not is_update:
+                text += f"; {self.upload_error}"
             if scope.is_missing_fatal:
                 raise MissingDataError(text)
             self.missing[checksum] = text
@@ -196,6 +203,32 @@ class Fetcher:
         for entry in self._find_local_files(staging.manifest.checksum):
             _read_stripe_file(entry, staging)
 
+    def _read_uploaded_manifest(self, checksum: str) -> Manifest | None:
+        try:
+            if self.upload and self.upload.checksum == checksum:
+                return self.upload.read_manifest()
+        except StoreError as error:
+            self.upload_error = str(error)
+        return None
+
+    def _read_uploaded_chunks(self, staging: Staging, cancelled: threading.Event) -> None:
+        manifest, upload = staging.manifest, self.upload
+        if upload is None or upload.checksum != manifest.checksum:
+            return
+
+        def read_chunk(index: int) -> None:
+            data = upload.read_chunk(manifest, index)
+            with staging.register_writer(lambda: None):
+                staging.targets[index][:] = data
+                staging.chunks[index] = staging.targets[index]
+            self.count_received(manifest, len(data), 0)
+
+        indexes = [index for index in range(manifest.chunk_count) if index not in staging.chunks]
+        try:
+            transfer_chunks(read_chunk, indexes, cancelled)
+        except (StoreError, OSError) as error:  # OSError: the staging was revoked.
+            self.upload_error = str(error)
+
     def _complete_staging(self, download: Download, staging: Staging) -> None:
         self.read_local_chunks(staging)
         download.fetch_chunks(staging)
@@ -204,7 +237,7 @@ class Fetcher:
         self, checksum: str, step: int, scope: FetchScope, *, is_update: bool, count: int = 1
     ) -> list[Manifest]:
         """Return the object's manifest, then up to `count - 1` of the preceding updates."""
-        if (manifest := self.read_local_manifest(checksum)) is not None:
+        if manifest := self.read_local_manifest(checksum) or self._read_uploaded_manifest(checksum):
             return [manifest]
         with self._open_download(checksum, step, scope, is_update=is_update) as download:
             return download.fetch_manifests(count)
@@ -212,7 +245,9 @@ class Fetcher:
     def fetch_state(self, staging: Staging, step: int, scope: FetchScope) -> None:
         checksum = staging.manifest.checksum
         with self._open_download(checksum, step, scope, is_update=False) as download:
-            self._complete_staging(download, staging)
+            self.read_local_chunks(staging)
+            self._read_uploaded_chunks(staging, scope.cancelled)
+            download.fetch_chunks(staging)
 
     def fetch_update(
         self,

@@ -21,6 +21,8 @@ from epochfence.healing.messages import TransferTag
 from epochfence.healing.planner import HealPlan, StateVersion, choose_plan
 from epochfence.healing.replay import ChecksumMismatchError, replay_batch
 from epochfence.healing.spool import Spool
+from epochfence.objectstore.chunks import UploadedShard
+from epochfence.objectstore.client import StoreError
 from epochfence.protocol.rank_messages import Heal, RankPosition, RankReply
 from epochfence.protocol.records import NO_STEP, Address, HealProgress, Snapshot, StepValue
 from epochfence.protocol.service_messages import TransferFailed
@@ -118,12 +120,28 @@ class HealSession:
         self._sources |= command.sources
         self._fetcher.transfer = Transfer(tag, tuple(dict.fromkeys(self._sources.values())))
 
+    def _must_retry_upload(self, command: Heal) -> bool:
+        """An attempt tries its upload once, and then waits for the sources."""
+        is_retry = command.transfer_id != self._command.transfer_id and self._fetcher.upload_error
+        return bool(command.upload and (is_retry or command.upload != self._command.upload))
+
+    def _open_upload(self, command: Heal) -> None:
+        fetcher, rank = self._fetcher, self._learner.rank
+        fetcher.upload, fetcher.upload_error = None, ""
+        try:
+            if command.upload:
+                fetcher.upload = UploadedShard(
+                    command.upload, rank, command.snapshot.checksums[rank]
+                )
+        except StoreError as error:
+            fetcher.upload_error = str(error)
+
     def adopt_transfer(self, command: Heal) -> None:
         with self._changed:
             if not self._history.is_continued_by(command.target):
                 self._history = History(self._fetcher, self._learner.rank, command.target)
                 self._cancel_attempt()
-            elif command.snapshot != self._command.snapshot:
+            elif command.snapshot != self._command.snapshot or self._must_retry_upload(command):
                 self._cancel_attempt()
             self._adopt_command(command)
             self.follow_target(command.target)
@@ -268,6 +286,7 @@ class HealSession:
 
     def _run_attempt(self, command: Heal, history: History, cancelled: threading.Event) -> None:
         snapshot = self._get_base(command.snapshot)
+        self._open_upload(command)
         with self._learner.state_lock:
             position = self._shard.position
         plan = choose_plan(

@@ -43,7 +43,7 @@ from epochfence.protocol.service_messages import (
     TransferFailed,
     Warmup,
 )
-from epochfence.protocol.uploads import StripeUploaded, UploadStripe
+from epochfence.protocol.uploads import StripeUploaded, UploadLocation, UploadStripe
 
 # Leader to rank.
 
@@ -170,6 +170,7 @@ class Heal(Message, frozen=True):
     is_job_running: bool = False
     has_stage_ended: bool = False
     """The job has left the stage of this Replica, whatever its `final_step`."""
+    upload: UploadLocation | None = None
 
 
 class WriteStripe(Message, frozen=True):

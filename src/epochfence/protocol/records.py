@@ -120,6 +120,9 @@ class StoreSettings(Record, frozen=True):
     url: str
     upload_interval: float = 600.0
     retained_uploads: int = 3
+    uses_witness: bool = True
+    witness_id: str = ""
+    """The index with this `index_id` is the witness. It is empty while the job has none."""
 
 
 class JobRecord(Record, frozen=True):
@@ -155,6 +158,12 @@ class JobRecord(Record, frozen=True):
     store: StoreSettings | None = None
     earlier_group_counts: tuple[int, ...] = ()
     """A launcher's command may have been written for one of these sizes, the latest last."""
+
+    @property
+    def witness(self) -> tuple[str, str] | None:
+        """The URL of the store, and the id of its index."""
+        store = self.store
+        return (store.url, store.witness_id) if store and store.witness_id else None
 
     @property
     def fork_epoch(self) -> int:

@@ -32,7 +32,7 @@ from epochfence.protocol.schedule import BatchPosition
 from epochfence.protocol.script_positions import ReportScriptPosition, ScriptPeers
 from epochfence.protocol.status import LauncherStatus, Status, Subscribe
 from epochfence.protocol.stripe_sources import OfferStripes, StripeOffer
-from epochfence.protocol.uploads import StripeUploaded, UploadStripe
+from epochfence.protocol.uploads import StripeUploaded, UploadLocation, UploadStripe
 
 COMPRESSION_KEY = "gradient_compression"
 """The entry of `Report.environment` on which all groups of a run must agree."""
@@ -122,6 +122,8 @@ class Report(Message, frozen=True):
     """The saved step on which its iteration has ended."""
     has_copied_disk: bool = False
     """The leader's files were copied or restored since the group's last acknowledgement."""
+    may_be_sealed: bool = False
+    """The leader has answered a ConfirmReport with `precedes_seal` in its newest epoch."""
     stages: tuple[str, ...] = ()
     """This is `Join.stages` of the rank that is in the earliest stage."""
     failure_domains: tuple[str, ...] = ()
@@ -366,6 +368,8 @@ class ConfirmReport(Message, frozen=True):
     """A recovery's request for ReportConfirmed."""
 
     round_number: int
+    precedes_seal: bool = False
+    """The request is that of a stopped job's service, which then seals the witness."""
 
 
 class Redirect(Message, frozen=True):
@@ -470,6 +474,8 @@ class OpenTransfer(Message, frozen=True):
     """The iteration does not end below this step, which may have been saved."""
     offers: tuple[StripeOffer, ...] = ()
     """These disks are sources too, since too few members hold the state."""
+    upload: UploadLocation | None = None
+    """It has the snapshot, which the sources may lack."""
 
 
 class EndStage(Message, frozen=True):

@@ -87,6 +87,9 @@ class UploadStatus(Record, frozen=True):
     is_final: bool = False
     """The leaving groups wait for the upload of the last saved step."""
     error: str = ""
+    has_witness: bool = False
+    is_sealed: bool = False
+    """The job has stopped on that upload, so it resumes from it if its disks are lost."""
 
 
 class Status(Message, frozen=True, omit_defaults=False):

@@ -89,6 +89,10 @@ class StoreIndex(Record, frozen=True):
     """No service with a lower term writes the index."""
     uploads: tuple[Upload, ...] = ()
     """The complete uploads, oldest first. No other upload exists for a reader."""
+    epoch: EpochRecord | None = None
+    """This is the last epoch that has started without a quorum of its predecessor's disks."""
+    is_sealed: bool = False
+    """The job has stopped on the newest upload, and saves no step until this is cleared."""
 
 
 class UploadStripe(Message, frozen=True):

@@ -91,6 +91,7 @@ def try_commit(state: JobState) -> None:
         or len(state.attempt.tally.results) > 1
         or state.change.proposal is not None
         or state.history.unresolved_proposals
+        or state.store.may_be_sealed
         or state.history.rollback
         or state.job != state.epoch.job
         or checkpoints.is_freeing_space(state)

@@ -1,12 +1,13 @@
 """The operator's command to continue without proof, and what that may abandon."""
 
 from epochfence.protocol.service_messages import CommandResult, Recover
-from epochfence.quorum import adoption, recovery, status
+from epochfence.quorum import adoption, generations, recovery, status
 from epochfence.quorum.ancestry import find_lost_commit
 from epochfence.quorum.initial_state import is_waiting_for_group_zero
 from epochfence.quorum.quorums import find_missing_old_quorum
 from epochfence.quorum.removal import require_epoch_change
 from epochfence.quorum.state import JobState, format_groups
+from epochfence.quorum.store import resume, resuming
 
 
 def _has_lost_update(state: JobState) -> bool:
@@ -21,7 +22,7 @@ def _has_lost_update(state: JobState) -> bool:
 def _can_lower_minimum(state: JobState) -> bool:
     """Too few groups are left to confirm a resize, but enough for this service's options."""
     epoch = state.epoch if state.is_recovered else None
-    return bool(epoch and recovery.find_forced_size(state, epoch.job, is_recovered=True))
+    return bool(epoch and generations.find_forced_size(state, epoch.job, is_recovered=True))
 
 
 def _is_force_required_for_rollback(state: JobState) -> bool:
@@ -37,6 +38,10 @@ def _is_force_required_for_rollback(state: JobState) -> bool:
 
 
 def _describe_risk(state: JobState) -> str:
+    if not state.is_recovered and (
+        upload := resuming.find_replacing_upload(state, recovery.read_disk_history(state))
+    ):
+        return resume.describe_risk(state, upload)
     if state.is_recovered and _has_lost_update(state):
         origin = f"saved step {state.saved_step}" if state.commit else "a new initial state"
         return (
@@ -63,7 +68,7 @@ def _describe_risk(state: JobState) -> str:
     if epoch is None:
         return f"A new job starts at step 0, and abandons any job on the disks of {holders}."
     position = f"saved step {commit.value.step}" if commit else "its initial state"
-    if size := recovery.find_forced_size(state, epoch.job, is_recovered=state.is_recovered):
+    if size := generations.find_forced_size(state, epoch.job, is_recovered=state.is_recovered):
         position += f" with min_replicas={size.min_replicas} and groups={size.group_count}"
     return (
         f"Job {epoch.job.full_id} continues from epoch {epoch.number} and {position}, and may "
@@ -128,7 +133,7 @@ def handle_recover(state: JobState, command: Recover) -> CommandResult:
     state.add_incident("forced_recovery", risk, delays_step=False)
     state.add_notice(f"the operator forces the recovery. {risk}")
     if state.is_recovered:
-        recovery.start_generation(state, was_recovered=True)
+        generations.start_generation(state, was_recovered=True)
     if has_lost_update:
         state.history.adopt_step(None)
         require_epoch_change(state, f"the operator dropped step {state.saved_step + 1}")

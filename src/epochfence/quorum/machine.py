@@ -46,6 +46,7 @@ from epochfence.quorum.settings import QuorumSettings
 from epochfence.quorum.state import Counter, Group, JobState
 from epochfence.quorum.state.group import Role
 from epochfence.quorum.store import coordinator as store
+from epochfence.quorum.store import resuming, seal
 from epochfence.quorum.store.uploads import handle_uploaded_stripe
 
 TICK_SECONDS = 0.02
@@ -164,6 +165,7 @@ class QuorumMachine:
         steady_seconds = STEADY_TICK_SECONDS_PER_GROUP * len(state.groups)
         state.start_advance(max(tick_seconds, min(steady_seconds, MAX_STEADY_TICK_SECONDS)))
         if not state.is_recovered and recovery.try_recover(state):
+            store.finish_recovery(state)
             detector.start_grace_period(state, is_takeover=state.recovery.is_automatic)
             if state.commit:
                 state.run_end.recover_run(state.commit)
@@ -171,6 +173,7 @@ class QuorumMachine:
                 if group.has_reported:
                     sessions.synchronize_group(state, group)
         if state.is_recovered:
+            resuming.review_lost_disks(state)
             job_settings.record_settings(state)
             detector.detect_failures(state)
             if state.attempt.retry_at is not None:  # Different layouts fail the all-reduce.
@@ -299,6 +302,8 @@ class QuorumMachine:
         match message:
             case messages.Report():
                 self._handle_report(state, group, sessions.expand_report(state, group, message))
+            case messages.ReportConfirmed() if message.round_number < 0:
+                seal.confirm_stop(state, message.round_number)
             case messages.ReportConfirmed():
                 state.recovery.evidence.confirm_report(group.id, message.round_number)
                 state.request_advance()

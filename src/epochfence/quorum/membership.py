@@ -26,6 +26,7 @@ from epochfence.quorum.state import Counter, Group, JobState, format_groups
 from epochfence.quorum.state.epoch_change import Proposal
 from epochfence.quorum.state.group import Role
 from epochfence.quorum.state.operation import OperationPhase
+from epochfence.quorum.store import witness
 from epochfence.quorum.warmup import find_gradient_layouts, must_warm_up
 
 LOSS_QUIET_SECONDS = 0.1
@@ -198,9 +199,8 @@ def _propose_epoch(state: JobState) -> None:
         or not adoption.choose_adopted_step(state, members)
     ):
         return
-    if state.history.rollback and not checkpoints.store_fork_checkpoint(
-        state, select_holders(state, groups)
-    ):
+    is_loaded = state.history.rollback or state.store.resumed_upload
+    if is_loaded and not checkpoints.store_fork_checkpoint(state, select_holders(state, groups)):
         return
     if not state.recovery.is_exclusive:
         review_job_id(state)
@@ -313,10 +313,5 @@ def advance_membership(state: JobState) -> None:
         _propose_epoch(state)
     if proposal := state.change.proposal:
         _send_proposal(state, proposal)
-        if (
-            find_missing_confirmation(
-                state.create_quorum_view(), proposal.record.job, proposal.confirmers
-            )
-            is None
-        ):
+        if witness.confirm_epoch(state, proposal):
             _start_epoch(state, proposal.record)

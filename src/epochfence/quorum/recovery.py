@@ -23,6 +23,7 @@ from epochfence.protocol.records import (
 )
 from epochfence.protocol.service_messages import ConfirmReport, Report
 from epochfence.quorum import ancestry, restore_points, transfers
+from epochfence.quorum.generations import assign_new_id, start_generation
 from epochfence.quorum.layout_vote import choose_layouts, describe_layout_tie, is_vote_contested
 from epochfence.quorum.quorums import (
     FORCE_COMMAND,
@@ -33,12 +34,11 @@ from epochfence.quorum.quorums import (
 )
 from epochfence.quorum.state import JobState, format_groups
 from epochfence.quorum.store import coordinator as store
+from epochfence.quorum.store import resuming, witness
+from epochfence.quorum.store.resuming import DiskHistory
 
 NO_JOB_REASON = "no reporting group remembers a job, and a standby never creates one"
 COLD_START_SECONDS = 30.0
-MIN_ID_OFFSET = 10**9
-"""Above every epoch number. The names of exports sort by an id number of 10 digits."""
-MAX_ID_INCREMENT = 10**7
 
 
 def _get_all_reports(state: JobState) -> list[Report]:
@@ -109,6 +109,7 @@ def find_newest_epoch(state: JobState) -> EpochRecord | None:
         job_id = Counter(epoch.job.job_id for epoch in epochs).most_common(1)[0][0]
     else:
         return None
+    epochs += filter(None, [witness.find_witnessed_epoch(state, job_id)])
     return max((e for e in epochs if e.job.job_id == job_id), key=lambda epoch: epoch.order)
 
 
@@ -393,45 +394,13 @@ def review_claims(state: JobState) -> None:
         state.history.adopt_step(replace(state.adopted, claims=claims))
 
 
-def _assign_new_id(state: JobState, job: JobRecord) -> JobRecord:
-    """An unseen history may have used the same step and epoch numbers, also after its own force."""
-    increment = 1 + (state.term.service_id + state.term.counter) % MAX_ID_INCREMENT
-    return replace(job, id_offset=max(job.id_offset, MIN_ID_OFFSET) + increment)
-
-
-def find_forced_size(state: JobState, job: JobRecord, *, is_recovered: bool) -> JobRecord | None:
-    """Return `job` with the size of the options, if only their minimum lets it continue."""
-    options = state.options
-    responsive = [g.id for g in state.groups[: job.group_count] if state.is_responsive(g)]
-    if state.history.rollback or not options.min_replicas <= len(responsive) < job.min_replicas:
-        return None
-    if not job.resize_epoch:
-        if sum(group < options.group_count for group in responsive) < options.min_replicas:
-            return None
-        return replace(job, group_count=options.group_count, min_replicas=options.min_replicas)
-    # After a resize, the options are usually stale.
-    return replace(job, min_replicas=options.min_replicas) if is_recovered else None
-
-
-def start_generation(state: JobState, *, was_recovered: bool = False) -> None:
-    """Make the next epoch newer than any history that a forced recovery has not seen."""
-    if state.epoch is None:
-        return
-    job = replace(state.epoch.job, generation=state.epoch.job.generation + 1)
-    job = find_forced_size(state, job, is_recovered=was_recovered) or job
-    state.adopt_size(job)
-    state.history.configure_job(_assign_new_id(state, job))
-    state.change.drop_proposal()
-    state.change.add_cause("forced recovery")
-
-
 def review_job_id(state: JobState) -> None:
     """Give a job without a commit a new id, if its lost disks may have saved steps."""
     epoch, job = state.epoch, state.job
     if epoch is None or job is None or state.commit or job.id_offset != epoch.job.id_offset:
         return
     if has_lost_quorum(state.create_quorum_view(), epoch):
-        state.history.configure_job(_assign_new_id(state, job))
+        state.history.configure_job(assign_new_id(state, job))
         state.change.add_cause("too few disks remember the start of the job")
 
 
@@ -462,6 +431,35 @@ def _delay_cold_start(state: JobState, epoch: EpochRecord | None, reporters: set
     return True
 
 
+def _list_proposals(state: JobState, epoch: EpochRecord | None) -> list[EpochRecord]:
+    proposals = {
+        proposal.order: proposal
+        for report in _get_all_reports(state)
+        for proposal in report.membership.proposals
+        if epoch is None or (proposal.job.job_id == epoch.job.job_id)
+    }
+    return list(proposals.values())
+
+
+def read_disk_history(state: JobState) -> DiskHistory:
+    if (epoch := find_newest_epoch(state)) is None:
+        return DiskHistory(None, None, _list_proposals(state, None))
+    commit = find_newest_commit(state, epoch)
+    newer = (proposal for proposal in _list_proposals(state, epoch) if proposal.order > epoch.order)
+    return DiskHistory(epoch, commit, [p for p in newer if not _is_obsolete(p, epoch, commit)])
+
+
+def _find_missing_history(state: JobState, disks: DiskHistory, groups: set[int]) -> str | None:
+    missing_proof = _find_missing_proof(state, disks.epoch, disks.proposals, groups)
+    return resuming.describe_obstacle(state, disks, groups, missing_proof)
+
+
+def _find_obstacle(state: JobState, disks: DiskHistory, groups: set[int]) -> str | None:
+    state.store.set_awaited(False)
+    missing = _find_missing_history(state, disks, groups)
+    return missing or witness.find_missing_claim(state, disks.epoch, disks.proposals, groups)
+
+
 def try_recover(state: JobState) -> bool:
     """Adopt the newest history if the reports prove it, or the operator forces it."""
     if state.recovery.is_delayed and state.has_reached(state.recovery.cold_start_deadline or 0.0):
@@ -470,29 +468,26 @@ def try_recover(state: JobState) -> bool:
     confirmations = state.recovery.evidence.take_confirmed_groups()
     if reporters is None and not confirmations and not state.recovery.is_forced:
         return False
-    epoch = find_newest_epoch(state)
-    proposals = {
-        proposal.order: proposal
-        for report in _get_all_reports(state)
-        for proposal in report.membership.proposals
-        if epoch is None or (proposal.job.job_id == epoch.job.job_id)
-    }
-    newer = [p for p in proposals.values() if epoch is None or p.order > epoch.order]
-    if epoch and newer:
-        commit = find_newest_commit(state, epoch)
-        newer = [proposal for proposal in newer if not _is_obsolete(proposal, epoch, commit)]
-    store.select_store(state, epoch)
+    disks = read_disk_history(state)
+    epoch, newer = disks.epoch, disks.proposals
+    store.select_store(state, epoch.job if epoch else None, [epoch, *newer] if epoch else [])
+    groups = {group.id for group in state.groups if group.has_reported}
+    upload = resuming.select_upload(state, disks, groups)
+    if upload and _find_missing_history(state, disks, groups):
+        if resuming.claim_store(state, upload):
+            resuming.recover_from_upload(state, upload, disks)
+        return state.is_recovered
     if epoch is None and state.recovery.is_forced and (text := store.find_new_job_obstacle(state)):
         state.recovery.wait_for_proof(text)
         return False
     has_proof = False
     for groups in confirmations:
-        missing_proof = _find_missing_proof(state, epoch, newer, groups)
+        missing_proof = _find_obstacle(state, disks, groups)
         has_proof |= missing_proof is None
         state.recovery.wait_for_proof(missing_proof or state.recovery.reason)
     if not (has_proof or state.recovery.is_forced):
         if reporters is not None:
-            missing_proof = _find_missing_proof(state, epoch, newer, reporters)
+            missing_proof = _find_obstacle(state, disks, reporters)
             state.recovery.wait_for_proof(
                 missing_proof or f"waiting for {format_groups(reporters)} to confirm their reports"
             )
@@ -502,7 +497,7 @@ def try_recover(state: JobState) -> bool:
         return False
 
     state.recovery.mark_complete(state.now)
-    state.history.reserve_epoch_numbers((epoch, *proposals.values()))
+    state.history.reserve_epoch_numbers((epoch, *_list_proposals(state, epoch)))
     if epoch is None:
         state.history.configure_job(store.configure_new_job(state, _create_job(state, newer)))
         state.change.add_cause("job started")

@@ -74,6 +74,9 @@ class QuorumSettings:
     """NO_CHECKPOINT_URL ends the uploads. None, here and in the next two, keeps the job's value."""
     upload_interval: float | None = None
     retained_uploads: int | None = None
+    no_witness: bool = False
+    allow_upload_rollback: bool = False
+    """A job that has lost all disks without an orderly stop continues from its newest upload."""
     run_id: str = ""
     """If set, the run id that a member or launcher without a job must have."""
     inherited_settings: tuple[str, ...] = ()

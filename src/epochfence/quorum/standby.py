@@ -22,6 +22,7 @@ from epochfence.quorum import recovery, sessions
 from epochfence.quorum.quorums import FORCE_COMMAND, find_missing_confirmation
 from epochfence.quorum.settings import STANDBY_SETTINGS, QuorumSettings
 from epochfence.quorum.state import JobState
+from epochfence.quorum.store.witness import can_replace_quorum
 
 VOTE_LIFETIME_SECONDS = 2.0
 """Twice the longest interval between two votes of a group."""
@@ -37,7 +38,9 @@ UNKNOWN_SETTINGS_REASON = (
 def find_obstacle(state: JobState, blocked_groups: Set[int] = frozenset()) -> str | None:
     """Return why the service cannot recover, or start an epoch with the groups that it reaches."""
     if not state.is_recovered:
-        return None if state.recovery.is_delayed else state.recovery.reason
+        return (
+            None if state.recovery.is_delayed or state.store.is_awaited else state.recovery.reason
+        )
     commit_times = state.history.commit_times
     if commit_times and state.now - commit_times[-1] < state.settings.heartbeat_timeout / 4:
         return None  # Every group of the epoch has just been reached.
@@ -45,6 +48,9 @@ def find_obstacle(state: JobState, blocked_groups: Set[int] = frozenset()) -> st
     if len(reached) < state.settings.min_replicas:
         return f"{len(reached)} groups are below min_replicas={state.settings.min_replicas}"
     if state.epoch is None:
+        return None
+    may_use_witness = not (state.recovery.is_rehearsal or state.store.view.error)
+    if may_use_witness and can_replace_quorum(state, state.epoch.job, reached):
         return None
     missing = find_missing_confirmation(state.create_quorum_view(), state.epoch.job, reached)
     return missing and f"no epoch could start: {missing}"
@@ -176,6 +182,7 @@ class Election:
     def _rehearse_recovery(self, votes: list[_Vote], now: float) -> str | None:
         """Return why a service that reached only the groups of `votes` would not be working."""
         state = self.create_state(self.log, now)
+        state.recovery.mark_rehearsal()
         if self.is_automatic:
             state.recovery.mark_automatic()
         # A report of a growth must precede the empty groups that it adds.

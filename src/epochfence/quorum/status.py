@@ -26,11 +26,11 @@ from epochfence.quorum import adoption, membership
 from epochfence.quorum.checkpoints import get_head_holders, lacks_base_checkpoint
 from epochfence.quorum.compression import suggest_compression
 from epochfence.quorum.domains import suggest_domains
+from epochfence.quorum.generations import find_forced_size
 from epochfence.quorum.initial_state import find_awaited_groups, is_waiting_for_group_zero
 from epochfence.quorum.links import HEAL_TIMEOUT_SECONDS
 from epochfence.quorum.quarantine import describe_blocking_batch
 from epochfence.quorum.quorums import FORCE_COMMAND, find_missing_confirmation
-from epochfence.quorum.recovery import find_forced_size
 from epochfence.quorum.resizing import (
     find_missing_resize_quorum,
     is_shrink_unfinished,
@@ -43,6 +43,8 @@ from epochfence.quorum.state import Group, JobState, format_groups
 from epochfence.quorum.state.group import Role
 from epochfence.quorum.state.heal import RECONNECT_SECONDS
 from epochfence.quorum.store.coordinator import create_upload_status
+from epochfence.quorum.store.index import describe_request
+from epochfence.quorum.store.witness import describe_missing_write
 
 REPORT_DELAY_SECONDS = 2.0
 OVERDUE_STEP_COUNT = 3
@@ -224,6 +226,7 @@ def _describe_unconfirmed_epoch(state: JobState, reconnecting: set[int]) -> str 
         return None
     present = proposal.confirmers | (proposal.ineligible & responsive)
     missing = find_missing_confirmation(state.create_quorum_view(), proposal.record.job, present)
+    missing = describe_missing_write(state, proposal, missing)
     return f"epoch {proposal.record.number} cannot start: {missing}"
 
 
@@ -241,6 +244,11 @@ def _find_epoch_stall(state: JobState, members: list[Group]) -> tuple[StallKind,
         return _describe_shortage(state, healthy, reconnecting)
     if text := _describe_unconfirmed_epoch(state, reconnecting):
         return "unconfirmed_epoch", text
+    if state.store.may_be_sealed and state.store.view.error:
+        return (
+            "unconfirmed_epoch",
+            f"the witness may be sealed: {describe_request(state)}; or for {FORCE_COMMAND}",
+        )
     if state.attempt.stall:
         return state.attempt.stall
     step = state.saved_step + 1

@@ -20,6 +20,7 @@ from epochfence.protocol.service_messages import (
 from epochfence.protocol.stripe_sources import OfferStripes, StripeOffer
 from epochfence.quorum import checkpoints
 from epochfence.quorum.state import Counter, Group, JobState
+from epochfence.quorum.store.resume import locate_upload
 from epochfence.quorum.warmup import plan_warmup
 
 SOURCE_UPDATE_SECONDS = 0.25
@@ -212,6 +213,7 @@ def _announce_transfer(state: JobState, group: Group) -> None:
         plan_warmup(state),
         state.declarations.gradient_layouts,
         id_number=state.job.id_number,
+        upload=locate_upload(state, group, heal.transfer.snapshot),
         min_final_step=state.min_final_step,
         offers=_list_needed_offers(state),
     )

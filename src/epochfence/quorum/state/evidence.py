@@ -67,6 +67,11 @@ class RecoveryEvidence:
     def request_review(self) -> None:
         self._has_new_reports = True
 
+    def discard_rounds(self) -> None:
+        """Count only the confirmations of rounds that have not started yet."""
+        for group in self._rounds:
+            self.add_report(group)
+
     def confirm_report(self, group: int, round_number: int) -> None:
         self._rounds[group] = range(self._rounds[group].start, round_number + 1)
         self._answered_rounds.add(round_number)

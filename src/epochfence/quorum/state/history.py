@@ -101,6 +101,9 @@ class JobHistory:
         numbers = [record.number for record in records if record]
         self._highest_epoch_number = max([self._highest_epoch_number, minimum, *numbers])
 
+    def add_unresolved_proposal(self, proposal: EpochRecord) -> None:
+        self.unresolved_proposals = [*self.unresolved_proposals, proposal]
+
     def record_resize_proposal(self, proposal: EpochRecord) -> None:
         self.last_resize_proposal = proposal
 

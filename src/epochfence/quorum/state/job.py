@@ -160,6 +160,7 @@ class JobState:
         self.history.start_epoch(epoch, self.now)
         self.adopt_size(epoch.job)
         self.recovery.start_epoch(epoch)
+        self.store.start_epoch()
         self.attempt.start_epoch()
         self.suspicion.record_unreachable_links((), self.now)
         self.change = EpochChange()

@@ -51,6 +51,8 @@ class Recovery:
         """The operator lets step 0 be chosen without group 0."""
         self.is_automatic = False
         """A standby took this term without an operator."""
+        self.is_rehearsal = False
+        """A standby evaluates votes with it, and assumes that the store would answer."""
         self._has_standby = False
         self.cold_start_deadline: float | None = None
         """Until when a proof of restarted groups alone waits for the absent groups."""
@@ -78,6 +80,9 @@ class Recovery:
 
     def record_standby(self) -> None:
         self._has_standby = True
+
+    def mark_rehearsal(self) -> None:
+        self.is_rehearsal = True
 
     def mark_automatic(self) -> None:
         self.is_automatic = True

@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from epochfence.protocol.records import Snapshot
+from epochfence.protocol.records import Snapshot, Term
 from epochfence.protocol.uploads import StoreIndex, Upload
 from epochfence.quorum.effects import AccessIndex, IndexResult
 from epochfence.quorum.state.storage import CheckpointWrite
@@ -12,6 +12,7 @@ from epochfence.quorum.state.storage import CheckpointWrite
 MIN_RETRY_SECONDS = 0.5
 MAX_INDEX_RETRY_SECONDS = 5.0
 MAX_UPLOAD_RETRY_SECONDS = 60.0
+SEAL_REQUEST_SECONDS = 1.0
 
 
 def _get_backoff_seconds(failure_count: int, limit_seconds: float) -> float:
@@ -83,6 +84,16 @@ class StoreState:
         """The leaving groups wait for the upload of this step."""
         self.final_failure_count = 0
         self.reported_error = ""
+        self.required_term: Term | None = None
+        """The service must repeat its recovery in a higher term than this."""
+        self.is_awaited = False
+        """The recovery has its proof, and waits only for a request that is expected to succeed."""
+        self.may_be_sealed = False
+        """No step is saved until this term has written an unsealed index."""
+        self.resumed_upload: Upload | None = None
+        """The job continues from it, and its new id has no epoch yet."""
+        self._seal_requested_at = -math.inf
+        self._sealable_epoch: int | None = None
         self._failure_count = self._sequence_number = 0
 
     def select_url(self, url: str | None) -> None:
@@ -111,6 +122,36 @@ class StoreState:
     def record_index_result(self, result: IndexResult, now: float) -> None:
         self.view.record_result(result, now)
         self.final_failure_count += bool(result.error)
+        if result.is_written and result.index and not result.index.is_sealed:
+            self.may_be_sealed = False
+
+    def require_term(self, term: Term) -> None:
+        self.required_term = term
+
+    def set_awaited(self, is_awaited: bool) -> None:
+        self.is_awaited = is_awaited
+
+    def set_may_be_sealed(self, may_be_sealed: bool) -> None:
+        self.may_be_sealed = may_be_sealed
+
+    def start_resume(self, upload: Upload) -> None:
+        self.resumed_upload = upload
+
+    def start_epoch(self) -> None:
+        self.resumed_upload, self.may_be_sealed, self._seal_requested_at = None, False, -math.inf
+
+    def request_seal(self, epoch: int, now: float) -> int | None:
+        """Return the round number of a due request: the negated `epoch`, which no recovery uses."""
+        if now < self._seal_requested_at + SEAL_REQUEST_SECONDS:
+            return None
+        self._seal_requested_at = now
+        return -epoch
+
+    def confirm_seal_request(self, round_number: int) -> None:
+        self._sealable_epoch = -round_number
+
+    def is_seal_confirmed(self, epoch: int) -> bool:
+        return self._sealable_epoch == epoch
 
     def set_final_snapshot(self, snapshot: Snapshot | None) -> None:
         if snapshot != self.final_snapshot:

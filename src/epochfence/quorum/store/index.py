@@ -22,7 +22,37 @@ def get_store_settings(state: JobState, job: JobRecord | None) -> StoreSettings 
         url,
         options.upload_interval or recorded.upload_interval,
         options.retained_uploads or recorded.retained_uploads,
+        not options.no_witness and (options.checkpoint_url is not None or recorded.uses_witness),
     )
+
+
+def is_index_of(state: JobState, job: JobRecord) -> bool:
+    """Return whether the known index is free or that of `job`, and any witness that it names."""
+    view = state.store.view
+    if view.index is None or view.index.job_id not in (None, job.job_id):
+        return False
+    return job.witness in (None, (view.url, view.index.index_id))
+
+
+def is_witness_of(state: JobState, job: JobRecord) -> bool:
+    return job.witness is not None and is_index_of(state, job)
+
+
+def name_witness(state: JobState, job: JobRecord | None) -> StoreSettings | None:
+    """Return the settings in force, with the known index as the witness if they use one."""
+    settings, view = get_store_settings(state, job), state.store.view
+    if settings and settings.uses_witness and view.index and view.url == settings.url:
+        return replace(settings, witness_id=view.index.index_id)
+    return settings
+
+
+def find_newest_job(state: JobState, job_id: str) -> JobRecord | None:
+    """Return the record with the highest generation that the index has of lineage `job_id`."""
+    index = state.store.view.index
+    if index is None or index.job_id != job_id:
+        return None
+    epochs = filter(None, (index.epoch, *(upload.epoch for upload in index.uploads)))
+    return max((epoch.job for epoch in epochs), key=lambda job: job.generation, default=None)
 
 
 def get_newest_upload(state: JobState) -> Upload | None:
@@ -55,9 +85,11 @@ def can_write_index(state: JobState) -> bool:
 
 
 def create_index(state: JobState) -> None:
-    if can_write_index(state) and state.store.view.index is None:
-        number = state.store.allocate_number()
-        _send_request(state, StoreIndex(f"{state.term.service_id:x}-{state.term.counter}-{number}"))
+    """Replace the known index, if there is one, with one that belongs to no job."""
+    if can_write_index(state):
+        term, previous = state.term, state.store.view.index
+        index_id = f"{term.service_id:x}-{term.counter}-{state.store.allocate_number()}"
+        _send_request(state, StoreIndex(index_id, previous.version + 1 if previous else 0))
 
 
 def write_index(state: JobState, job: JobRecord, index: StoreIndex) -> None:
@@ -70,14 +102,14 @@ def write_index(state: JobState, job: JobRecord, index: StoreIndex) -> None:
 
 def find_other_owner(state: JobState, job: JobRecord) -> str | None:
     """Return why no service of `job` may write the index."""
-    view, newest = state.store.view, get_newest_upload(state)
+    view, newest = state.store.view, find_newest_job(state, job.job_id)
     if view.index and view.index.job_id not in (None, job.job_id):
         return (
             f"{view.url} belongs to job {view.index.job_id}, not to job {job.job_id}; give each "
             "job its own --checkpoint-url"
         )
-    if newest and newest.epoch.job.generation > job.generation:
-        return f"{view.url} belongs to job {newest.epoch.job.full_id}, which has replaced this one"
+    if newest and newest.generation > job.generation:
+        return f"{view.url} belongs to job {newest.full_id}, which has replaced this one"
     return None
 
 

@@ -60,8 +60,10 @@ def _is_upload_due(state: JobState, settings: StoreSettings) -> bool:
     if state.now < state.store.retry_at or state.checkpoints.shortage or state.change.causes:
         return False
     newest = find_own_upload(state)
-    age_seconds = abs(state.now + state.clock_offset - newest.time) if newest else None
-    return age_seconds is None or age_seconds >= settings.upload_interval
+    assert state.epoch is not None
+    if newest is None or not newest.epoch.job.has_same_size(state.epoch.job):
+        return True
+    return abs(state.now + state.clock_offset - newest.time) >= settings.upload_interval
 
 
 def _is_available(state: JobState, group: Group) -> bool:
@@ -139,7 +141,9 @@ def _publish_upload(state: JobState, upload: Upload, settings: StoreSettings) ->
         state.request_advance()
     elif store_index.can_write_index(state):
         uploads = (*view.index.uploads, upload)[-settings.retained_uploads :]
-        store_index.write_index(state, state.job, replace(view.index, uploads=uploads))
+        store_index.write_index(
+            state, state.job, replace(view.index, uploads=uploads, is_sealed=False)
+        )
 
 
 def cancel_obsolete_upload(state: JobState) -> None:

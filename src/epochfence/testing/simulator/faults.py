@@ -71,6 +71,8 @@ class FaultInjector:
             self._faults[other_count:] = [self._move_groups, self._interrupt_takeover]
         if job.has_file_copies:
             self._faults.append(self._copy_intact_disks)
+        if job.has_store:
+            self._faults += [self._fail_store, self._stop_job]
         self._weights = [self._random.random() for _ in self._faults]
         self._mean_gap_seconds = self._random.choice((0.1, 0.2, 0.6, 0.6, 1.5, 1.5))
         # Half of the seeds begin their faults before step 0 can be saved.
@@ -79,6 +81,29 @@ class FaultInjector:
         self.has_operations = self._world.seed % 7 >= 3
         if self.has_operations:
             self._schedule_operation()
+
+    def _fail_store(self) -> None:
+        store = self._job.store
+
+        def restore_store() -> None:
+            store.is_down, store.timeout_probability = False, 0.0
+            store.unreachable_hosts.clear()
+
+        kind = self._random.choice(("outage", "timeouts", "partition"))
+        self._world.log_event("STORE FAULT", kind)
+        store.is_down |= kind == "outage"
+        store.timeout_probability = 0.5 if kind == "timeouts" else store.timeout_probability
+        if kind == "partition":
+            processes = (*self._job.iter_services(), *self._job.iter_members())
+            store.unreachable_hosts |= {p.host for p in processes if self._random.random() < 0.5}
+        self._schedule_undo(restore_store)
+
+    def _stop_job(self) -> None:
+        """Drain all groups, so that the other faults meet a seal."""
+        groups = list(range(len(self._job.members)))
+        for group in groups:
+            self._job.operator.drain_group(group, force=True)
+        self._schedule_undo(partial(self._job.operator.restart_processes, groups))
 
     def _schedule_operation(self) -> None:
         delay = self._random.uniform(0.0, self._random.choice((1.0, 3.0, 6.0)))

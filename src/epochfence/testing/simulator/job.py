@@ -1,5 +1,6 @@
 """One simulated job: its seeded configuration, machines and disks."""
 
+import dataclasses
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -14,11 +15,14 @@ from epochfence.testing.simulator.operator import Operator
 from epochfence.testing.simulator.peers import StripeServer
 from epochfence.testing.simulator.service import ServiceProcess, get_service_address
 from epochfence.testing.simulator.stage_checks import StageChecks
+from epochfence.testing.simulator.store import STORE_URL, SimulatedStore
 from epochfence.testing.simulator.world import World
 
 ENDLESS_STEP = 1 << 30
 FIRST_FILE_COPY_SEED = 10**10
 """Lower seeds copy disks at the block level, which no leader detects."""
+FIRST_STORE_SEED = 5 * 10**10
+"""From this seed on, a job has a store. Half of these seeds copy disks at the block level."""
 
 
 def _select_batch_counts(seed: int, count: int) -> str:
@@ -46,6 +50,14 @@ class Job:
             retained_checkpoints=(4, 4, 2, 1, 4)[world.seed % 5],
             retention_interval=(1800.0, 2.0, 10.0)[world.seed // 5 % 3],
         )
+        self.store, self.has_store = SimulatedStore(self), world.seed >= FIRST_STORE_SEED
+        if self.has_store:
+            self.settings = dataclasses.replace(
+                self.settings,
+                checkpoint_url=STORE_URL,
+                upload_interval=random.choice((1.0, 5.0, 600.0)),
+                retained_uploads=random.randint(1, 3),
+            )
         self.group_size = random.choice((1, 1, 1, 2, 2, 3))
         self.compute_seconds = random.choice((0.03, 0.1, 0.1, 0.3, 1.2))
         self.slowdowns: dict[int, float] = {}
@@ -80,6 +92,7 @@ class Job:
         """A launcher outlives each leader that crashes, and verifies its disk."""
         self.has_exclusive_service = world.seed % 13 < 3 and len(self.services) == 1
         self.has_file_copies = world.seed >= FIRST_FILE_COPY_SEED
+        self.has_file_copies &= not (self.has_store and world.seed // 2 % 2)
         self.restored_groups: set[int] = set()
         """Those whose leader's disk was replaced with an old one since they were in an epoch."""
         self.emptied_groups: set[int] = set()

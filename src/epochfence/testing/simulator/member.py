@@ -11,6 +11,7 @@ from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol import service_messages as messages
 from epochfence.protocol.records import Address, ScheduleRevision, Stripe
 from epochfence.protocol.status import RESIZE_CAUSE
+from epochfence.protocol.uploads import UploadStripe
 from epochfence.rank import effects as work
 from epochfence.rank.machine import RankMachine
 from epochfence.rank.runner import RankRunner
@@ -214,6 +215,9 @@ class MemberProcess(Process):
                 self._healer.handle_command(effect)
             case ranks.CopyStripe():
                 self.schedule_action(self.world.draw_delay(), partial(copy_stripe, self, effect))
+            case UploadStripe():
+                upload = partial(self.job.store.upload_stripe, self, effect)
+                self.schedule_action(self.world.random.random() / 2, upload)
             case messages.Retain():
                 self.disk.retain_objects(effect.checkpoint_steps, effect.log_floor)
             case messages.ProbeLinks():

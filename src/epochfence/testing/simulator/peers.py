@@ -276,7 +276,8 @@ class HealModel:
             return
         for base in filter(None, (heal.snapshot, heal.checkpoint)):
             state, updates = base.checksums[member.rank], self._find_updates(heal, base)
-            if updates is not None and _is_available(member, heal.sources, state):
+            is_uploaded = member.job.store.can_read(member, heal.upload, state)
+            if updates is not None and (is_uploaded or _is_available(member, heal.sources, state)):
                 self._missing_since = None
                 copied = self._copy[1] if self._copy and self._copy[0] == base else 0
                 self._copy = (base, copied + is_tick * member.job.copy_speed)

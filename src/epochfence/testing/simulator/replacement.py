@@ -13,7 +13,7 @@ from epochfence.testing.simulator.supervision import (
 OBSERVATION_SECONDS = 8.0
 
 
-def _save_steps(job: Job, groups: list[int], min_epoch_count: int = 0) -> None:
+def save_steps(job: Job, groups: list[int], min_epoch_count: int = 0) -> None:
     def is_complete() -> bool:
         epoch, is_new = job.invariants.last_epoch, len(job.invariants.epochs) >= min_epoch_count
         return is_new and epoch is not None and list(epoch.groups) == groups
@@ -26,7 +26,7 @@ def check_replacement(job: Job) -> None:
     """Empty disks or a copy replace some machines, whose originals then get another service."""
     random, size = job.world.random, job.size
     groups, is_copy = list(range(size.group_count)), random.random() < 0.5
-    _save_steps(job, groups)
+    save_steps(job, groups)
     count = 1 if is_copy else min(size.min_replicas - 1, size.group_count // 2)
     count = min(count, job.invariants.disk_losses.tolerated_count)
     if count <= 0:
@@ -38,14 +38,14 @@ def check_replacement(job: Job) -> None:
     for member in [member for member in job.iter_members() if member.group in replaced]:
         member.kill()
         job.replace_disk(member.group, member.rank, member.disk if is_copy else Disk())
-    _save_steps(job, groups, len(job.invariants.epochs) + 1)
+    save_steps(job, groups, len(job.invariants.epochs) + 1)
 
     others = [group for group in groups if group not in replaced]
     isolated = random.sample(others, size.group_count - size.min_replicas if is_copy else 0)
     remaining = [group for group in groups if group not in isolated]
     for member in [member for member in job.iter_members() if member.group in isolated]:
         member.kill()
-    _save_steps(job, remaining)
+    save_steps(job, remaining)
 
     job.world.log_event("RETURN", (replaced, isolated))
     for service in job.iter_services():
@@ -73,13 +73,13 @@ def check_file_restore(job: Job) -> None:
     """Copies of all disks resume the job. Old copies beside an absent or empty disk do not."""
     random, size = job.world.random, job.size
     groups = list(range(size.group_count))
-    _save_steps(job, groups)
+    save_steps(job, groups)
     job.world.log_event("COPY ALL DISKS", groups)
     _power_off_job(job, groups)
     for group in groups:
         job.disks[group][0].is_copy = True
     forced_count = job.operator.forced_recovery_count
-    _save_steps(job, groups, len(job.invariants.epochs) + 1)
+    save_steps(job, groups, len(job.invariants.epochs) + 1)
     require(job.operator.forced_recovery_count == forced_count, "P5", "a copied job needs a force")
 
     backups = {group: [disk.copy_disk() for disk in job.disks[group]] for group in groups}
@@ -87,7 +87,7 @@ def check_file_restore(job: Job) -> None:
     holders = sorted(random.sample(groups, random.randint(size.min_replicas, size.group_count)))
     for member in [member for member in job.iter_members() if member.group not in holders]:
         member.kill()
-    _save_steps(job, holders)
+    save_steps(job, holders)
 
     _power_off_job(job, groups)
     job.service_disks[0][:] = old_log

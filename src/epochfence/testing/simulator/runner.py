@@ -15,6 +15,7 @@ from epochfence.testing.simulator.initial_state import check_initial_state_sourc
 from epochfence.testing.simulator.invariants import InvariantError, require
 from epochfence.testing.simulator.job import ENDLESS_STEP, Job
 from epochfence.testing.simulator.replacement import check_file_restore, check_replacement
+from epochfence.testing.simulator.store_checks import check_store
 from epochfence.testing.simulator.supervision import (
     CONVERGENCE_SECONDS,
     PROGRESS_SECONDS,
@@ -31,6 +32,7 @@ DESTRUCTION_PROBABILITY = 0.25
 BAD_BATCH_PROBABILITY = 0.3
 REPLACEMENT_PROBABILITY = 0.4
 RESTORE_PROBABILITY = 0.7
+STORE_CHECK_PROBABILITY = 0.7
 
 
 @dataclass(frozen=True)
@@ -206,6 +208,9 @@ def check_liveness(job: Job, groups: list[int], injector: FaultInjector | None =
     if injector and job.world.random.random() < BAD_BATCH_PROBABILITY:
         _check_bad_batches(job, groups, injector)
         _check_convergence(job, groups)
+    if injector and job.has_store and job.world.random.random() < STORE_CHECK_PROBABILITY:
+        check_store(job)
+        return
     if job.has_standbys:
         check_takeover(job, groups)
     elif len(groups) > job.size.min_replicas:

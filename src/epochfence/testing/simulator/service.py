@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 
 from epochfence.protocol.discovery import GetServiceInfo, ServiceInfo
 from epochfence.protocol.pool import AssignMachine, MachineReport
-from epochfence.protocol.records import Address, LogRecord
+from epochfence.protocol.records import Address, CommitRecord, LogRecord
 from epochfence.protocol.service_messages import (
     AbortTransfers,
     Heartbeat,
@@ -17,7 +17,17 @@ from epochfence.protocol.service_messages import (
     WriteCheckpoint,
 )
 from epochfence.protocol.stripe_sources import OfferStripes
-from epochfence.quorum.effects import Append, Close, Notice, Probe, QueryPeer, Send
+from epochfence.quorum.effects import (
+    AccessIndex,
+    Append,
+    Close,
+    DeleteUploads,
+    IndexResult,
+    Notice,
+    Probe,
+    QueryPeer,
+    Send,
+)
 from epochfence.quorum.service import ServiceMachine, StandbySettings
 from epochfence.testing.simulator.world import Endpoint, Process, connect_processes
 
@@ -77,6 +87,8 @@ class ServiceProcess(Process):
         for effect in effects:
             if isinstance(effect, Append):
                 self._job.invariants.check_record(effect.record, self._log)
+                if isinstance(effect.record, CommitRecord):
+                    self._job.store.check_commit(effect.record)
                 self._log.append(effect.record)
         for effect in effects:
             message = effect.message if isinstance(effect, Send | QueryPeer) else None
@@ -103,6 +115,10 @@ class ServiceProcess(Process):
                             self._connections[connection].send_message(effect.message)
                 case Close() if effect.connection in self._connections:
                     self._connections[effect.connection].close()
+                case AccessIndex():
+                    self._job.store.access_index(self, effect, self._handle_index_result)
+                case DeleteUploads():
+                    self._job.store.delete_uploads(effect)
                 case Probe():
                     self.schedule_action(
                         self.world.draw_delay(), partial(self._probe_process, effect)
@@ -113,6 +129,10 @@ class ServiceProcess(Process):
             self._timer_at = self.machine.wake_at
             delay = max(0.0, self._timer_at - self.world.now) + 1e-6
             self.schedule_action(delay, partial(self._advance, self._timer_at))
+
+    def _handle_index_result(self, result: IndexResult) -> None:
+        self.machine.handle_index_result(result, self.world.now)
+        self._execute_effects()
 
     def _query_peer(self, query: QueryPeer) -> None:
         peer, answers = self._job.services[query.address.port], list[ServiceInfo]()

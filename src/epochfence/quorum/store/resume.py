@@ -1,0 +1,161 @@
+"""Continues a job from its newest upload, under a new id, if its disks cannot continue it."""
+
+from collections.abc import Sequence, Set
+
+from msgspec.structs import replace
+
+from epochfence.protocol.records import (
+    NO_STEP,
+    CommitRecord,
+    EpochRecord,
+    JobRecord,
+    ScheduleRevision,
+    Snapshot,
+)
+from epochfence.protocol.uploads import Upload, UploadLocation
+from epochfence.quorum.quorums import FORCE_COMMAND, find_missing_old_quorum
+from epochfence.quorum.state import Group, JobState
+from epochfence.quorum.store import index as store_index
+
+ARRIVAL_SECONDS = 30.0
+"""A sealed job waits this long after the last new report for the disks of its absent groups."""
+LAST_ATTEMPT = 1 << 30
+
+
+def find_newest_upload(state: JobState, epoch: EpochRecord | None) -> Upload | None:
+    """Return None unless the options name the store, and no record names another job."""
+    view, upload = state.store.view, store_index.get_newest_upload(state)
+    settings = store_index.get_store_settings(state, epoch.job if epoch else None)
+    if upload is None or settings is None or settings.url != view.url:
+        return None
+    reported = {report.job_id for report in state.recovery.reports.values()} - {None}
+    job_ids = {epoch.job.job_id} if epoch else reported
+    return upload if job_ids <= {upload.epoch.job.job_id} else None
+
+
+def is_upload_ahead(
+    upload: Upload,
+    epoch: EpochRecord,
+    commit: CommitRecord | None,
+    proposals: Sequence[EpochRecord] = (),
+) -> bool:
+    """Return whether the disks are old. They may lack the commit of their last step."""
+    key = upload.epoch.job.history_key
+    if key == epoch.job.history_key:
+        return upload.step > (commit.value.step if commit else NO_STEP) + 1
+    # The upload may be of the step with which an unfinished epoch change began.
+    heads = (p.base_commit for p in proposals if p.job.history_key == key)
+    is_proposed = any(head and head.value == upload.commit.value for head in heads)
+    return key > epoch.job.history_key and not is_proposed
+
+
+def has_no_disk(state: JobState, job: JobRecord | None) -> bool:
+    """Ignore the groups that a resize has removed from `job`, and reports that a recovery left."""
+    return not any(
+        report.membership.has_participated
+        for group, report in state.recovery.reports.items()
+        if job is None or group < job.group_count
+        if not state.is_recovered or state.groups[group].has_reported
+    )
+
+
+def is_sealed_at(
+    state: JobState, upload: Upload, epoch: EpochRecord | None, commit: CommitRecord | None
+) -> bool:
+    """Return False also if the records show that a forced recovery has ignored the seal."""
+    index = state.store.view.index
+    if not (index and index.is_sealed):
+        return False
+    if epoch is None or epoch.job.history_key < upload.epoch.job.history_key:
+        return True
+    is_same_history = epoch.job.history_key == upload.epoch.job.history_key
+    return is_same_history and (commit is None or commit.value.step <= upload.step)
+
+
+def have_groups_arrived(state: JobState, job: JobRecord, groups: Set[int]) -> bool:
+    configured = set(range(job.group_count))
+    if len(configured & groups) < job.min_replicas:
+        return False
+    deadline = state.recovery.last_arrival_at + ARRIVAL_SECONDS
+    return configured <= groups or state.has_reached(deadline)
+
+
+def describe_unsealed_upload(state: JobState, upload: Upload) -> str:
+    return (
+        f"{state.store.view.url} belongs to job {upload.epoch.job.full_id} and has its step "
+        f"{upload.step}, which the reporting disks lack; that job has not stopped in order, so it "
+        "may be running or have later steps; waiting for its data directories, or for "
+        f"{FORCE_COMMAND} or --allow-upload-rollback, which continue from that step; a new job "
+        "needs its own --checkpoint-url"
+    )
+
+
+def describe_risk(state: JobState, upload: Upload) -> str:
+    return (
+        f"Job {upload.epoch.job.full_id} continues from step {upload.step} in "
+        f"{state.store.view.url}, and abandons any later saved step. It gets a new id, and "
+        "machines that still run the old one can no longer upload."
+    )
+
+
+def create_revision(upload: Upload) -> ScheduleRevision:
+    """Return the upload's schedule as a revision that supersedes all others of its epoch."""
+    epoch = upload.epoch
+    return ScheduleRevision(
+        epoch.number, epoch.term, LAST_ATTEMPT, upload.commit, upload.schedule, ()
+    )
+
+
+def choose_size(state: JobState, upload: Upload, epoch: EpochRecord | None) -> JobRecord:
+    """Return the upload's job, in the size of a later `epoch`, or without one a lower --groups."""
+    job, size = upload.epoch.job, epoch.job if epoch else state.options
+    is_resized = epoch and epoch.order > upload.epoch.order and not epoch.job.has_same_size(job)
+    if not (is_resized or (epoch is None and size.group_count < job.group_count)):
+        return job
+    job = replace(job, group_count=size.group_count, min_replicas=size.min_replicas)
+    return replace(job, resize_epoch=0, additions=(), disk_epochs={}, restart_epochs={})
+
+
+def _list_arrived_groups(state: JobState) -> set[int]:
+    groups = (g for g in state.configured_groups if g.is_learner and state.is_responsive(g))
+    return {group.id for group in groups if not group.departure.has_started}
+
+
+def _is_job_inactive(state: JobState) -> bool:
+    is_settled = state.commit and not (state.store.resumed_upload or state.history.rollback)
+    return bool(is_settled and state.change.causes) and not state.get_members()
+
+
+def find_sealed_head(state: JobState) -> Upload | None:
+    """Return the upload for a recovered service whose groups are back with too few disks."""
+    upload, index = find_newest_upload(state, state.epoch), state.store.view.index
+    if not (upload and index and index.term == state.term and _is_job_inactive(state)):
+        return None
+    assert state.job is not None and state.commit is not None
+    if not (index.is_sealed and upload.commit.value == state.commit.value):
+        return None
+    groups = _list_arrived_groups(state)
+    has_quorum = find_missing_old_quorum(state.create_quorum_view(), state.job, groups) is None
+    return upload if not has_quorum and have_groups_arrived(state, state.job, groups) else None
+
+
+def needs_new_recovery(state: JobState) -> bool:
+    """Return whether a recovered service has lost every disk, so that only an upload is left."""
+    if not (_is_job_inactive(state) and find_newest_upload(state, state.epoch)):
+        return False
+    groups = _list_arrived_groups(state)
+    if any(map(state.is_at_head, state.groups)) or not has_no_disk(state, state.job):
+        return False
+    assert state.job is not None
+    return have_groups_arrived(state, state.job, groups)
+
+
+def locate_upload(state: JobState, learner: Group, snapshot: Snapshot) -> UploadLocation | None:
+    """Return the upload from which `learner` reads `snapshot`, if the disks may lack it."""
+    view = state.store.view
+    if not (
+        view.url and view.index and (state.store.resumed_upload or learner.heal.failed_snapshot)
+    ):
+        return None
+    names = [upload.name for upload in view.index.uploads if upload.snapshot == snapshot]
+    return UploadLocation(view.url, names[-1]) if names and not state.get_members() else None

@@ -1,0 +1,155 @@
+"""Checks of a job with a store. Each starts from a healthy job, and ends it."""
+
+from collections.abc import Callable
+
+from epochfence.quorum.recovery import COLD_START_SECONDS
+from epochfence.testing.simulator.data_model import Disk
+from epochfence.testing.simulator.invariants import require
+from epochfence.testing.simulator.job import Job
+from epochfence.testing.simulator.replacement import OBSERVATION_SECONDS, save_steps
+from epochfence.testing.simulator.supervision import PROGRESS_SECONDS
+
+POLL_SECONDS = 0.25
+FAULT_SECONDS = 6.0
+
+
+def _run_until(job: Job, is_done: Callable[[], object], seconds: float) -> bool:
+    """Unlike `supervise_until`, this has no operator who could force a recovery."""
+    deadline = job.world.now + seconds
+    while not is_done() and job.world.now < deadline:
+        job.world.run_until(job.world.now + POLL_SECONDS)
+    return bool(is_done())
+
+
+def _require_steps(job: Job, description: str) -> None:
+    saved = dict(job.invariants.saved)
+    step = job.invariants.saved_step + 2
+    is_saved = _run_until(job, lambda: job.invariants.saved_step >= step, PROGRESS_SECONDS)
+    reasons = [service.machine.get_status().stall_reason for service in job.iter_services()]
+    require(is_saved, "P5", f"no step follows {description}: {reasons}")
+    require(saved.items() <= job.invariants.saved.items(), "P7", f"{description} loses steps")
+
+
+def _has_current_witness(job: Job) -> bool:
+    epoch, index = job.invariants.last_epoch, job.store.index
+    state = job.get_active_service().machine.state
+    is_claimed = index is not None and state is not None and index.term == state.term
+    return bool(epoch and epoch.job.witness and is_claimed and index and index.uploads)
+
+
+def _return_originals(job: Job, originals: dict[int, list[Disk]], groups: list[int]) -> None:
+    """The replaced disks reach a new service, beside empty ones, and must save no step."""
+    job.world.log_event("RETURN", sorted(originals))
+    for service in job.iter_services():
+        service.kill(is_silent=True)
+    job.service_disks[0].clear()
+    for group in groups:
+        job.power_off_group(group)
+        job.disks[group][:] = originals.get(group, [Disk() for _ in range(job.group_size)])
+    job.store.is_down = job.world.random.random() < 0.3
+    counts = (len(job.invariants.epochs), job.invariants.commit_count)
+    job.operator.restart_processes(groups)
+    job.world.run_until(job.world.now + COLD_START_SECONDS + OBSERVATION_SECONDS)
+    is_stalled = counts == (len(job.invariants.epochs), job.invariants.commit_count)
+    require(is_stalled, "P1", f"the replaced groups {sorted(originals)} continue")
+
+
+def _erase_groups(job: Job, groups: list[int]) -> dict[int, list[Disk]]:
+    originals = {group: job.disks[group][:] for group in groups}
+    for group in groups:
+        job.power_off_group(group)
+        job.erase_disks(group)
+    return originals
+
+
+def _disturb_store(job: Job) -> None:
+    def end_fault() -> None:
+        job.store.timeout_probability = 0.0
+
+    if job.world.random.random() < 0.5:
+        job.store.timeout_probability = 0.6
+        job.world.schedule_action(job.world.random.uniform(0, FAULT_SECONDS), end_fault)
+
+
+def _check_witnessed_replacement(job: Job, groups: list[int]) -> None:
+    """All groups but one get empty disks, and the job continues without an operator."""
+    random = job.world.random
+    replaced = random.sample(groups, random.randint(len(groups) // 2, len(groups) - 1))
+    job.world.log_event("REPLACE", replaced)
+    originals = _erase_groups(job, replaced)
+    _disturb_store(job)
+    job.operator.restart_processes(groups)
+    if random.random() < 0.5:  # This may be during the write of the epoch.
+        job.world.run_until(job.world.now + random.uniform(1.0, 3.0))
+        job.power_off_group(random.choice(replaced))
+        job.operator.restart_processes(groups)
+    _require_steps(job, f"the replacement of groups {replaced}")
+    if job.store.index and job.store.index.epoch and len(replaced) >= job.size.min_replicas:
+        _return_originals(job, originals, groups)
+
+
+def _stop_job(job: Job, groups: list[int]) -> None:
+    for group in job.world.random.sample(groups, len(groups)):
+        job.operator.drain_group(group, force=True)
+        job.world.run_until(job.world.now + job.world.random.choice((0.0, 0.0, 0.3, 2.0)))
+
+    def have_exited() -> bool:
+        return not any(member.group in groups for member in job.iter_members())
+
+    require(_run_until(job, have_exited, PROGRESS_SECONDS), "P5", "the drained groups do not exit")
+
+
+def _check_sealed_resume(job: Job, groups: list[int]) -> None:
+    """A stopped job loses any of its disks, and continues from its last step."""
+    random = job.world.random
+    _stop_job(job, groups)
+    require(job.store.index and job.store.index.is_sealed, "P7", "an orderly stop is not sealed")
+    erased = random.choice((groups, groups, random.sample(groups, random.randint(0, len(groups)))))
+    job.world.log_event("RESCHEDULE", erased)
+    originals = _erase_groups(job, erased)
+    if random.random() < 0.7:
+        for service in job.iter_services():
+            service.kill()
+        for log in job.service_disks if random.random() < 0.7 else ():
+            log.clear()
+    job.invariants.permit_forced_recovery()  # The job may take the size of the service's options.
+    _disturb_store(job)
+    job.operator.restart_processes(list(range(len(job.members))))
+    _require_steps(job, f"a stop and the loss of groups {erased}")
+    if erased == groups:
+        _return_originals(job, originals, groups)
+
+
+def _check_unsealed_loss(job: Job, groups: list[int]) -> None:
+    """A killed job that loses every disk stalls, and a force continues it from its upload."""
+    job.world.log_event("LOSE ALL", groups)
+    _erase_groups(job, list(range(len(job.members))))
+    if job.world.random.random() < 0.7:
+        for service, log in zip(job.services, job.service_disks, strict=True):
+            log.clear()
+            if service:
+                service.kill(is_silent=True)
+    job.world.run_until(job.world.now + 1)
+    count, epoch = job.invariants.commit_count, job.invariants.last_epoch
+    job.operator.restart_processes(list(range(len(job.members))))
+    job.world.run_until(job.world.now + COLD_START_SECONDS + OBSERVATION_SECONDS)
+    is_stalled = (count, epoch) == (job.invariants.commit_count, job.invariants.last_epoch)
+    require(is_stalled, "P7", "an unsealed job continues without its disks")
+    assert job.store.index is not None
+    upload = job.store.index.uploads[-1]
+    job.invariants.permit_history_loss()
+    job.operator.force_recovery(job.get_active_service())
+    is_resumed = _run_until(job, lambda: job.invariants.commit_count > count, PROGRESS_SECONDS)
+    is_kept = job.invariants.saved.get(upload.step) == upload.commit.value
+    require(is_resumed and is_kept, "P5", f"a force does not continue from step {upload.step}")
+
+
+def check_store(job: Job) -> None:
+    groups = list(range(job.size.group_count))
+    save_steps(job, groups)
+    has_witness = _run_until(job, lambda: _has_current_witness(job), PROGRESS_SECONDS)
+    require(has_witness, "P7", "a healthy job has no witness or no upload")
+    save_steps(job, groups)
+    checks = [_check_sealed_resume, _check_sealed_resume, _check_unsealed_loss]
+    checks += [_check_witnessed_replacement] * 2 * (len(groups) > 1)
+    job.world.random.choice(checks)(job, groups)
