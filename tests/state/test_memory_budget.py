@@ -1,7 +1,11 @@
 """Checkpoints and aborted attempts keep no memory beyond their budgets."""
 
 import errno
+import fcntl
+import math
+import os
 import weakref
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
 from itertools import pairwise
@@ -90,3 +94,29 @@ def test_buffer_of_an_aborted_attempt_is_unmapped_at_its_release():
     mapping = weakref.ref(updates[0].segments[0].base.base.obj)
     del updates[0]
     assert mapping() is None
+
+
+@pytest.mark.parametrize("refuses_direct_writes", [False, True])
+def test_checkpoint_before_a_distant_save_is_direct_and_sparse(
+    tmp_path, monkeypatch, refuses_direct_writes
+):
+    state = {"a": np.zeros(70 * MIB + 5, np.uint8)}
+    state["a"][3 * MIB : 9 * MIB] = state["a"][-1] = 1
+    shard = create_saved_shard(state)
+    pin = shard.pin_stripe(shard.position[1], Stripe(0, 3))
+    pin.save_time, write_at, written_bytes = math.inf, files.write_at, Counter()
+
+    def record_write(descriptor, offset, views):
+        is_direct = bool(fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DIRECT)
+        if is_direct and refuses_direct_writes:
+            raise OSError(errno.EINVAL, "unaligned")
+        write_at(descriptor, offset, views)
+        written_bytes[is_direct] += len(views[0])
+
+    with closing(DiskStore(tmp_path)) as store:
+        monkeypatch.setattr(files, "write_at", record_write)
+        store.write_checkpoint(pin, 0)
+    assert written_bytes.total() // MIB == 6
+    assert written_bytes[True] == (0 if refuses_direct_writes else 6 * MIB)
+    with closing(DiskStore(tmp_path)) as store:
+        assert len(read_valid_chunks(store, pin.manifest.checksum)) == pin.manifest.chunk_count

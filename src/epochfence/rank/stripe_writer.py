@@ -1,6 +1,7 @@
 """Writes a rank's stripes of updates and checkpoints, and reports failures to its leader."""
 
 import logging
+import math
 import threading
 import time
 from collections.abc import Callable
@@ -39,6 +40,8 @@ class StripeWriter:
         self.update_bytes = 0
         """Of the last update, or 0 before the first."""
         self._pause_seconds = self._spare_seconds = 0.0
+        self._compute_seconds = 0.0
+        self._saved_at = -math.inf
         self._reported_loss_count = 0
         self._closed = threading.Event()
         self._monitor = threading.Thread(
@@ -76,11 +79,13 @@ class StripeWriter:
             logger.error("%s may not hold step %d: %s", self._store.directory, step, error)
 
     def record_computation(self, seconds: float) -> None:
+        self._compute_seconds = seconds
         self._spare_seconds = min(MAX_PAUSE_SECONDS, MAX_PAUSE_SHARE * seconds)
         self._pause_seconds = self._spare_seconds
 
     def save_step(self, manifest: Manifest, step: int) -> None:
         """A save overlaps the next computation, so it has time to wait for a new checkpoint."""
+        self._saved_at = time.monotonic()
         self._shard.wait_for_pin_surplus(self._spare_seconds)
         self._shard.save_step(manifest, step)
 
@@ -146,6 +151,9 @@ class StripeWriter:
             if stripe is None:
                 on_written()
             elif pin := self._shard.pin_stripe(snapshot.checksums[self._rank], stripe):
+                # No step precedes the checkpoint of step 0.
+                next_save_time = self._saved_at + self._compute_seconds
+                pin.save_time = next_save_time if snapshot.step else math.inf
                 write = partial(self._store.write_checkpoint, pin, snapshot.step)
                 written = self._threads.run_in_pool(partial(write_pin, write))
                 written.add_done_callback(lambda _: pin.release())

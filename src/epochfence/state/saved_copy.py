@@ -30,6 +30,8 @@ ROW_REFRESH_PERIOD_SAVES = 8 * REFRESH_PERIOD_SAVES
 MAX_RESERVED_FRACTION = 9 / 16
 """Of the shard, for the pin reserve, the retained gradient and the update together."""
 MIN_RESERVE_LIMIT_BYTES = 8 << 20
+PAGE_CACHE_BYTES_PER_SECOND = 1e9
+"""About half of what one thread writes and verifies, since it shares the cores."""
 _TRAILER = struct.Struct("<q16s")
 """Follows the data: the step and the checksum of the last complete save."""
 
@@ -66,6 +68,8 @@ class Pin(ChunkSet):
         self.stripe = stripe
         self.surplus_bytes = max(0, sum(map(len, self.chunks.values())) - reserve_limit_bytes)
         """The writer releases this much before the next save, or that save allocates it."""
+        self.save_time = -math.inf
+        """When the next save is expected, on the monotonic clock."""
         self.surplus_released = threading.Event()
         self._released_bytes = 0
         self.detached_indexes: set[int] = set()
@@ -77,6 +81,12 @@ class Pin(ChunkSet):
             if index in self.chunks and index not in self.detached_indexes:
                 self.detached_indexes.add(index)
                 self.chunks[index] = copy
+
+    def can_wait_for_disk(self) -> bool:
+        """Return False while the writer must hand the surplus to the page cache."""
+        byte_count = self.surplus_bytes - self._released_bytes
+        seconds = byte_count / PAGE_CACHE_BYTES_PER_SECOND
+        return byte_count <= 0 or time.monotonic() + seconds < self.save_time
 
     def release_chunk(self, index: int) -> None:
         with self._lock:

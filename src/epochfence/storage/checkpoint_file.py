@@ -5,8 +5,9 @@ import os
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from functools import cache
 
-from epochfence.state.manifest import Manifest, get_stripe_chunks
+from epochfence.state.manifest import Manifest, compute_digest, get_stripe_chunks
 from epochfence.state.memory import allocate_buffer
 from epochfence.state.saved_copy import CorruptPinError, Pin, PinEvictedError
 from epochfence.storage import files
@@ -38,6 +39,11 @@ def read_chunk_digests(entry: StripeFile) -> dict[int, bytes]:
     return {}
 
 
+@cache
+def _compute_zero_digest(byte_count: int) -> bytes:
+    return compute_digest([bytes(byte_count)])
+
+
 class CheckpointWriter:
     """Advances `entry.end_offset`, and releases each chunk of `pin` once the file has it."""
 
@@ -52,23 +58,32 @@ class CheckpointWriter:
     def write_chunks(self, stored_digests: dict[int, bytes]) -> None:
         """Write and sync the chunks, but for those that verify at an offset of `stored_digests`.
 
-        The writes lead the paced syncs by the pin's surplus. The page cache then holds those
-        chunks, and the next save needs no second copy of them.
+        Chunks go directly to the disk while the next save is distant. Then the writes lead the
+        paced syncs by the pin's remaining surplus. The page cache holds those chunks, and the save
+        needs no second copy of them.
         """
-        entry, manifest, lead_bytes = self._entry, self._pin.manifest, self._pin.surplus_bytes
+        entry, manifest = self._entry, self._pin.manifest
         range_start, range_bytes = entry.end_offset, 0
         ranges: deque[tuple[int, int]] = deque()
-        paced_offset = entry.end_offset + lead_bytes
         buffer = allocate_buffer(manifest.chunk_bytes if stored_digests else 0).data
+        old_size = os.fstat(self._descriptor).st_size
         for index in self._indexes:
-            if entry.end_offset >= paced_offset:
+            if is_paced := self._pin.can_wait_for_disk():
                 self._wait_until_writable()
-            byte_count = manifest.get_chunk_bytes(index)
-            is_unchanged = stored_digests.get(entry.end_offset) == manifest.get_digest(index)
-            if not (
-                is_unchanged and self._verify_stored_chunk(manifest, index, buffer[:byte_count])
+            byte_count, digest = manifest.get_chunk_bytes(index), manifest.get_digest(index)
+            is_large = byte_count >= files.MIN_DIRECT_WRITE_BYTES
+            if (
+                is_large
+                and entry.end_offset >= old_size
+                and digest == _compute_zero_digest(byte_count)
             ):
-                self._write_chunk(index)
+                # Two thirds of Adam's initial state are zeros, which a hole represents.
+                os.ftruncate(self._descriptor, entry.end_offset + byte_count)
+            elif not (
+                stored_digests.get(entry.end_offset) == digest
+                and self._verify_stored_chunk(manifest, index, buffer[:byte_count])
+            ):
+                self._write_chunk(index, is_direct=is_large and is_paced and not ranges)
                 range_bytes += byte_count
             entry.end_offset += byte_count
             # A pin with a chunk serves the manifest, which a reused file does not have yet.
@@ -77,7 +92,7 @@ class CheckpointWriter:
             if range_bytes >= CHECKPOINT_SYNC_BYTES:
                 ranges.append((range_start, entry.end_offset))
                 range_start, range_bytes = entry.end_offset, 0
-            if ranges and ranges[0][1] + lead_bytes <= entry.end_offset:
+            if ranges and is_paced:
                 self._sync_range(*ranges.popleft())
         while ranges:
             self._wait_until_writable()
@@ -117,13 +132,16 @@ class CheckpointWriter:
         step = self._entry.step
         return PinEvictedError(errno.ECANCELED, f"the checkpoint of step {step} was superseded")
 
-    def _write_chunk(self, index: int) -> None:
+    def _write_chunk(self, index: int, *, is_direct: bool) -> None:
         pin, entry = self._pin, self._entry
         chunk, is_valid = None, False
         # A save that detaches the pin during the write replaces the entry; write it again.
         while (current := pin.chunks.get(index)) is not chunk and current is not None:
             chunk = current
-            files.write_at(self._descriptor, entry.end_offset, [chunk])
+            if is_direct:
+                files.write_directly(self._descriptor, entry.end_offset, chunk)
+            else:
+                files.write_at(self._descriptor, entry.end_offset, [chunk])
             is_valid = pin.manifest.verify_chunk(index, chunk)
         if current is None:
             raise self._create_eviction_error()

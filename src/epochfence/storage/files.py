@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
 import struct
@@ -25,6 +26,8 @@ MAX_PAYLOAD_BYTES = 256 << 20
 MAX_VECTOR_LENGTH = 1024
 BLOCK_BYTES = 4096
 """The alignment of the addresses, offsets and lengths of direct writes."""
+MIN_DIRECT_WRITE_BYTES = 1 << 20
+"""Allocating page cache for more can take longer than the write and the sync."""
 TRUNCATE_STEP_BYTES = 8 << 20
 READ_TIMEOUT_SECONDS = 3.0
 READ_RETRY_SECONDS = 0.25
@@ -203,6 +206,20 @@ def overwrite_durably(path: Path, views: Sequence[memoryview | bytes], *, is_dir
     with open_descriptor(path, os.O_WRONLY) as descriptor:
         write_at(descriptor, 0, views)
         sync_data(descriptor)
+
+
+def write_directly(descriptor: int, offset: int, view: memoryview) -> None:
+    """Like `write_at`, but bypass the page cache if the file system and the alignment permit."""
+    flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
+    try:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | getattr(os, "O_DIRECT", 0))
+        return write_at(descriptor, offset, [view])
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+    finally:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, flags)
+    return write_at(descriptor, offset, [view])
 
 
 def read_at(descriptor: int, offset: int, views: Sequence[memoryview]) -> None:

@@ -34,8 +34,6 @@ logger = logging.getLogger(__name__)
 RESERVE_STEP_BYTES = 4 << 10
 """The reserve's allowance for headers covers an update that is this much larger."""
 SLOT_BATCH_COUNT = 32
-MIN_DIRECT_WRITE_BYTES = 1 << 20
-"""Allocating page cache for a new slot can take longer than the write and the sync."""
 MANIFEST_CACHE_BYTES = 1 << 20
 """A learner walks the chain of manifests, and those written directly are not in the page cache."""
 CHECKPOINT_START_SECONDS = 0.25
@@ -313,7 +311,7 @@ class DiskStore:
         header = encode_header(manifest, step, stripe)
         chunks = [update.chunks[index] for index in get_stripe_chunks(manifest.chunk_count, stripe)]
         end = len(header) + sum(map(len, chunks))
-        path, is_direct = self._acquire_slot(), end >= MIN_DIRECT_WRITE_BYTES
+        path, is_direct = self._acquire_slot(), end >= files.MIN_DIRECT_WRITE_BYTES
         try:
             files.overwrite_durably(path, [header, *chunks], is_direct=is_direct)
         except OSError:
