@@ -11,8 +11,10 @@ from dataclasses import dataclass
 import numpy as np
 
 from epochfence.state.manifest import TensorSpec
-from epochfence.state.memory import Array
+from epochfence.state.memory import Array, allocate_buffer
 
+MIN_MAPPED_COPY_BYTES = 2 << 20
+"""Larger copies would enlarge the heap for good, since later gradients then spread over it."""
 SPARSE_DTYPE = "sparse_rows"
 SPECS_PER_TENSOR = 3
 ALIGNMENT_BYTES = 16
@@ -52,7 +54,12 @@ class ChangedRows:
 def copy_gradient(gradient: Array | SparseGradient) -> Array | SparseGradient:
     if isinstance(gradient, SparseGradient):
         return SparseGradient(np.array(gradient.indexes), np.array(gradient.values), gradient.shape)
-    return np.array(gradient)
+    array = np.asarray(gradient)
+    if array.nbytes < MIN_MAPPED_COPY_BYTES or array.dtype.hasobject:
+        return np.array(array)
+    copy: Array = np.ndarray(array.shape, array.dtype, allocate_buffer(array.nbytes))
+    copy[...] = array
+    return copy
 
 
 def split_specs(tensors: Specs) -> tuple[Specs, Specs]:
