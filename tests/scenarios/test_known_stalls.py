@@ -12,7 +12,7 @@ from scenarios.scripted_job import (
     create_report,
     create_value,
 )
-from scenarios.test_known_omissions import get_status, start_scenario
+from scenarios.test_known_omissions import get_status
 from scenarios.test_restore_points import start_job
 
 from epochfence.protocol import service_messages as messages
@@ -20,14 +20,6 @@ from epochfence.testing.simulator.data_model import count_copies
 from epochfence.testing.simulator.invariants import InvariantError
 
 EXPORT_CONNECTION = OTHER_CONNECTION + 1
-
-
-@parametrize_trigger("batch_count", 50, 300, "forgotten suspects return to the front of the pool")
-def test_range_of_bad_batches_is_quarantined(batch_count):
-    runner = start_scenario(script=f"bad-batches 30:{30 + batch_count} non_finite")
-    runner.run_script(f"sleep {batch_count}")
-    status = get_status(runner)
-    check_promise(len(status.quarantined_batches) == batch_count, status.stall_reason)
 
 
 @parametrize_trigger("batch_count", 1, 16, "a hung first computation looks like a compilation")

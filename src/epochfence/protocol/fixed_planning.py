@@ -14,7 +14,7 @@ from epochfence.protocol.batch_counts import (
     get_batch_count,
     get_max_batch_count,
 )
-from epochfence.protocol.planning import MAX_SUSPECT_ROW_COUNT, get_hang_distance
+from epochfence.protocol.planning import MAX_SUSPECT_ROW_COUNT, find_replacement_distance
 from epochfence.protocol.records import BatchCounts, BatchLists, FailedBatch, Schedule
 from epochfence.protocol.schedule import (
     advance_index,
@@ -167,23 +167,24 @@ def plan_fixed_schedule(
         row.lists[group] += [i for i in old_row[group] if i in unassigned][: row.free_count]
         unassigned.difference_update(row.lists[group])
 
-    failures = chain(suspects.values(), quarantined)
-    hang_count = sum(batch.step == first_step and batch.fault == "hung" for batch in failures)
+    failures = [*suspects.values(), *quarantined]
+    has_hung = any(batch.step == first_step and batch.fault == "hung" for batch in failures)
+    distance = find_replacement_distance(failures, previous, first_step)
     deferred = []
     for index in sorted(unassigned.intersection(suspects)):
         suspect = suspects[index]
         is_due = index in old_batches or suspect.is_blocking
-        if is_due and row.free_count and _is_retried_at_once(suspect, first_step, hang_count > 0):
+        if is_due and row.free_count and _is_retried_at_once(suspect, first_step, has_hung):
             candidates = row.list_candidates(suspect)
             row.lists[min(candidates, key=rejected.__contains__)].append(index)
         else:
             deferred.append(suspect)
 
     unassigned.difference_update(suspects)
-    moved = [] if hang_count else sorted(unassigned & old_batches)[: row.free_count]
+    moved = [] if distance is not None else sorted(unassigned & old_batches)[: row.free_count]
     pool = _Pool(released, unassigned.difference(moved))
-    if hang_count:  # Bad batches are often adjacent, so the replacements are distant ones.
-        pool.return_batches(pool.issue_batches(get_hang_distance(hang_count)))
+    if distance is not None:
+        pool.return_batches(pool.issue_batches(distance))
         moved = pool.issue_batches(row.free_count)
     row.distribute_batches(moved + pool.take_batches(row.free_count - len(moved)), rejected)
 

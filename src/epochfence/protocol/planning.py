@@ -2,7 +2,7 @@
 
 from bisect import bisect_left
 from collections import deque
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from itertools import chain, product
 
 from msgspec.structs import replace
@@ -18,6 +18,10 @@ from epochfence.protocol.schedule import (
 MAX_SUSPECT_ROW_COUNT = 64
 BATCH_DISTANCE_PER_HANG = 8
 MAX_BATCH_DISTANCE = 64
+MIN_ADJACENT_COUNT = 4
+"""A range may be bad once this many failed batches of one step have a failed neighbor."""
+MAX_PENDING_COUNT = 4096
+"""If the state is at fault, every batch fails, and the distance stops doubling at this size."""
 DEFERRED_ROW_INDEX = 2
 """A crash in the speculative computation of row 1 would keep row 0 from being saved."""
 
@@ -102,9 +106,25 @@ class _Assignment:
         return (*remaining, *sorted(self.unassigned & failed)), self._next_index
 
 
-def get_hang_distance(hang_count: int) -> int:
-    """Return how many new batches the replacements of a step's hung batches pass over."""
-    return min(BATCH_DISTANCE_PER_HANG * hang_count, MAX_BATCH_DISTANCE)
+def find_replacement_distance(
+    failures: Iterable[FailedBatch], previous: Schedule, step: int
+) -> int | None:
+    """Return how many new batches the replacements in `step` pass over, or None to use the pool.
+
+    Bad batches are often adjacent. The distance doubles while those above all consumed ones fail.
+    """
+    failed = [batch for batch in failures if batch.step == step]
+    if hang_count := sum(batch.fault == "hung" for batch in failed):
+        return min(BATCH_DISTANCE_PER_HANG * hang_count, MAX_BATCH_DISTANCE)
+    indexes = {batch.batch_index for batch in failed}
+    adjacent_count = sum(index - 1 in indexes or index + 1 in indexes for index in indexes)
+    if adjacent_count < MIN_ADJACENT_COUNT or len(failed) <= len(previous.contributors):
+        return None
+    position = find_batch_position(previous, step)
+    end_index = position.batch_count + len(position.pending_batch_indexes)
+    if (distance := get_remaining_pool(previous, step + 1)[1] - end_index) > MAX_PENDING_COUNT:
+        return None
+    return distance if any(batch.batch_index >= end_index for batch in failed) else 0
 
 
 def _has_hung(suspects: Collection[FailedBatch], step: int) -> bool:
@@ -176,9 +196,9 @@ def plan_schedule(
         is_first_row_open=is_first_row_open,
     )
     faults = [batch.fault for batch in suspects.values() if batch.step == first_step]
-    if is_first_row_open and (hang_count := faults.count("hung")):
-        # Bad batches are often adjacent, and the returned ones follow the one that has hung.
-        assignment.fill_first_row_with_new_batches(get_hang_distance(hang_count))
+    distance = find_replacement_distance(suspects.values(), previous, first_step)
+    if is_first_row_open and distance is not None:
+        assignment.fill_first_row_with_new_batches(distance)
     if len(groups) == 1:
         # A single group's exit may be due to the next batch, which must not follow it again.
         exited = {index for index, batch in suspects.items() if batch.fault == "exited"}
@@ -213,8 +233,9 @@ def close_final_gaps(
     Batches ascend from the first row that passes over more of them than `min_contributors` groups
     can consume in the remaining steps. The `failed` batches keep their rows.
     """
-    # After a hang, the first row avoids the adjacent batches, which may hang too.
-    is_first_row_fixed |= _has_hung(schedule.suspects, schedule.first_step)
+    # After a hang or many failures, the first row avoids the adjacent batches, which may fail too.
+    distance = find_replacement_distance(schedule.suspects, schedule, schedule.first_step)
+    is_first_row_fixed |= distance is not None
     issued = chain(schedule.returned, *(row.values() for row in schedule.rows))
     movable = sorted(set(issued) - failed)
     position = find_batch_position(schedule, schedule.first_step)
