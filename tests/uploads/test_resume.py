@@ -129,7 +129,9 @@ def test_killed_job_on_empty_disks_resumes_only_on_request(workspace, remedy):
 def test_repeated_command_of_a_finished_job_needs_no_disk(workspace):
     url = f"file://{workspace.directory}/store"
     for directory in ("first", "second"):
-        workspace.run_command(*list_run_arguments(url, directory=directory, steps=5))
+        options = (f"--export-dir=exports-{directory}", "--export-interval=3600")
+        workspace.run_command(*list_run_arguments(url, *options, directory=directory, steps=5))
+        assert (workspace.directory / f"exports-{directory}/final-step-5").is_dir()
     assert [event.weight for event in workspace.get_events("finished")] == [-5] * 6
 
 

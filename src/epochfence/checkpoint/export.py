@@ -10,6 +10,7 @@ import uuid
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
+from queue import Empty, SimpleQueue
 from typing import Any
 
 import numpy as np
@@ -25,6 +26,7 @@ from epochfence.checkpoint.file import (
     load_export,
     locate_weights,
     write_rank_file,
+    write_rank_header,
 )
 from epochfence.checkpoint.stopped_job import StoppedJob, open_stopped_job
 from epochfence.errors import (
@@ -47,7 +49,7 @@ from epochfence.protocol.service_messages import (
     SnapshotGrant,
 )
 from epochfence.protocol.stripe_sources import select_sources
-from epochfence.protocol.uploads import UploadLocation
+from epochfence.protocol.uploads import ExportLocation, SharedExportResult, UploadLocation
 from epochfence.state import Manifest, Shard
 from epochfence.state.manifest import split_chunks
 from epochfence.state.memory import Array, allocate_buffer
@@ -74,6 +76,8 @@ POLL_SECONDS = 0.1
 HEARTBEAT_SECONDS = 5.0
 MIN_WRITE_BYTES_PER_SECOND = 5e6
 """A write that takes `timeout` longer than this rate allows is blocked, and sends no heartbeat."""
+MIN_SHARED_EXPORT_BYTES = 64 << 20
+"""The exporter fetches a smaller state itself, since that needs fewer requests."""
 ApplyUpdate = Callable[[dict[str, Array], dict[str, Array], int], Any]
 _PERIODIC_NAME = re.compile(r"(?:step|weights)-(?:r\d{10,}-)?\d{10,}")
 
@@ -188,6 +192,7 @@ class _Lease:
         self._is_fetching = False
         self._heartbeat_at, self._write_deadline = time.monotonic(), math.inf
         self._error: Exception | None = None
+        self._results: SimpleQueue[SharedExportResult] = SimpleQueue()
         self._thread = threading.Thread(target=self._follow_grants, daemon=True)
         self._scope = FetchScope(threading.Event())
         self._fetcher = Fetcher(token)
@@ -220,13 +225,16 @@ class _Lease:
             < self._write_deadline
         ):
             self._heartbeat_at = now
-            self._client.send_message(ExportHeartbeat())
+            with self._lock:
+                self._client.send_message(ExportHeartbeat())
 
     def _receive_grant(self, timeout: float) -> SnapshotGrant | None:
         with suppress(TimeoutError, BlockingIOError):
             while not isinstance(message := self._client.receive_message(timeout), SnapshotGrant):
                 if isinstance(message, CommandResult):
                     raise RefusedError(message.text)
+                if isinstance(message, SharedExportResult):
+                    self._results.put(message)
             return message
         return None
 
@@ -267,10 +275,60 @@ class _Lease:
             f"check that this host reaches the members' ports, such as {addresses[:3]}"
         )
 
-    def export_rank(self, directory: Path, rank: int, info: ExportInfo) -> None:
+    @contextmanager
+    def _fetch_from(self, rank: int) -> Iterator[None]:
         self._rank, self._is_fetching, self._write_deadline = rank, True, math.inf
         self._select_sources()
         try:
+            yield
+        except DownloadCancelledError:
+            assert self._error is not None
+            raise self._error from None
+        self._is_fetching = False
+
+    def _request_holders(self, location: ExportLocation, timeout: float) -> str:
+        """Return the error of the holders, or an empty string."""
+        self._write_deadline = deadline = time.monotonic() + timeout
+        with self._lock:
+            self._client.send_message(location)
+        while time.monotonic() < deadline:
+            if self._error:
+                raise self._error
+            with suppress(Empty):
+                return self._results.get(timeout=POLL_SECONDS).error
+        return f"they have not finished within {timeout:.0f} s"
+
+    def export_by_holders(self, directory: Path, info: ExportInfo) -> bool:
+        """Have each holder write its share of the files. Return False if they cannot."""
+        if info.is_weights_only:
+            return False  # Its checksum needs all weights in one process.
+        manifests: list[Manifest] = []
+        for rank, checksum in enumerate(info.checksums):
+            with self._fetch_from(rank):
+                fetched = self._fetcher.fetch_manifests(
+                    checksum, info.step, self._scope, is_update=False
+                )
+            manifests.append(fetched[0])
+        byte_count = sum(manifest.byte_count for manifest in manifests)
+        has_other_order = any(spec.axes for manifest in manifests for spec in manifest.tensors)
+        if has_other_order or byte_count < MIN_SHARED_EXPORT_BYTES:
+            return False
+        timeout = self._timeout + byte_count / MIN_WRITE_BYTES_PER_SECOND
+        self._write_deadline = time.monotonic() + timeout
+        for rank, manifest in enumerate(manifests):
+            write_rank_header(directory, rank, manifest, info)
+        # Some file systems lose one of two machines' writes to a file, so all precede the reads.
+        for is_verification in (False, True):
+            location = ExportLocation(str(directory), is_verification)
+            if error := self._request_holders(location, timeout):
+                logger.info(
+                    "fetching step %d, since its holders cannot write it: %s", info.step, error
+                )
+                return False
+        return True
+
+    def export_rank(self, directory: Path, rank: int, info: ExportInfo) -> None:
+        with self._fetch_from(rank):
             state, manifest = _fetch_state(
                 self._fetcher,
                 self._grant.snapshot,
@@ -278,10 +336,6 @@ class _Lease:
                 self._scope,
                 is_weights_only=info.is_weights_only,
             )
-        except DownloadCancelledError:
-            assert self._error is not None
-            raise self._error from None
-        self._is_fetching = False
         write_seconds = sum(array.nbytes for array in state.values()) / MIN_WRITE_BYTES_PER_SECOND
         self._write_deadline = time.monotonic() + self._timeout + write_seconds
         write_rank_file(directory, rank, state, manifest.tensors, info)
@@ -314,8 +368,9 @@ def _export_leased(
             request = RequestSnapshot()  # A lost snapshot is replaced at once.
             if (output := choose_output(info)) is not None:
                 with _create_atomically(output) as directory:
-                    for rank in range(len(info.checksums)):
-                        lease.export_rank(directory, rank, info)
+                    if not lease.export_by_holders(directory, info):
+                        for rank in range(len(info.checksums)):
+                            lease.export_rank(directory, rank, info)
             return info
 
 

@@ -8,7 +8,7 @@ from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from itertools import accumulate
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 import ml_dtypes  # noqa: F401 - Registers the names of its dtypes with numpy.
 import msgspec
@@ -29,6 +29,7 @@ from epochfence.state.manifest import (
 )
 from epochfence.state.memory import Array, allocate_buffer
 from epochfence.storage import files
+from epochfence.storage.export_file import METADATA_KEY, HeaderEntry, get_rank_path, read_header
 from epochfence.system.paths import parse_local_path
 
 logger = logging.getLogger(__name__)
@@ -42,8 +43,6 @@ READABLE_VERSIONS = ("1", FORMAT_VERSION, WEIGHTS_FORMAT_VERSION, SKIPPING_FORMA
 """Version 1 has no header checksum."""
 _CHECKSUM_PLACEHOLDER = b"0" * 32
 """The value of `header_checksum` while the header is hashed."""
-METADATA_KEY = "__metadata__"
-MAX_HEADER_BYTES = 100_000_000
 _READ_ERRORS = (
     OSError,
     ValueError,
@@ -111,10 +110,6 @@ class ExportInfo(Record, frozen=True):
         return position
 
 
-def get_rank_path(directory: Path, rank: int) -> Path:
-    return directory / f"rank-{rank}.safetensors"
-
-
 def _parse_dtype(name: str) -> np.dtype[Any]:
     try:
         dtype: np.dtype[Any] = np.dtype(ast.literal_eval(name) if name[0] in "[{" else name)
@@ -158,18 +153,16 @@ def _get_bytes(array: Array) -> memoryview:
     return np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
 
 
-def write_rank_file(
-    directory: Path,
-    rank: int,
-    state: Mapping[str, Array],
-    tensors: tuple[TensorSpec, ...],
-    info: ExportInfo,
-) -> None:
+def _order_by_alignment(tensors: tuple[TensorSpec, ...]) -> list[TensorSpec]:
+    return sorted(tensors, key=lambda spec: -spec.item_bytes if spec.dtype in _DTYPE_CODES else 0)
+
+
+def _encode_header(
+    rank: int, tensors: tuple[TensorSpec, ...], info: ExportInfo, weights_checksum: str = ""
+) -> bytes:
     """A dtype that safetensors lacks is stored as U8 with one more dimension."""
-    if METADATA_KEY in state:
+    if any(spec.name == METADATA_KEY for spec in tensors):
         raise ConfigurationError(f"safetensors reserves the tensor name {METADATA_KEY!r}")
-    if info.is_weights_only:
-        tensors, _ = locate_weights(tensors)
     metadata = {
         "header_checksum": _CHECKSUM_PLACEHOLDER.decode(),
         "epochfence_format": FORMAT_VERSION,
@@ -185,14 +178,13 @@ def write_rank_file(
     }
     if info.is_weights_only:
         metadata["epochfence_format"] = WEIGHTS_FORMAT_VERSION
-        metadata["weights_checksum"] = _compute_weights_checksum(state, tensors)
+        metadata["weights_checksum"] = weights_checksum
     if info.skipped_batches:
         metadata["epochfence_format"] = SKIPPING_FORMAT_VERSION
         metadata["skipped_batches"] = msgspec.json.encode(info.skipped_batches).decode()
     header: dict[str, object] = {METADATA_KEY: metadata}
-    by_alignment = sorted(tensors, key=lambda s: -s.item_bytes if s.dtype in _DTYPE_CODES else 0)
     offset = 0
-    for spec in by_alignment:
+    for spec in _order_by_alignment(tensors):
         end = offset + math.prod(spec.shape) * spec.item_bytes
         header[spec.name] = {
             "dtype": _DTYPE_CODES.get(spec.dtype, "U8"),
@@ -205,30 +197,48 @@ def write_rank_file(
     encoding = encoding.replace(
         _CHECKSUM_PLACEHOLDER, xxhash.xxh3_128_hexdigest(encoding).encode(), 1
     )
+    return len(encoding).to_bytes(8, "little") + encoding
+
+
+@contextmanager
+def _create_file(directory: Path, rank: int) -> Iterator[BinaryIO]:
     flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
     with open(os.open(get_rank_path(directory, rank), flags, 0o600), "wb") as file:
-        file.write(len(encoding).to_bytes(8, "little") + encoding)
-        for spec in by_alignment:
-            file.write(_get_bytes(state[spec.name]))
+        yield file
         file.flush()
         os.fsync(file.fileno())
 
 
-def _read_header(descriptor: int) -> bytes:
-    header_bytes = int.from_bytes(os.pread(descriptor, 8, 0), "little")
-    if header_bytes > (max_bytes := min(os.fstat(descriptor).st_size, MAX_HEADER_BYTES)):
-        raise ValueError(f"its header has {header_bytes} bytes, expected at most {max_bytes}")
-    return os.pread(descriptor, header_bytes, 8)
+def write_rank_file(
+    directory: Path,
+    rank: int,
+    state: Mapping[str, Array],
+    tensors: tuple[TensorSpec, ...],
+    info: ExportInfo,
+) -> None:
+    weights_checksum = ""
+    if info.is_weights_only:
+        tensors, _ = locate_weights(tensors)
+        weights_checksum = _compute_weights_checksum(state, tensors)
+    header = _encode_header(rank, tensors, info, weights_checksum)
+    with _create_file(directory, rank) as file:
+        file.write(header)
+        for spec in _order_by_alignment(tensors):
+            file.write(_get_bytes(state[spec.name]))
+
+
+def write_rank_header(directory: Path, rank: int, manifest: Manifest, info: ExportInfo) -> None:
+    """Create the file with its full size, for the holders of the state to fill."""
+    header = _encode_header(rank, manifest.tensors, info)
+    with _create_file(directory, rank) as file:
+        file.write(header)
+        file.truncate(len(header) + manifest.byte_count)
 
 
 class _Header(msgspec.Struct):
     """A typed decoder skips unexpected values, which could take gigabytes as Python objects."""
 
     metadata: dict[str, str] = msgspec.field(name=METADATA_KEY)
-
-
-class _HeaderEntry(msgspec.Struct):
-    data_offsets: tuple[int, int] = (0, 0)
 
 
 def _decode_verified_header(encoding: bytes) -> dict[str, str]:
@@ -280,7 +290,7 @@ def _translate_read_errors(path: Path | str, rank: int) -> Iterator[Path]:
 def read_metadata(path: Path | str, rank: int) -> tuple[tuple[TensorSpec, ...], ExportInfo]:
     """Verify and decode only the header of the file of `rank`."""
     with _translate_read_errors(path, rank) as file, files.open_descriptor(file) as descriptor:
-        return _decode_metadata(_decode_verified_header(_read_header(descriptor)))
+        return _decode_metadata(_decode_verified_header(read_header(descriptor)))
 
 
 def find_export_info(directory: Path) -> ExportInfo | None:
@@ -313,7 +323,7 @@ def list_incomplete_ranks(directory: Path, info: ExportInfo) -> list[int]:
     def is_rank_complete(rank: int) -> bool:
         try:
             with files.open_descriptor(get_rank_path(directory, rank)) as descriptor:
-                encoding = _read_header(descriptor)
+                encoding = read_header(descriptor)
                 tensors, stored = _decode_metadata(_decode_verified_header(encoding))
                 _check_file_size(descriptor, len(encoding), tensors)
         except _READ_ERRORS:
@@ -325,9 +335,9 @@ def list_incomplete_ranks(directory: Path, info: ExportInfo) -> list[int]:
 
 def _read_rank_file(path: Path, rank: int) -> tuple[dict[str, Array], ExportInfo]:
     with files.open_descriptor(path) as descriptor:
-        encoding = _read_header(descriptor)
+        encoding = read_header(descriptor)
         metadata, header_bytes = _decode_verified_header(encoding), len(encoding)
-        entries = msgspec.json.decode(encoding, type=dict[str, _HeaderEntry])
+        entries = msgspec.json.decode(encoding, type=dict[str, HeaderEntry])
         tensors, info = _decode_metadata(metadata)
         byte_count = _check_file_size(descriptor, header_bytes, tensors)
         buffer = allocate_buffer(byte_count)

@@ -10,6 +10,8 @@ from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from epochfence.errors import ConfigurationError, StorageError
 from epochfence.launcher.errors import CommandError, ExitCode
 from epochfence.launcher.output import STDERR, create_line_writer
@@ -155,7 +157,14 @@ async def export_final_step(
         return
     from epochfence.checkpoint import export  # It imports numpy.
     from epochfence.checkpoint.file import find_any_rank_info
+    from epochfence.checkpoint.resumability import find_stored_step
+    from epochfence.checkpoint.uploaded import find_upload
 
+    has_disks = status.sealed_url is None or find_stored_step(settings.data_directory) is not None
+    if (
+        status.sealed_url and not has_disks
+    ):  # The job has resumed from its store, and had no step left.
+        status = replace(status, job_id=find_upload(status.sealed_url).epoch.job.full_id)
     default_output = output = settings.export_directory / f"final-step-{status.saved_step or 0}"
     stored_id = status.job_id
     if export.is_output_occupied(output):
@@ -163,10 +172,15 @@ async def export_final_step(
     if stored_id != status.job_id:
         # The scheduler may wipe the data directory, so the result is stored before the error.
         output = output.with_name(f"{output.name}-{status.job_id}")
-    if output.exists():
+    if output.exists() and has_disks:
         head_info = export.read_head_info([settings.data_directory])
         export.rename_abandoned_export(output, head_info, requires_all_ranks=True)
-    arguments = [f"--data-dir={settings.data_directory}", f"--output={output}"]
+    source = (
+        f"--data-dir={settings.data_directory}"
+        if has_disks
+        else f"--checkpoint-url={status.sealed_url}"
+    )
+    arguments = [source, f"--output={output}"]
     is_exported = export.is_output_occupied(output)
     if not is_exported and (exit_code := await _run_export(settings, arguments)):
         message = f"the job {outcome}, but the export to {output} failed"

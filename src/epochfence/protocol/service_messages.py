@@ -32,7 +32,13 @@ from epochfence.protocol.schedule import BatchPosition
 from epochfence.protocol.script_positions import ReportScriptPosition, ScriptPeers
 from epochfence.protocol.status import LauncherStatus, Status, Subscribe
 from epochfence.protocol.stripe_sources import OfferStripes, StripeOffer
-from epochfence.protocol.uploads import StripeUploaded, UploadLocation, UploadStripe
+from epochfence.protocol.uploads import (
+    ExportLocation,
+    SharedExportResult,
+    StripeUploaded,
+    UploadLocation,
+    UploadStripe,
+)
 
 COMPRESSION_KEY = "gradient_compression"
 """The entry of `Report.environment` on which all groups of a run must agree."""
@@ -690,7 +696,7 @@ ToService = (
     | GradientMismatch | ReportConfirmed | BatchStarted | OfferStripes
     | MachineReport | CordonMachine
     | Stop
-    | StripeUploaded
+    | StripeUploaded | ExportLocation
 )  # fmt: skip
 FromService = (
     RequestVote | ServiceInfo | IncidentChanges | InputsAccepted | ReplacementNotice | ScriptPeers
@@ -699,6 +705,6 @@ FromService = (
     | ConfirmReport | CommandResult | SnapshotGrant | PrepareSource | ProbeLinks | LogWarning
     | Stop | PackedProposal | RestorePoints | CopyCheckpoint | PendingDrain
     | EndStage
-    | UploadStripe
+    | UploadStripe | SharedExportResult
     | AssignMachine
 )  # fmt: skip

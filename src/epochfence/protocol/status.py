@@ -207,6 +207,7 @@ class LauncherStatus(Message, frozen=True, rename={
     "has_run_ended": "o", "run_number": "r", "first_run_number": "i", "drained_groups": "c",
     "exporting_group": "x", "group_limit": "l", "waiting_group_limit": "w", "peers": "p",
     "is_resuming": "u", "is_uploading": "up", "upload_error": "ue",
+    "sealed_url": "us",
     "earlier_group_counts": "h",
 }):  # fmt: skip
     """The part of a Status that concerns one launcher. Thousands get it, so its keys are short."""
@@ -239,6 +240,8 @@ class LauncherStatus(Message, frozen=True, rename={
     """The leaving groups wait for the upload of the last saved step."""
     upload_error: str = ""
     """The last saved step is not uploaded for this reason."""
+    sealed_url: str | None = None
+    """The job has stopped on the last saved step, which this store has."""
     earlier_group_counts: tuple[int, ...] = ()
 
 

@@ -51,9 +51,24 @@ def parse_upload_order(name: str) -> tuple[Term, int] | None:
     return (Term(int(match[1]), int(match[2], 16)), int(match[3])) if match else None
 
 
-class UploadLocation(Record, frozen=True):
+class UploadLocation(Message, frozen=True):
     url: str
     name: str
+
+
+class ExportLocation(Message, frozen=True):
+    """A directory whose files have their headers. On a lease's connection, it is a request.
+
+    The holders of the leased checkpoint then fill the files. Answered with SharedExportResult.
+    """
+
+    directory: str
+    is_verification: bool = False
+    """The holders only read their chunks, after all of them have been written."""
+
+
+class SharedExportResult(Message, frozen=True):
+    error: str = ""
 
 
 class Upload(Record, frozen=True):
@@ -99,7 +114,7 @@ class UploadStripe(Message, frozen=True):
     """Has a holder upload the chunks whose first copy is on `stripe`, from its own disk."""
 
     request_id: int
-    location: UploadLocation
+    location: UploadLocation | ExportLocation
     snapshot: Snapshot
     stripe: Stripe
 

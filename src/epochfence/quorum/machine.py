@@ -13,7 +13,7 @@ from epochfence.protocol.records import (
 from epochfence.protocol.service_messages import Hello, Refusal, ToService
 from epochfence.protocol.status import Status
 from epochfence.protocol.stripe_sources import OfferStripes, StripeOffer
-from epochfence.protocol.uploads import StripeUploaded
+from epochfence.protocol.uploads import ExportLocation, StripeUploaded
 from epochfence.quorum import (
     boundary,
     checkpoints,
@@ -46,8 +46,8 @@ from epochfence.quorum.settings import QuorumSettings
 from epochfence.quorum.state import Counter, Group, JobState
 from epochfence.quorum.state.group import Role
 from epochfence.quorum.store import coordinator as store
-from epochfence.quorum.store import resuming, seal
-from epochfence.quorum.store.uploads import handle_uploaded_stripe
+from epochfence.quorum.store import exports, resuming, seal
+from epochfence.quorum.store.stripes import handle_uploaded_stripe
 
 TICK_SECONDS = 0.02
 TICK_SECONDS_PER_GROUP = 2e-5
@@ -124,8 +124,8 @@ class QuorumMachine:
         ]
         if old.operation and old.operation.connection is not None:
             commands.append(old.operation.connection)
-        exports = [*old.readers.leases, *old.readers.scheduled_leases]
-        for connection in [*self._sessions, *exports, *commands]:
+        readers = [*old.readers.leases, *old.readers.scheduled_leases]
+        for connection in [*self._sessions, *readers, *commands]:
             self.state.add_effect(Close(connection))
         self._sessions.clear()
 
@@ -202,6 +202,7 @@ class QuorumMachine:
                 self._raise_term(state.term)  # The recovery returns to the parent's last step.
                 return
             departures.advance_departures(state)
+        exports.advance_exports(state)
         store.advance_store(state)
         if required_term := store.find_required_term(state):
             self._raise_term(required_term)
@@ -483,6 +484,8 @@ class QuorumMachine:
                 state.send_reply(connection, result)
             case messages.RequestSnapshot():
                 transfers.handle_lease_request(state, connection, message)
+            case ExportLocation():
+                exports.start_export(state, connection, message)
             case messages.ExportHeartbeat():
                 state.readers.record_liveness(connection, state.now)
                 if state.operation:

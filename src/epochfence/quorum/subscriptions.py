@@ -128,6 +128,7 @@ class Subscriptions:
             waiting_group_limit=status.waiting_group_limit,
             exporting_group=status.exporting_group,
             peers=self._summarize_peers(connection),
+            sealed_url=status.upload.url if status.upload and status.upload.is_sealed else None,
             is_uploading=self._is_uploading,
             upload_error=self._upload_error,
             is_resuming=status.stall_kind == "recovering" and status.batch_count > 0,

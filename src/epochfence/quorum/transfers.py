@@ -334,7 +334,7 @@ def renew_leases(state: JobState) -> None:
                 inputs=state.epoch.job.inputs,
                 id_number=state.job.id_number,
             )
-            state.readers.grant_lease(connection, lease)
+            state.readers.grant_lease(connection, lease, state.checkpoints.last_write)
             state.readers.record_liveness(connection, state.now)
         sources = state.get_directory(group for group in state.groups if group.has_reported)
         offers = _list_needed_offers(state)

@@ -1,16 +1,19 @@
-"""Uploads a rank's share of a checkpoint from its disk, between the all-reduces."""
+"""Uploads or exports a rank's share of a checkpoint from its disk, between the all-reduces."""
 
 import os
 import threading
 import time
 from collections.abc import Callable
+from functools import partial
+from pathlib import Path
 
 from epochfence.errors import EpochfenceError, StorageError
 from epochfence.objectstore.chunks import UploadedShard, transfer_chunks
 from epochfence.protocol.rank_messages import RankReply
-from epochfence.protocol.uploads import StripeUploaded, UploadStripe
+from epochfence.protocol.uploads import StripeUploaded, UploadLocation, UploadStripe
 from epochfence.state.manifest import Manifest, get_first_copy_chunks
 from epochfence.storage import CheckpointStore, files
+from epochfence.storage.export_file import ExportFile, get_rank_path
 
 MAX_PAUSE_SECONDS = 1.0
 """A chunk waits this long for a running all-reduce, so that an upload ends on a saturated link."""
@@ -64,7 +67,6 @@ class StripeUploader:
         step, checksum = command.snapshot.step, command.snapshot.checksums[self._rank]
         if (manifest := self._store.read_manifest(checksum)) is None:
             raise StorageError(f"{self._store.directory} has no checkpoint of step {step}")
-        shard = UploadedShard(command.location, self._rank, checksum)
         entries = self._store.find_stripe_files(checksum)
         offsets = [(entry.path, entry.get_chunk_offsets(manifest)) for entry in entries]
 
@@ -79,13 +81,26 @@ class StripeUploader:
                         return data
             raise StorageError(f"{self._store.directory} lacks chunk {index} of step {step}")
 
-        def upload_chunk(index: int) -> None:
+        def send_chunk(write_chunk: Callable[[int, bytes], None], index: int) -> None:
             self._store.background_gate.wait_until_open()
             data = read_chunk(manifest, index)
             self._wait_for_link(cancelled)
-            shard.write_chunk(manifest, index, data)
+            write_chunk(index, data)
 
+        location = command.location
         indexes = get_first_copy_chunks(manifest.chunk_count, command.stripe)
-        transfer_chunks(upload_chunk, indexes, cancelled)
-        if command.stripe.index == 0 and not cancelled.is_set():
-            shard.write_manifest(manifest)
+        if isinstance(location, UploadLocation):
+            shard = UploadedShard(location, self._rank, checksum)
+            write_chunk = partial(shard.write_chunk, manifest)
+            transfer_chunks(partial(send_chunk, write_chunk), indexes, cancelled)
+            if command.stripe.index == 0 and not cancelled.is_set():
+                shard.write_manifest(manifest)
+            return
+        file = ExportFile(get_rank_path(Path(location.directory), self._rank), manifest)
+
+        def verify_chunk(index: int) -> None:
+            self._wait_for_link(cancelled)
+            file.verify_chunk(index)
+
+        action = verify_chunk if location.is_verification else partial(send_chunk, file.write_chunk)
+        transfer_chunks(action, indexes, cancelled)

@@ -164,6 +164,8 @@ class Readers:
     def __init__(self) -> None:
         self.leases: dict[int, SnapshotGrant | None] = {}
         """The first grant to each export connection."""
+        self.leased_writes: dict[int, CheckpointWrite] = {}
+        """By export connection, it has the write of the leased checkpoint, if that is known."""
         self.scheduled_leases: dict[int, int] = {}
         """The step interval of each export connection that waits for a multiple of it."""
         self._heard_at: dict[int, float] = {}
@@ -194,8 +196,12 @@ class Readers:
         self.scheduled_leases.pop(connection, None)
         self.leases.setdefault(connection, None)
 
-    def grant_lease(self, connection: int, grant: SnapshotGrant) -> None:
+    def grant_lease(
+        self, connection: int, grant: SnapshotGrant, write: CheckpointWrite | None
+    ) -> None:
         self.leases[connection] = grant
+        if write and write.snapshot == grant.snapshot:
+            self.leased_writes[connection] = write
 
     def record_liveness(self, connection: int, now: float) -> None:
         if connection in self.leases:
@@ -215,6 +221,7 @@ class Readers:
     def end_lease(self, connection: int) -> None:
         self._heard_at.pop(connection, None)
         self.leases.pop(connection, None)
+        self.leased_writes.pop(connection, None)
         self.scheduled_leases.pop(connection, None)
 
     def record_new_source(self) -> None:

@@ -1,11 +1,10 @@
 """What the service knows of the job's object store, and its running upload."""
 
 import math
-from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from epochfence.protocol.records import Snapshot, Term
-from epochfence.protocol.uploads import StoreIndex, Upload
+from epochfence.protocol.uploads import ExportLocation, StoreIndex, Upload, UploadLocation
 from epochfence.quorum.effects import AccessIndex, IndexResult
 from epochfence.quorum.state.storage import CheckpointWrite
 
@@ -57,26 +56,47 @@ class StripeAssignment(NamedTuple):
     connection: int | None
 
 
-@dataclass(slots=True)
-class RunningUpload:
-    upload: Upload
-    write: CheckpointWrite
-    """Its holders upload the stripes, each once it has written its own."""
-    failure_counts: dict[int, int]
-    """For each stripe that is not uploaded yet, this many of its holders have failed."""
-    assignments: dict[int, StripeAssignment] = field(default_factory=dict)
-    """Each group has at most one."""
-    last_error: str = ""
+class StripeTransfer:
+    """The holders of `write` each send one stripe to `location`, once they have written it."""
 
-    def fail_assignment(self, group: int, error: str) -> None:
-        self.failure_counts[self.assignments.pop(group).stripe_index] += 1
-        self.last_error = f"group {group}: {error}"
+    def __init__(self, location: UploadLocation | ExportLocation, write: CheckpointWrite) -> None:
+        self.location, self.write = location, write
+        self.failure_counts = dict.fromkeys(range(len(write.holders)), 0)
+        """For each stripe that is not sent yet, this many of its holders have failed."""
+        self.assignments: dict[int, StripeAssignment] = {}
+        """A group has at most one in all transfers."""
+        self.last_error = ""
+
+    @property
+    def is_complete(self) -> bool:
+        return not self.failure_counts
+
+    def add_assignment(self, group: int, assignment: StripeAssignment) -> None:
+        self.assignments[group] = assignment
+
+    def skip_holder(self, stripe_index: int) -> None:
+        self.failure_counts[stripe_index] += 1
+
+    def end_assignment(self, group: int, error: str) -> None:
+        stripe_index = self.assignments.pop(group).stripe_index
+        if error:
+            self.skip_holder(stripe_index)
+            self.last_error = f"group {group}: {error}"
+        else:
+            del self.failure_counts[stripe_index]
+
+
+class RunningUpload(NamedTuple):
+    upload: Upload
+    transfer: StripeTransfer
 
 
 class StoreState:
     def __init__(self) -> None:
         self.view = IndexView()
         self.running: RunningUpload | None = None
+        self.exports: dict[int, StripeTransfer] = {}
+        """Each is by the connection of its lease."""
         self.upload_error = ""
         """The last upload has failed for this reason."""
         self.retry_at = -math.inf
@@ -105,7 +125,20 @@ class StoreState:
         return self._sequence_number
 
     def start_upload(self, upload: Upload, write: CheckpointWrite) -> None:
-        self.running = RunningUpload(upload, write, dict.fromkeys(range(len(write.holders)), 0))
+        assert self.view.url is not None
+        location = UploadLocation(self.view.url, upload.name)
+        self.running = RunningUpload(upload, StripeTransfer(location, write))
+
+    def start_export(
+        self, connection: int, location: ExportLocation, write: CheckpointWrite
+    ) -> None:
+        self.exports[connection] = StripeTransfer(location, write)
+
+    def end_export(self, connection: int) -> None:
+        del self.exports[connection]
+
+    def list_transfers(self) -> list[StripeTransfer]:
+        return [*self.exports.values(), *([self.running.transfer] if self.running else [])]
 
     def cancel_upload(self) -> None:
         self.running = None

@@ -2,24 +2,18 @@
 
 from msgspec.structs import replace
 
-from epochfence.protocol.records import STRIPE_COPY_COUNT, StoreSettings, Stripe
+from epochfence.protocol.records import StoreSettings
 from epochfence.protocol.schedule import truncate_schedule
 from epochfence.protocol.uploads import (
-    StripeUploaded,
     Upload,
-    UploadLocation,
-    UploadStripe,
     format_upload_name,
 )
 from epochfence.quorum import checkpoints
 from epochfence.quorum.effects import DeleteUploads
-from epochfence.quorum.state import Group, JobState
+from epochfence.quorum.state import JobState
 from epochfence.quorum.state.storage import CheckpointWrite
-from epochfence.quorum.state.store import RunningUpload, StripeAssignment
 from epochfence.quorum.store import index as store_index
-
-SILENCE_SECONDS = 10.0
-"""The stripe of a holder that is silent for this long is assigned to its next holder."""
+from epochfence.quorum.store.stripes import assign_stripes
 
 
 def describe_head(state: JobState, name: str) -> Upload:
@@ -66,11 +60,6 @@ def _is_upload_due(state: JobState, settings: StoreSettings) -> bool:
     return abs(state.now + state.clock_offset - newest.time) >= settings.upload_interval
 
 
-def _is_available(state: JobState, group: Group) -> bool:
-    is_heard = group.has_reported and state.get_silence(group) < SILENCE_SECONDS
-    return is_heard and not group.departure.has_ended
-
-
 def _find_head_write(state: JobState) -> CheckpointWrite | None:
     """Return the running or finished write of the head's checkpoint, and start it if necessary."""
     assert state.commit is not None
@@ -88,47 +77,6 @@ def _start_upload(state: JobState) -> None:
         store.start_upload(describe_head(state, name), write)
     elif store.final_snapshot and state.checkpoints.write is None:
         store.fail_upload(f"no group can write a checkpoint of step {state.saved_step}", state.now)
-
-
-def handle_uploaded_stripe(state: JobState, group: Group, message: StripeUploaded) -> None:
-    running = state.store.running
-    assignment = running.assignments.get(group.id) if running else None
-    if running is None or assignment is None or assignment.request_id != message.request_id:
-        return
-    if message.error:
-        running.fail_assignment(group.id, message.error)
-    else:
-        del running.failure_counts[running.assignments.pop(group.id).stripe_index]
-    state.request_advance()
-
-
-def _assign_stripes(state: JobState, running: RunningUpload) -> None:
-    """The chunks whose first copy is on one holder are also on the two after it."""
-    assert state.store.view.url is not None
-    for group_id, assignment in list(running.assignments.items()):
-        group = state.groups[group_id]
-        if group.session.connection != assignment.connection or not _is_available(state, group):
-            running.fail_assignment(group_id, "it has disconnected or is silent")
-    holders, upload = running.write.holders, running.upload
-    assigned = {assignment.stripe_index for assignment in running.assignments.values()}
-    for index in sorted(running.failure_counts.keys() - assigned):
-        failure_count = running.failure_counts[index]
-        if failure_count >= min(STRIPE_COPY_COUNT, len(holders)):
-            cause = running.last_error or f"no holder of its stripe {index} is connected"
-            state.store.fail_upload(f"cannot upload step {upload.step}: {cause}", state.now)
-            return
-        group = state.groups[holders[(index + failure_count) % len(holders)]]
-        if not _is_available(state, group):
-            running.failure_counts[index] += 1
-            state.request_advance()
-        elif group.id not in running.write.pending and group.id not in running.assignments:
-            request_id = state.store.allocate_number()
-            running.assignments[group.id] = StripeAssignment(
-                request_id, index, group.session.connection
-            )
-            location = UploadLocation(state.store.view.url, upload.name)
-            stripe = Stripe(index, len(holders))
-            state.send_message([group], UploadStripe(request_id, location, upload.snapshot, stripe))
 
 
 def _publish_upload(state: JobState, upload: Upload, settings: StoreSettings) -> None:
@@ -166,7 +114,7 @@ def advance_upload(state: JobState, settings: StoreSettings) -> None:
         _start_upload(state)
     if (running := store.running) is None:
         return
-    if running.failure_counts:
-        _assign_stripes(state, running)
-    else:
+    if running.transfer.is_complete:
         _publish_upload(state, running.upload, settings)
+    elif error := assign_stripes(state, running.transfer):
+        store.fail_upload(f"cannot upload step {running.upload.step}: {error}", state.now)

@@ -143,8 +143,8 @@ def _needs_witness(state: JobState, proposal: Proposal) -> bool:
     record, confirmers = proposal.record, proposal.confirmers
     if not confirmers.issuperset(record.groups):
         return False
-    if state.store.resumed_upload:
-        return True
+    if state.store.resumed_upload or record.job.witness is None:
+        return state.store.resumed_upload is not None
     possible = confirmers | (state.get_responsive_ids() - proposal.ineligible)
     return find_missing_confirmation(
         state.create_quorum_view(), record.job, possible

@@ -111,6 +111,7 @@ class SimulatedStore:
         return is_stored and self._is_reachable(process)
 
     def upload_stripe(self, member: "MemberProcess", command: UploadStripe) -> None:
+        assert isinstance(command.location, UploadLocation)
         checksum, mask = command.snapshot.checksums[member.rank], _get_own_mask(command.stripe)
         error = ""
         if not self._is_reachable(member) or self._world.random.random() < self.timeout_probability:

@@ -1,0 +1,175 @@
+"""Measures the training time that an upload or an export costs on saturated links.
+
+Each group has a host whose link tc limits, and computes nothing. The store is moto on the bridge of
+a private network. For comparison, a process on the first host fetches the same bytes from the
+groups, as a weights-only export does. Prints one JSON object.
+
+    python benchmarks/upload_cost.py --groups 6 --state-mib 192 --link-mbit 100 --runs 3
+"""
+
+import argparse
+import json
+import os
+import shutil
+import signal
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from contextlib import ExitStack, suppress
+from itertools import pairwise
+from pathlib import Path
+
+import limited_links
+import numpy as np
+
+from epochfence.protocol.records import parse_addresses
+from epochfence.transport.client import fetch_status
+
+QUORUM, ENDPOINT = f"{limited_links.BRIDGE_HOST}:7000", f"http://{limited_links.BRIDGE_HOST}:7001"
+COMMAND = (sys.executable, "-m", "epochfence")
+TIMEOUT_SECONDS = 180
+STEADY_STEP_COUNT = 8
+
+
+def run_member(arguments):
+    from epochfence import Replica
+
+    state = {"model.weights": np.ones(int(arguments.state_mib * 2**18), np.float32)}
+    gradient = np.ones(int(arguments.gradient_mib * 2**18), np.float32)
+
+    def apply_update(state, gradients, step_index):
+        state["model.weights"][: len(gradient)] += gradients["gradient"]
+
+    def record_saved_step(saved):
+        if os.environ["EPOCHFENCE_GROUP"] == "0":
+            with open(Path(arguments.member, "saved"), "a") as file:
+                print(time.monotonic(), file=file)
+
+    with Replica(state, apply_update, on_saved=record_saved_step) as replica:
+        for _ in replica.iter_steps(1_000_000):
+            replica.submit_gradients({"gradient": gradient})
+
+
+def wait_until(is_done):
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        with suppress(OSError):
+            if is_done():
+                return
+        time.sleep(0.05)
+    raise TimeoutError(f"no result within {TIMEOUT_SECONDS} s")
+
+
+def get_upload_status():
+    return fetch_status(parse_addresses(QUORUM), os.environ["EPOCHFENCE_TOKEN"]).upload
+
+
+class Job(ExitStack):
+    def start_job(self, arguments):
+        self.directory = Path(self.enter_context(tempfile.TemporaryDirectory()))
+        self.callback(time.sleep, 1)  # Killed members must have exited before the deletion.
+        for name in [name for name in os.environ if name.startswith("AWS_")]:
+            del os.environ[name]
+        os.environ |= {
+            "EPOCHFENCE_TOKEN": os.urandom(32).hex(),
+            "EPOCHFENCE_RUN_ID": "upload-cost",
+            "AWS_ENDPOINT_URL": ENDPOINT,
+            "AWS_ACCESS_KEY_ID": "benchmark",
+            "AWS_SECRET_ACCESS_KEY": "benchmark",
+            "AWS_ALLOW_HTTP": "true",
+            "NO_PROXY": limited_links.BRIDGE_HOST,
+        }
+        moto = [sys.executable, "-m", "moto.server", "-H", limited_links.BRIDGE_HOST, "-p", "7001"]
+        self._start_process(moto, stderr=subprocess.DEVNULL)
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        wait_until(lambda: opener.open(urllib.request.Request(f"{ENDPOINT}/bucket", method="PUT")))
+        options = [f"--groups={arguments.groups}", f"--listen={QUORUM}", "--retained-checkpoints=0"]
+        options += ["--checkpoint-url=s3://bucket/job", "--retained-uploads=1"]
+        options += [f"--upload-interval={arguments.upload_interval}", "--heartbeat-timeout=10"]
+        self._start_process([*COMMAND, "serve", *options, f"--data-dir={self.directory}/service"])
+        program = [sys.executable, *sys.argv, f"--member={self.directory}"]
+        for group in range(arguments.groups):
+            options = [f"--quorum={QUORUM}", f"--group={group}", "--standbys=0"]
+            options += [f"--data-dir={self.directory}/{group}"]
+            host = ["ip", "netns", "exec", f"n{group}"]
+            self._start_process([*host, *COMMAND, "run", *options, "--", *program])
+
+    def _start_process(self, command, **keywords):
+        process = self.enter_context(subprocess.Popen(command, stdout=sys.stderr, **keywords))
+        self.callback(process.kill)
+
+    def read_times(self):
+        return list(map(float, (self.directory / "saved").read_text().split("\n")[:-1]))
+
+    def measure_loss(self, run_transfer):
+        """Compare the steps during `run_transfer` with the median of those that follow it."""
+        first = len(self.read_times()) - 1
+        run_transfer()
+        last = len(self.read_times()) + 1
+        wait_until(lambda: len(self.read_times()) > last + STEADY_STEP_COUNT)
+        times = self.read_times()
+        steady = times[last : last + STEADY_STEP_COUNT + 1]
+        step_seconds = statistics.median(later - earlier for earlier, later in pairwise(steady))
+        seconds = times[last] - times[first]
+        lost_seconds = seconds - (last - first) * step_seconds
+        return {"seconds": seconds, "step_seconds": step_seconds, "lost_seconds": lost_seconds}
+
+    def export_weights(self):
+        output = self.directory / "export"
+        options = [f"--quorum={QUORUM}", f"--output={output}", "--weights-only"]
+        host = ["ip", "netns", "exec", "n0"]
+        subprocess.run([*host, *COMMAND, "export", *options], check=True, stdout=sys.stderr)
+        shutil.rmtree(output)
+
+
+def measure_transfers(job, arguments):
+    def is_idle():
+        return get_upload_status().running_step is None
+
+    share_bytes = arguments.state_mib * 2**20 / arguments.groups
+    share_seconds = share_bytes / limited_links.get_payload_rate(arguments.link_mbit)
+    wait_until(lambda: get_upload_status().step is not None)
+    results = {"upload": [], "fetching_export": []}
+    for _ in range(arguments.runs):
+        wait_until(lambda: not is_idle())
+        results["upload"].append(job.measure_loss(lambda: wait_until(is_idle)))
+        results["fetching_export"].append(job.measure_loss(job.export_weights))
+        if not is_idle():
+            raise RuntimeError("an upload has overlapped the export; raise --upload-interval")
+    for sample in (sample for samples in results.values() for sample in samples):
+        sample["lost_share"] = sample["lost_seconds"] / sample["seconds"]
+        sample["link_share"] = share_seconds / sample["seconds"]
+        sample.update((name, round(value, 3)) for name, value in sample.items())
+    return results | {"link_seconds_of_one_share": round(share_seconds, 2)}
+
+
+def main():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
+    parser.add_argument("--groups", type=int, default=6)
+    parser.add_argument("--state-mib", type=float, default=192)
+    parser.add_argument("--gradient-mib", type=float, default=4)
+    parser.add_argument("--link-mbit", type=float, default=100)
+    parser.add_argument("--upload-interval", type=float, default=75)
+    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--member", help=argparse.SUPPRESS)
+    arguments = parser.parse_args()
+    if arguments.member:
+        run_member(arguments)
+        return
+    limited_links.restart_in_private_network()
+    limited_links.create_hosts(arguments.groups)
+    limited_links.select_congestion_control(arguments.groups, "cubic")
+    limited_links.limit_links(arguments.groups, arguments.link_mbit, 60)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("received SIGTERM"))
+    with Job() as job:
+        job.start_job(arguments)
+        print(json.dumps(measure_transfers(job, arguments)))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,39 @@
+# Uploads and the witness
+
+**Problem.** A job that was rescheduled onto empty disks trained again from step 1, although it had exports. Replacing two of three groups stalled a job whose
+service and third group had never stopped.
+
+## The store
+
+| Decision | Alternatives | Reason |
+|---|---|---|
+| obstore | boto3 and google-cloud-storage; fsspec | One client for both clouds, with conditional writes and no further dependency. |
+| Own code for `file://` | obstore's `LocalStore` | A sealed upload must be durable, so each write needs a sync. |
+| One index with the owner, the term, the uploads, the witnessed epoch and the seal | A manifest per upload beside a witness | One conditional write publishes, fences and unseals. A random id inside it stands for a random name, so a job with empty disks finds it. |
+| Versions that are created if absent | `If-Match` on one object; `flock` in a directory | A lock is silently local on some mounts, and `link` is atomic on all. The cost is four requests per write. A paused writer can create a deleted version, so it lists afterwards. |
+| One object per chunk, read back | Multipart uploads; trusting the response | Any of three holders can write a chunk, no hidden parts remain, and a seal promises that the upload suffices. The read doubles the bytes, in the other direction of the link. |
+
+S3 repeats the key id and the session token in the body of a signature error, and the library includes that body. Errors therefore keep only its code.
+
+## Where the real protocol needed more than the model
+
+| Finding | Rule |
+|---|---|
+| A job that is stopped by signals has no final commit: its groups are drained, and a drained leader still reports as a member. A next service could skip the witness, and cancel the drains. | A member confirms before the seal, and reports `may_be_sealed`. A seal blocks commits as well as epochs. |
+| The model's recovery needs a majority, but the real proof only that fewer than `min_replicas` disks are lost. With `min_replicas=5`, two replaced originals beside three empty disks recovered, and the witness let them fork the job (3 of the first 1,000 seeds, such as 50,000,000,274). | Only a term that has saved a step or started an epoch may replace a quorum. A seal needs that, or a quorum of reports. |
+| Requiring a running member of each written proposal stalled when its only members were replacements (50,000,000,389). | A term's own proposals need none, since another service starts them only after raising the index's term. |
+| A write that has timed out may land later. | An epoch counts as unresolved, and a seal as present, from the request on. Only a later successful write clears a seal. |
+| A proposal may have started and been sealed without a member of the previous epoch. | Any unfinished proposal makes the recovery read the witness. That is stricter than the model. |
+| A standby's rehearsal performs no I/O. | It assumes that the store answers. A takeover that waits for a healthy request counts as working, so standbys do not alternate. |
+| A new job's id is not final before its first epoch. | The index is created without an owner before that epoch, which also tests the credentials. |
+
+A resume is a new generation of the same lineage, like a forced recovery, and its first epoch is a witnessed one. A new lineage was rejected untried: export and output
+directories are bound to the lineage, and the seal would have had to go before any disk held the state.
+
+**Wrong guess.** A resume first took its size from the service's options. Two of the first 160 simulator seeds then waited forever, since their jobs had shrunk and
+the removed groups did not start. The job now keeps its size, unless `--groups` is lower.
+
+**Not won back.** A recovery still needs its usual proof, so a power loss that takes the service's log and one disk stalls. Avoiding that needs every epoch in the witness,
+and each epoch change would then wait for the store.
+
+**Tests.** `tests/uploads`, `tests/scenarios/test_witness.py`, and the simulator from seed 50,000,000,000. Google Cloud Storage and Amazon's own S3 were not tested; moto stands in for S3.
