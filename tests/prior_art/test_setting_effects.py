@@ -27,6 +27,7 @@ SETTING_TEST_FILES = (
     "member/test_inputs.py",
     "member/test_initial_state.py",
     "member/test_warmup_check.py",
+    "launcher/test_interfaces.py",
     "launcher/test_other_jobs.py",
     "launcher/test_lost_machines.py",
     "scenarios/test_job_settings.py",

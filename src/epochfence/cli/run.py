@@ -134,6 +134,14 @@ def run_members(
             envvar="EPOCHFENCE_ADVERTISE_HOST", help="This machine's address for its peers."
         ),
     ] = None,
+    interfaces: Annotated[
+        str | None,
+        typer.Option(
+            envvar="EPOCHFENCE_INTERFACES",
+            metavar="NAME,NAME,...",
+            help="Network interfaces for the members of this machine, in turn.",
+        ),
+    ] = None,
     port_range: Annotated[
         str | None,
         typer.Option(
@@ -226,6 +234,7 @@ def run_members(
     from epochfence.protocol.records import MAX_GROUP_COUNT, Address, parse_address, parse_addresses
     from epochfence.transport.credentials import find_run_id
     from epochfence.transport.handshake import load_token
+    from epochfence.transport.interfaces import parse_interfaces
 
     configure_logging(log_format.value)
     _validate_program(command[0])
@@ -248,6 +257,11 @@ def run_members(
     except ValueError as error:
         raise ConfigurationError(f"--port-range={port_range!r} is invalid: {error}") from error
     failure_domain = parse_failure_domain(failure_domain) if failure_domain else ""
+    if interfaces:
+        try:
+            parse_interfaces(interfaces)
+        except ValueError as error:
+            raise ConfigurationError(f"--interfaces={interfaces!r} is invalid: {error}") from error
     token = load_token(token_file=token_file)
     run_id = find_run_id(run_id, os.environ)
     addresses = () if quorum is None else parse_addresses(quorum)
@@ -339,6 +353,7 @@ def run_members(
         "EPOCHFENCE_TOKEN_FILE": token_file and token_file.absolute(),
         "EPOCHFENCE_ADVERTISE_HOST": advertise_host,
         "EPOCHFENCE_FAILURE_DOMAIN": failure_domain,
+        "EPOCHFENCE_INTERFACES": interfaces,
         "EPOCHFENCE_RUN_ID": run_id,
         "EPOCHFENCE_PORT_RANGE": port_range,
         LOG_FORMAT_VARIABLE: log_format,

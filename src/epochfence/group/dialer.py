@@ -2,7 +2,6 @@
 
 import asyncio
 import errno
-import fcntl
 import logging
 import math
 import random
@@ -25,6 +24,7 @@ from epochfence.protocol.service_messages import FromService, Hello, Refusal
 from epochfence.transport.connection import request_answer
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import Channel
+from epochfence.transport.interfaces import find_interface_address
 from epochfence.transport.sockets import (
     connect_async,
     get_family,
@@ -43,8 +43,6 @@ REFUSAL_TIMEOUT_SECONDS = 10.0
 RESOLVE_TIMEOUT_SECONDS = 10.0
 """A scheduler may publish the service's name this long after it starts the members."""
 ROUTE_WARNING_SECONDS = 10.0
-_SIOCGIFADDR = 0x8915
-_IFREQ_BYTES, _IFREQ_ADDRESS = 40, slice(20, 24)
 _generator = random.Random()
 """The global generator belongs to the training program."""
 
@@ -63,12 +61,12 @@ def _find_source_host(destinations: Sequence[Address]) -> str:
 
 def _find_interface_host() -> str | None:
     """Return the IPv4 address of the interface that has the default route, or the widest one."""
-    with suppress(OSError, ValueError), socket.socket() as probe:
+    with suppress(OSError, ValueError):
         header, *rows = map(str.split, Path("/proc/net/route").read_text().splitlines())
         routes = (dict(zip(header, row, strict=True)) for row in rows)
         route = min(routes, key=lambda r: (int(r["Mask"], 16).bit_count(), int(r["Metric"])))
-        request = route["Iface"].encode().ljust(_IFREQ_BYTES, b"\0")
-        return socket.inet_ntoa(fcntl.ioctl(probe, _SIOCGIFADDR, request)[_IFREQ_ADDRESS])
+        if address := find_interface_address(route["Iface"]):
+            return str(address.ip) if address.version == 4 else None
     return None
 
 

@@ -22,6 +22,7 @@ from epochfence.rank.watchdog import Watchdog
 from epochfence.state.backend import HostBackend, State
 from epochfence.storage import DiskStore
 from epochfence.transport.credentials import Credentials
+from epochfence.transport.interfaces import data_interface
 from epochfence.transport.sockets import raise_file_limit
 
 HEARTBEAT_TIMEOUT_SECONDS = 1.0
@@ -40,6 +41,7 @@ class MemberRuntime:
         has_left_stage: bool,
     ) -> None:
         raise_file_limit()
+        data_interface.set_address(settings.interface_address)
         self._settings = settings
         self.heartbeat_receiver: Address | None = None
         """The last one, which for rank 0 is the active service."""

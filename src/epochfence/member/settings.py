@@ -21,6 +21,7 @@ from epochfence.state.quantization import QUANTIZED_ENCODINGS
 from epochfence.system.paths import parse_local_path
 from epochfence.transport.credentials import find_run_id
 from epochfence.transport.handshake import load_token
+from epochfence.transport.interfaces import parse_interfaces
 
 ValueT = TypeVar("ValueT")
 MAX_GROUP_SIZE = 4096
@@ -38,6 +39,7 @@ class SettingKeywords(TypedDict, total=False):
     token_file: str | Path | None
     advertise_host: str | None
     failure_domain: str | None
+    interfaces: str | None
     port_range: str | None
     heal_rate_limit: float | None
     stall_timeout: float | None
@@ -124,6 +126,11 @@ def load_settings(**keywords: Unpack[SettingKeywords]) -> MemberSettings:
         )
     default_root = get_default_directory(quorum)
     root = read_setting("data_dir", lambda text: parse_local_path(text, "data_dir")) or default_root
+    interface_address = None
+    if interfaces := read_setting("interfaces", parse_interfaces):
+        local_index = read_setting("local_index", int)
+        index = group * group_size + rank if local_index is None else local_index
+        interface_address = interfaces[index % len(interfaces)]
     return MemberSettings(
         quorum,
         group,
@@ -131,7 +138,7 @@ def load_settings(**keywords: Unpack[SettingKeywords]) -> MemberSettings:
         group_size,
         get_rank_directory(root.absolute(), group, rank),
         load_token(keywords.get("token"), keywords.get("token_file")),
-        read_setting("advertise_host", str),
+        str(interface_address.ip) if interface_address else read_setting("advertise_host", str),
         read_setting("port_range", parse_port_range) or range(1),
         read_setting("heal_rate_limit", _parse_positive),
         read_setting("stall_timeout", _parse_positive),
@@ -150,6 +157,7 @@ def load_settings(**keywords: Unpack[SettingKeywords]) -> MemberSettings:
         run_file_path=read_setting("run_file", Path),
         program_file_path=read_setting("program_file", Path),
         failure_domain=read_setting("failure_domain", parse_failure_domain) or "",
+        interface_address=interface_address,
         warmup_check=read_setting("warmup_check", _parse_boolean) is not False,
         gradient_compression=read_setting("gradient_compression", _parse_compression),
     )

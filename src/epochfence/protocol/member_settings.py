@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass, field
+from ipaddress import IPv4Interface, IPv6Interface
 from pathlib import Path
 
 from epochfence.protocol.records import Address
@@ -56,6 +57,8 @@ class MemberSettings:
     """The launcher's memory file, which has the number of its run."""
     program_file_path: Path | None = None
     """The launcher's memory file, in which this program records its Replicas."""
+    interface_address: IPv4Interface | IPv6Interface | None = None
+    """This member's entry of `interfaces`, which also sets `advertise_host`."""
     warmup_check: bool = True
     """A new process is refused if its warm-up differs from a member's computation."""
     has_partial_warmups: bool = False

@@ -6,7 +6,7 @@ PLAN_VARIABLE = "EPOCHFENCE_VERIFICATION_PLAN"
 """This environment variable holds a TracePlan as JSON."""
 DEPLOYMENT_SETTINGS = (
     "quorum", "data_dir", "token", "token_file", "run_id", "advertise_host", "port_range",
-    "history_dir",
+    "history_dir", "interfaces",
 )  # fmt: skip
 """A verification ignores the user's values, which could name a real job."""
 

@@ -18,6 +18,7 @@ from epochfence.transport import handshake
 from epochfence.transport.credentials import Token, get_credentials
 from epochfence.transport.encryption import SecureSocket
 from epochfence.transport.handshake import HANDSHAKE_TIMEOUT_SECONDS, Channel
+from epochfence.transport.interfaces import data_interface
 from epochfence.transport.local_user import check_server_user, is_trusted_peer
 from epochfence.transport.names import resolve_host
 from epochfence.transport.stream import receive_exactly
@@ -239,6 +240,8 @@ def connect_blocking(
     """
 
     async def connect_route(connection: SecureSocket, route: Address, seconds: float) -> None:
+        if channel in (Channel.COLLECTIVE, Channel.CHUNKS):
+            data_interface.bind_socket(connection, route.host)
         connection.settimeout(min(seconds, timeout, challenge_timeout))
         connection.connect((route.host, route.port))
         connection.settimeout(min(timeout, challenge_timeout))
