@@ -7,7 +7,7 @@ from contextlib import closing
 import ml_dtypes
 import numpy as np
 import pytest
-from collective.cluster import Cluster, Round, create_segments
+from collective.cluster import Cluster, Round, create_segments, wait_until
 from jobs.support import TIMEOUT_SECONDS
 
 from epochfence.collective import CollectiveError, Topology, Tuning
@@ -117,6 +117,28 @@ def test_default_tuning_across_payloads_that_use_one_to_three_lanes() -> None:
         cluster.set_epoch(1)
         for step, size in enumerate(sizes):
             cluster.start_round(Round(range(3), (size, 3), seed=step), step).check_results()
+
+
+@pytest.mark.parametrize("restarted_group", [0, 2])
+def test_further_lanes_connect_for_the_first_large_payload(restarted_group, monkeypatch) -> None:
+    monkeypatch.setattr("epochfence.collective.topology.FURTHER_LANE_BYTES", 1 << 20)
+    lane_count, large_size = 6, 3 << 20
+
+    def count_connections() -> int:
+        return sum(accepted.fileno() >= 0 for accepted in cluster.accepted)
+
+    with closing(Cluster(range(3))) as cluster:
+        cluster.set_epoch(1)
+        cluster.start_round(Round(range(3), (1000,)), 0).check_results()
+        wait_until(lambda: count_connections() == 3 * 3)
+        cluster.start_round(Round(range(3), (large_size,)), 1).check_results()
+        assert count_connections() == 3 * lane_count
+        cluster.restart_member(restarted_group)
+        cluster.set_epoch(2, {0, 1, 2} - {restarted_group})
+        cluster.set_epoch(3)
+        for step, size in enumerate((large_size, 1000, large_size), 2):
+            cluster.start_round(Round(range(3), (size,), seed=step), step).check_results()
+        wait_until(lambda: count_connections() == 3 * lane_count)
 
 
 @pytest.mark.parametrize("topology", Topology)

@@ -1,18 +1,18 @@
 """The all-reduce of one member. Splits each operation into blocks and assigns them to lanes."""
 
 import socket
-import threading
 import time
 from bisect import bisect_left
-from collections.abc import Iterator, Sequence, Set
+from collections.abc import Iterable, Iterator, Sequence, Set
 from concurrent.futures import Future
 from contextlib import ExitStack
 from functools import partial
 
 import numpy as np
 
-from epochfence.collective.frames import BEFORE_FIRST_STEP, Header, OperationKey, hash_text
+from epochfence.collective.frames import BEFORE_FIRST_STEP, OperationKey, hash_text
 from epochfence.collective.lane import Lane
+from epochfence.collective.lane_pool import LanePool
 from epochfence.collective.plans import split_range
 from epochfence.collective.reduction import (
     Block,
@@ -59,12 +59,10 @@ class Collective:
 
     def __init__(self, group: int, token: Token, tuning: Tuning | None = None) -> None:
         self._group = group
-        self._token = token
         self._tuning = tuning or Tuning()
-        self._lanes = [self._create_lane(0)]
+        self._lanes = LanePool(group, token, self._tuning.is_paced)
         self._job_id: str | None = None
         self._groups: tuple[int, ...] = ()
-        self._connected_lane_count = 1
         self._inherited: InheritedSlices | None = None
         self._sites: Sites = ()
         self._send_meter = SendMeter()
@@ -93,7 +91,7 @@ class Collective:
 
     def accept(self, accepted: socket.socket) -> None:
         """Take ownership of an authenticated socket of Channel.COLLECTIVE."""
-        self._route_socket(accepted, None)
+        self._lanes.route_socket(accepted, None)
 
     def set_epoch(
         self,
@@ -122,13 +120,8 @@ class Collective:
                 self._groups, self._group, inherited.groups
             )
         neighbors = {peer: peers[peer] for peer in neighbor_groups}
-        lane_count = self._connected_lane_count = self._tuning.get_lane_count(len(peers))
-        for index in range(len(self._lanes), lane_count):
-            self._lanes.append(self._create_lane(index))
-        # Lane 0 is last, since it passes the epoch's accepted sockets to the other lanes.
-        for index, lane in reversed(list(enumerate(self._lanes))):
-            addresses = neighbors if index < lane_count else {}
-            lane.poller.post_call(partial(lane.set_epoch, hash_text(job_id), epoch, addresses))
+        lane_counts = self._tuning.get_lane_limits(len(peers))
+        self._lanes.set_epoch(hash_text(job_id), epoch, neighbors, *lane_counts)
 
     def start_reduce(
         self,
@@ -164,9 +157,8 @@ class Collective:
         slice_groups = self._get_slice_groups(step)
         group_count = len(slice_groups or self._groups)
         topology = tuning.select_topology(group_count, byte_count)
-        lane_count = min(
-            tuning.count_active_lanes(group_count, byte_count), self._connected_lane_count
-        )
+        lanes = self._lanes.ensure_lanes(tuning.count_active_lanes(group_count, byte_count))
+        lane_count = len(lanes)
         window_blocks = tuning.get_window_blocks(lane_count)
         blocks = self._split_blocks(topology, lane_count, segments, contributors, slice_groups)
         shapes = [(s.encoding.input_dtype.itemsize, s.output_bytes, s.length) for s in segments]
@@ -188,7 +180,6 @@ class Collective:
         scope.enter_context(shorten_switch_interval())
         reduction.future.add_done_callback(lambda _: scope.close())
         self._reduction = reduction
-        lanes = self._lanes[:lane_count]
         inputs = inputs or InputProgress([(i, 0, s.length) for i, s in enumerate(segments)])
         inputs.on_change = partial(self._notify_lanes, lanes)
         for index, lane in enumerate(lanes):
@@ -226,7 +217,7 @@ class Collective:
         return inherited.groups if inherited and step <= inherited.last_step else ()
 
     @staticmethod
-    def _notify_lanes(lanes: list[Lane]) -> None:
+    def _notify_lanes(lanes: Iterable[Lane]) -> None:
         for lane in lanes:
             lane.poller.post_call(lane.read_inputs)
 
@@ -238,7 +229,7 @@ class Collective:
         self._abort_lanes(reduction)
         # Without this wait, a lane could checksum and send inputs that the caller has already
         # overwritten, and a peer would complete with a wrong result. It lasts one poll iteration.
-        if not self._is_lane_thread():
+        if not self._lanes.is_lane_thread():
             reduction.released.wait()
 
     def get_unreachable(self) -> tuple[int, ...]:
@@ -250,7 +241,7 @@ class Collective:
         return self._send_meter.measure_step(self._iter_sockets())
 
     def _iter_sockets(self) -> Iterator[socket.socket]:
-        yield from self._lanes[0].list_sockets()
+        yield from next(iter(self._lanes)).list_sockets()
 
     def is_receiving(self) -> bool | None:
         """Return whether the running operation has recently received data. None if none runs."""
@@ -260,31 +251,13 @@ class Collective:
         return time.monotonic() - max(lane.received_at for lane in self._lanes) < RECEIVING_SECONDS
 
     def close(self) -> None:
-        for lane in self._lanes:
-            lane.poller.post_call(lane.stop)
-        if not self._is_lane_thread():
-            for lane in self._lanes:
-                lane.thread.join()
+        self._lanes.close()
         self._reduction, self._segments = None, []
-
-    def _create_lane(self, index: int) -> Lane:
-        return Lane(index, self._group, self._token, self._route_socket, self._tuning.is_paced)
-
-    def _is_lane_thread(self) -> bool:
-        return any(lane.thread is threading.current_thread() for lane in self._lanes)
 
     def _abort_lanes(self, reduction: Reduction) -> None:
         reduction.is_aborted = True
         for lane in self._lanes:
             lane.poller.post_call(partial(lane.abort_operation, reduction))
-
-    def _route_socket(self, accepted: socket.socket, hello: Header | None) -> None:
-        index = 0 if hello is None else hello.lane
-        if index < len(self._lanes):
-            lane = self._lanes[index]
-            if lane.poller.post_call(partial(lane.accept_socket, accepted, hello)):
-                return
-        accepted.close()
 
     def _check_contributors(self, segments: list[Segment], contributors: frozenset[int]) -> None:
         if not contributors or not contributors.issubset(self._groups):
@@ -328,7 +301,7 @@ class Collective:
         blocks: list[Block] = []
         byte_count = sum(segment.output_bytes for segment in segments)
         block_bytes = self._tuning.get_block_bytes(
-            topology, slice_groups or self._groups, self._sites
+            topology, slice_groups or self._groups, byte_count, self._sites
         )
         max_bytes = min(block_bytes, -(-byte_count // lane_count))
         variant_count = count_variants(topology, self._groups, slice_groups)

@@ -27,8 +27,16 @@ MAX_SINGLE_LEVEL_GROUPS = 16
 MAX_TWO_LANE_GROUPS = 32
 MAX_THREE_LANE_GROUPS = 8
 MIN_THREE_LANE_BYTES = 64 << 20
+FURTHER_LANE_BYTES = 64 << 20
+"""A large operation has a lane for this many bytes, so that its rate grows with the cores."""
+MAX_LANE_COUNT, MAX_LANE_COUNT_OF_MANY_GROUPS, MAX_FEW_GROUPS = 8, 4, 64
+"""With these, a member has about 120 connections at 16, 64 and 256 groups."""
 MAX_UNSLICED_BYTES = 32 << 10
-MAX_BLOCK_BYTES = 8 << 20
+FRAME_BYTES, BLOCK_BYTES = 1 << 20, 8 << 20
+"""These are the limits for an operation of ordinary size."""
+LARGE_BLOCK_COUNT = 64
+"""A larger operation has this many blocks, since each frame costs time under the GIL."""
+MAX_FRAME_BYTES = 4 << 20
 MAX_CONCURRENT_BLOCKS = 4
 """The blocks whose inputs are hashed and queued ahead of the links, over all lanes."""
 
@@ -55,7 +63,7 @@ class Tuning:
 
     topology: Topology | None = None
     lane_count: int | None = None
-    frame_bytes: int = 1 << 20
+    frame_bytes: int | None = None
     """The largest payload of a frame of results."""
     window_blocks: int | None = None
     """The blocks whose inputs a lane hashes and queues ahead of the links."""
@@ -67,9 +75,9 @@ class Tuning:
     """From this size on, an operation may start without outputs, and reuses earlier operands."""
 
     def __post_init__(self) -> None:
-        if not 8 <= self.frame_bytes <= MAX_PAYLOAD_BYTES // 2:
+        if self.frame_bytes is not None and not 8 <= self.frame_bytes <= MAX_PAYLOAD_BYTES // 2:
             raise ValueError(f"frame_bytes {self.frame_bytes} must be from 8 bytes to 8 MiB")
-        if min(self.get_window_blocks(1), self.min_lane_bytes, self.get_lane_count(1)) < 1:
+        if min(self.get_window_blocks(1), self.min_lane_bytes, *self.get_lane_limits(1)) < 1:
             raise ValueError(f"the counts of {self} must be positive")
 
     def select_topology(self, group_count: int, byte_count: int) -> Topology:
@@ -80,16 +88,20 @@ class Tuning:
             return Topology.STAR if is_small else Topology.DIRECT
         return Topology.TREE if is_small else Topology.TWO_LEVEL
 
-    def get_lane_count(self, group_count: int) -> int:
-        """Return the number of lanes that have connections."""
+    def get_lane_limits(self, group_count: int) -> tuple[int, int]:
+        """Return the number of lanes that always have connections, and the largest number."""
         if self.lane_count:
-            return self.lane_count
-        return 1 + (group_count <= MAX_TWO_LANE_GROUPS) + (group_count <= MAX_THREE_LANE_GROUPS)
+            return self.lane_count, self.lane_count
+        return (
+            1 + (group_count <= MAX_TWO_LANE_GROUPS) + (group_count <= MAX_THREE_LANE_GROUPS),
+            MAX_LANE_COUNT if group_count <= MAX_FEW_GROUPS else MAX_LANE_COUNT_OF_MANY_GROUPS,
+        )
 
     def count_active_lanes(self, group_count: int, byte_count: int) -> int:
-        lane_limit = self.get_lane_count(group_count)
+        lane_limit, max_count = self.get_lane_limits(group_count)
         if not self.lane_count and byte_count < MIN_THREE_LANE_BYTES:
             lane_limit = min(lane_limit, 2)
+        lane_limit = max(lane_limit, min(max_count, byte_count // FURTHER_LANE_BYTES))
         return max(1, min(lane_limit, byte_count // self.min_lane_bytes))
 
     def get_window_blocks(self, lane_count: int) -> int:
@@ -97,10 +109,15 @@ class Tuning:
             return self.window_blocks
         return max(2, MAX_CONCURRENT_BLOCKS // lane_count)
 
-    def get_block_bytes(self, topology: Topology, groups: Sequence[int], sites: Sites = ()) -> int:
+    def get_block_bytes(
+        self, topology: Topology, groups: Sequence[int], byte_count: int, sites: Sites = ()
+    ) -> int:
         level_count, is_sliced = _GRIDS[topology]
         slice_count = min(map(len, sites or split_rows(groups, level_count))) if is_sliced else 1
-        return min(MAX_BLOCK_BYTES, self.frame_bytes * slice_count)
+        if self.frame_bytes:
+            return self.frame_bytes * slice_count
+        large_bytes = min(byte_count // LARGE_BLOCK_COUNT, MAX_FRAME_BYTES * slice_count)
+        return max(large_bytes, min(BLOCK_BYTES, FRAME_BYTES * slice_count))
 
     def find_neighbors(
         self,
