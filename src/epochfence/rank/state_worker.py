@@ -14,7 +14,7 @@ from epochfence.protocol.records import NO_STEP, Stripe
 from epochfence.protocol.steps import JobRollback, SavedStep
 from epochfence.rank import effects as work
 from epochfence.rank.initial_state import InitialState
-from epochfence.rank.stripe_writer import StripeWriter
+from epochfence.rank.stripe_writer import EarlyWrite, StripeWriter
 from epochfence.rank.threads import RankThreads
 from epochfence.rank.update_worker import HeldUpdate
 from epochfence.state import Manifest, Update, UpdateLink
@@ -130,6 +130,8 @@ class StateWorker:
     def _apply_step(self, effect: work.ApplyUpdate) -> None:
         held: HeldUpdate = effect.update
         link, request_id = held.get_link(effect.link), effect.request_id
+        early_stripe = None if effect.may_fail else effect.stripe
+        early = self._writer.start_early_write(held.update, link, early_stripe)
         reproduced = None
         try:
             if effect.is_single_group:
@@ -148,8 +150,9 @@ class StateWorker:
         def seal_and_store() -> None:
             if held.seal_update(link):
                 self._catalog.add_update(held.update)
-                self._write_update(request_id, held.update, effect.stripe)
+                self._write_update(request_id, held.update, effect.stripe, early)
             else:
+                self._writer.discard_early_write(early)
                 self._complete(work.UpdateStored(request_id, "", 0, None))
 
         def hash_state() -> None:
@@ -159,7 +162,7 @@ class StateWorker:
                 self._shard.record_row_changes(changes)
             self._complete(work.StateHashed(request_id, manifest.checksum, manifest, apply_seconds))
 
-        # Started earlier, the write would take memory bandwidth from the critical path.
+        # Started earlier, the seal would take memory bandwidth from the critical path.
         self._threads.run_in_pool(seal_and_store)
         self._threads.read_state(hash_state)
 
@@ -167,8 +170,14 @@ class StateWorker:
         write = partial(self._write_update, effect.request_id, effect.update.update, effect.stripe)
         self._threads.run_in_pool(write)
 
-    def _write_update(self, request_id: int, update: Update, stripe: Stripe | None) -> None:
-        seconds = self._writer.write_update(update, stripe)
+    def _write_update(
+        self,
+        request_id: int,
+        update: Update,
+        stripe: Stripe | None,
+        early: EarlyWrite | None = None,
+    ) -> None:
+        seconds = self._writer.write_update(update, stripe, early)
         checksum = update.manifest.checksum
         self._complete(work.UpdateStored(request_id, checksum, update.byte_count, seconds))
 

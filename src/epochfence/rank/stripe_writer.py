@@ -5,6 +5,7 @@ import math
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import Future
 from contextlib import suppress
 from functools import partial
 
@@ -12,9 +13,10 @@ from epochfence.protocol.rank_messages import RankPosition, RankReply
 from epochfence.protocol.records import Snapshot, Stripe
 from epochfence.protocol.service_messages import StorageFailed
 from epochfence.rank.threads import RankThreads
-from epochfence.state import Manifest, Shard, Update
+from epochfence.state import Manifest, Shard, Update, UpdateLink
 from epochfence.state.saved_copy import CorruptPinError
 from epochfence.storage import CheckpointStore
+from epochfence.storage.interface import WrittenChunks
 from epochfence.storage.space_reserve import FULL_DISK_ERRNOS, ReserveExhaustedError
 
 logger = logging.getLogger(__name__)
@@ -22,6 +24,12 @@ DIRECTORY_CHECK_SECONDS = 1.0
 MAX_PAUSE_SECONDS = 1.0
 MAX_PAUSE_SHARE = 0.5
 """Of the step's computation, so that checkpoints have the disk for at least half of the time."""
+MIN_EARLY_WRITE_BYTES = 64 << 20
+MIN_EARLY_WRITE_SHARE = 0.4
+"""Of the computation. A faster write ends in time, and would only take cores from the apply."""
+
+EarlyWrite = Future[tuple[WrittenChunks | None, float]]
+"""Its result has the seconds that it took."""
 
 
 class StripeWriter:
@@ -40,7 +48,7 @@ class StripeWriter:
         self.update_bytes = 0
         """Of the last update, or 0 before the first."""
         self._pause_seconds = self._spare_seconds = 0.0
-        self._compute_seconds = 0.0
+        self._compute_seconds = self._write_seconds = 0.0
         self._saved_at = -math.inf
         self._reported_loss_count = 0
         self._closed = threading.Event()
@@ -125,10 +133,34 @@ class StripeWriter:
             return False
         return True
 
-    def write_update(self, update: Update, stripe: Stripe | None) -> float | None:
+    def start_early_write(
+        self, update: Update, link: UpdateLink, stripe: Stripe | None
+    ) -> EarlyWrite | None:
+        """Let a slow disk work during the apply and the seal. See journal/early-stripe-write.md."""
+        is_slow = self._write_seconds > MIN_EARLY_WRITE_SHARE * self._compute_seconds
+        if not (stripe and is_slow and update.byte_count >= MIN_EARLY_WRITE_BYTES):
+            return None
+
+        def write_chunks() -> tuple[WrittenChunks | None, float]:
+            started_at = time.monotonic()
+            return self._store.write_chunks(update, link, stripe), time.monotonic() - started_at
+
+        return self._threads.run_in_pool(write_chunks)
+
+    def discard_early_write(self, early: EarlyWrite | None) -> None:
+        if early and (written := early.result()[0]):
+            with suppress(OSError):  # The next process deletes it.
+                written.path.unlink()
+
+    def write_update(
+        self, update: Update, stripe: Stripe | None, early: EarlyWrite | None = None
+    ) -> float | None:
         """Return the seconds that the write took, or None if it failed."""
-        started_at, self.update_bytes = time.monotonic(), update.byte_count
-        if stripe and not self._write_durably(partial(self._store.write_update, update, stripe)):
+        written, early_seconds = early.result() if early else (None, 0.0)
+        started_at, self.update_bytes = time.monotonic() - early_seconds, update.byte_count
+        if stripe and not self._write_durably(
+            partial(self._store.write_update, update, stripe, written)
+        ):
             return None
         if stripe:
             manifest_bytes = len(update.manifest.encoding)
@@ -136,7 +168,8 @@ class StripeWriter:
                 self._shard.byte_count + manifest_bytes, update.byte_count + manifest_bytes
             )
         self._report_lost_stripes()
-        return time.monotonic() - started_at
+        self._write_seconds = time.monotonic() - started_at
+        return self._write_seconds
 
     def start_checkpoint(
         self, snapshot: Snapshot, stripe: Stripe | None, on_written: Callable[[], None]

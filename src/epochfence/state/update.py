@@ -13,6 +13,7 @@ import numpy as np
 from epochfence.state.apply_argument import ReusableViews, has_many_small_tensors
 from epochfence.state.encodings import Dtype
 from epochfence.state.manifest import (
+    DIGEST_BYTES,
     ChunkSet,
     Manifest,
     TensorSpec,
@@ -239,6 +240,15 @@ class Update:
         """Return whether the sealed update still matches its manifest."""
         return compute_digests(self.chunks) == self.manifest.digests
 
+    def _create_manifest(self, link: UpdateLink, digests: bytes) -> Manifest:
+        chunk_bytes = choose_chunk_bytes(self.byte_count, is_update=True)
+        tensors = self._packing.tensors + self._sparse.specs
+        return Manifest(tensors, self.byte_count, chunk_bytes, digests, link)
+
+    def predict_manifest(self, link: UpdateLink) -> Manifest:
+        """Return the manifest that `seal_chunks` will, but with zeros as its digests."""
+        return self._create_manifest(link, bytes(DIGEST_BYTES * len(self.chunks)))
+
     def seal_chunks(self, link: UpdateLink) -> Manifest:
         """Hash the segments and set `manifest`."""
         if link.group_sum is not None:
@@ -250,8 +260,5 @@ class Update:
                 link.contributor_count,
                 float(link.group_sum),
             )
-        chunk_bytes = choose_chunk_bytes(self.byte_count, is_update=True)
-        digests = compute_digests(self.chunks)
-        tensors = self._packing.tensors + self._sparse.specs
-        self._manifest = Manifest(tensors, self.byte_count, chunk_bytes, digests, link)
+        self._manifest = self._create_manifest(link, compute_digests(self.chunks))
         return self._manifest

@@ -188,6 +188,11 @@ def _pad_to_block(view: memoryview | bytes) -> memoryview:
     return padded
 
 
+def write_blocks(descriptor: int, offset: int, views: Sequence[memoryview | bytes]) -> None:
+    """Pad each of `views` to whole blocks, for a `descriptor` with O_DIRECT."""
+    write_at(descriptor, offset, list(map(_pad_to_block, views)))
+
+
 def overwrite_durably(path: Path, views: Sequence[memoryview | bytes], *, is_direct: bool) -> None:
     """Write `views` at the start of `path`, and sync once.
 
@@ -197,7 +202,7 @@ def overwrite_durably(path: Path, views: Sequence[memoryview | bytes], *, is_dir
     if is_direct and hasattr(os, "O_DIRECT"):
         try:
             with open_descriptor(path, os.O_WRONLY | os.O_DIRECT) as descriptor:
-                write_at(descriptor, 0, list(map(_pad_to_block, views)))
+                write_blocks(descriptor, 0, views)
                 sync_data(descriptor)
             return
         except OSError as error:

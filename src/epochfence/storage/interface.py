@@ -3,14 +3,21 @@
 from collections.abc import Collection, Iterable
 from concurrent.futures import Future
 from pathlib import Path
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from epochfence.protocol.records import Stripe
-from epochfence.state.manifest import Manifest
+from epochfence.state.manifest import Manifest, UpdateLink
 from epochfence.state.saved_copy import Pin
 from epochfence.state.update import Update
 from epochfence.storage.stripe_file import StripeFile
 from epochfence.storage.write_gate import WriteGate
+
+
+class WrittenChunks(NamedTuple):
+    """A file with an update's stripe, which has neither its header nor been synced."""
+
+    path: Path
+    data_offset: int
 
 
 class StripeSource(Protocol):
@@ -34,7 +41,14 @@ class CheckpointStore(StripeSource, Protocol):
 
     def bind_job(self, job_id: str) -> None: ...
 
-    def write_update(self, update: Update, stripe: Stripe) -> None: ...
+    def write_chunks(
+        self, update: Update, link: UpdateLink, stripe: Stripe
+    ) -> WrittenChunks | None:
+        """Begin the write of an unsealed update. This is not durable, and raises no OSError."""
+
+    def write_update(
+        self, update: Update, stripe: Stripe, written: WrittenChunks | None = None
+    ) -> None: ...
 
     def write_checkpoint(self, pin: Pin, step: int) -> None: ...
 

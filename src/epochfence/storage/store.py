@@ -14,7 +14,7 @@ from typing import Any
 
 from epochfence.errors import StorageError
 from epochfence.protocol.records import Stripe
-from epochfence.state.manifest import Manifest, get_stripe_chunks
+from epochfence.state.manifest import Manifest, UpdateLink, get_stripe_chunks
 from epochfence.state.saved_copy import Pin
 from epochfence.state.update import Update
 from epochfence.storage import files
@@ -23,6 +23,7 @@ from epochfence.storage.checkpoint_file import (
     is_worth_reusing,
     read_chunk_digests,
 )
+from epochfence.storage.interface import WrittenChunks
 from epochfence.storage.origin import DirectoryOrigin
 from epochfence.storage.record_file import RecordFile, RecordT
 from epochfence.storage.space_reserve import FULL_DISK_ERRNOS, ReserveExhaustedError, SpaceReserve
@@ -40,6 +41,10 @@ CHECKPOINT_START_SECONDS = 0.25
 """How long an update on a full disk waits for the checkpoint that its failure would cancel."""
 REPAIR_DELAY_SECONDS = 0.25
 """Lets a recursive deletion end, which would otherwise fail or delete the repaired files."""
+
+
+def _select_chunks(update: Update, stripe: Stripe) -> list[memoryview]:
+    return [update.chunks[index] for index in get_stripe_chunks(len(update.chunks), stripe)]
 
 
 class DiskStore:
@@ -264,8 +269,34 @@ class DiskStore:
         for path in paths:
             path.unlink(missing_ok=True)
 
-    def write_update(self, update: Update, stripe: Stripe) -> None:
+    def write_chunks(
+        self, update: Update, link: UpdateLink, stripe: Stripe
+    ) -> WrittenChunks | None:
+        """Write the chunks for a later `write_update`, which handles every failure itself."""
+        has_space = not (self._reserve.is_disk_full or self._reserve.is_allocation_pending)
+        if self._is_closed or not (has_space and self._directory_lock.is_held()):
+            return None
+        offset = len(encode_header(update.predict_manifest(link), link.step, stripe))
+        with suppress(OSError), ExitStack() as cleanup:
+            path = self._acquire_slot()
+            cleanup.callback(path.unlink, missing_ok=True)
+            with files.open_descriptor(path, os.O_WRONLY | os.O_DIRECT) as descriptor:
+                files.write_blocks(descriptor, offset, _select_chunks(update, stripe))
+            cleanup.pop_all()
+            return WrittenChunks(path, offset)
+        return None
+
+    def write_update(
+        self, update: Update, stripe: Stripe, written: WrittenChunks | None = None
+    ) -> None:
         """Write the manifest and `stripe` of a sealed update with one sync. Raises OSError."""
+        if written is not None:
+            try:
+                if self._directory_lock.is_held():
+                    return self._write_update_file(update, stripe, written)
+            except OSError as error:
+                if error.errno not in (errno.ENOENT, *FULL_DISK_ERRNOS):
+                    raise
         write = partial(self.write_with_repair, partial(self._write_update_file, update, stripe))
         self._restore_reserve()
         try:
@@ -304,14 +335,20 @@ class DiskStore:
             if is_exhausted:
                 raise ReserveExhaustedError(error.errno, error.strerror, error.filename) from error
 
-    def _write_update_file(self, update: Update, stripe: Stripe) -> None:
+    def _write_update_file(
+        self, update: Update, stripe: Stripe, written: WrittenChunks | None = None
+    ) -> None:
         manifest, step = update.manifest, update.link.step
         if not self._prepare_write(manifest.checksum, step, stripe):
+            if written:
+                written.path.unlink()
             return
-        header = encode_header(manifest, step, stripe)
-        chunks = [update.chunks[index] for index in get_stripe_chunks(manifest.chunk_count, stripe)]
+        header, chunks = encode_header(manifest, step, stripe), _select_chunks(update, stripe)
         end = len(header) + sum(map(len, chunks))
-        path, is_direct = self._acquire_slot(), end >= files.MIN_DIRECT_WRITE_BYTES
+        path = written.path if written else self._acquire_slot()
+        if written and written.data_offset == len(header):
+            chunks = []
+        is_direct = end >= files.MIN_DIRECT_WRITE_BYTES
         try:
             files.overwrite_durably(path, [header, *chunks], is_direct=is_direct)
         except OSError:
