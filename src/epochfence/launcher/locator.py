@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 from epochfence.errors import RefusedError, WrongPortError
 from epochfence.group.dialer import create_wrong_port_error
+from epochfence.launcher.backoff import ConnectionBackoff
 from epochfence.protocol.discovery import GetServiceInfo, ServiceAddresses, ServiceInfo
 from epochfence.protocol.records import Address
 from epochfence.transport.client import INFO_TIMEOUT_SECONDS, fetch_service_info
@@ -21,6 +22,7 @@ class ServiceLocator:
         self.known, self._token = ServiceAddresses(quorum), token
         self.address = quorum[0] if quorum else None
         """The preferred one of the services that answered last. It may be a standby."""
+        self.backoff = ConnectionBackoff()
         self._has_found_job = False
         self._refusal_count = 0
 

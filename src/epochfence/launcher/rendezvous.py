@@ -13,18 +13,19 @@ import secrets
 import socket
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from epochfence.errors import RefusedError
+from epochfence.launcher.backoff import ConnectionBackoff
 from epochfence.launcher.locator import ServiceLocator
 from epochfence.protocol.records import Address, Message
 from epochfence.protocol.service_messages import Refusal
 from epochfence.transport.connection import Connection
 from epochfence.transport.credentials import Token
 from epochfence.transport.handshake import Channel
-from epochfence.transport.sockets import connect_async, enable_keepalive
+from epochfence.transport.sockets import enable_keepalive
 
 logger = logging.getLogger(__name__)
 RECONNECT_SECONDS = 0.3
@@ -91,10 +92,87 @@ def _is_replacement(arrival: _Peer, previous: _Peer, peers: dict[int, _Peer]) ->
     return arrival.started_at > previous.started_at
 
 
+def _create_notice(round_id: int, other: LauncherState) -> EndRound | FinishRound | None:
+    """Return what the state of launcher `other` means for the launchers of a round."""
+    if other.has_finished and other.round_id == round_id:
+        return FinishRound(round_id)
+    if other.is_stopping or other.round_id != round_id:
+        action = "stopped" if other.is_stopping else "restarted its ranks"
+        return EndRound(
+            round_id, f"launcher {other.index} of the group {action}", other.is_stopping
+        )
+    return None
+
+
+@dataclass
+class _Round:
+    indexes: set[int] = field(default_factory=set)
+    notices: dict[tuple[type, bool], EndRound | FinishRound] = field(default_factory=dict)
+    """Each launcher of the round gets the first notice of each kind, once."""
+
+
+class _Group:
+    """A report takes constant time, unless it starts or ends a round."""
+
+    def __init__(self, count: int) -> None:
+        self.count = count
+        self.peers: dict[int, _Peer] = {}
+        self._ready_indexes: set[int] = set()
+        self._rounds: dict[int, _Round] = {}
+
+    def remove_peer(self, index: int) -> None:
+        self._ready_indexes.discard(index)
+        if (round_id := self.peers.pop(index).state.round_id) is not None:
+            self._rounds[round_id].indexes.remove(index)
+            if not self._rounds[round_id].indexes:
+                del self._rounds[round_id]
+
+    def record_peer(self, peer: _Peer) -> None:
+        state = peer.state
+        if state.index in self.peers:
+            self.remove_peer(state.index)
+        self.peers[state.index] = peer
+        if state.is_ready:
+            self._ready_indexes.add(state.index)
+        if len(self._ready_indexes) == self.count and (master := self.peers[0].state.master):
+            self._start_round(master)
+            return
+        if state.round_id is not None:
+            self._enter_round(state.round_id, peer)
+        for round_id in list(self._rounds):
+            self._notify_round(round_id, state)
+
+    def _start_round(self, master: Address) -> None:
+        start = StartRound(secrets.randbits(62), master)
+        self._rounds, self._ready_indexes = {start.round_id: _Round(set(self.peers))}, set()
+        for peer in list(self.peers.values()):
+            peer.state = replace(peer.state, round_id=start.round_id, is_ready=False)
+        Connection.broadcast_messages([peer.connection for peer in self.peers.values()], [start])
+
+    def _enter_round(self, round_id: int, peer: _Peer) -> None:
+        if known := self._rounds.get(round_id):
+            known.indexes.add(peer.state.index)
+            for notice in list(known.notices.values()):
+                peer.connection.send_message(notice)
+            return
+        self._rounds[round_id] = _Round({peer.state.index})
+        for other in list(self.peers.values()):
+            self._notify_round(round_id, other.state)
+
+    def _notify_round(self, round_id: int, other: LauncherState) -> None:
+        current = self._rounds.get(round_id)
+        if current is None or (notice := _create_notice(round_id, other)) is None:
+            return
+        kind = (type(notice), isinstance(notice, EndRound) and notice.is_draining)
+        if current.notices.setdefault(kind, notice) is notice:
+            connections = [self.peers[index].connection for index in current.indexes]
+            Connection.broadcast_messages(connections, [notice])
+
+
 class RendezvousServer:
     def __init__(self, on_refusal: Callable[[str, str], None] = lambda host, reason: None) -> None:
         self._on_refusal = on_refusal
-        self._groups: dict[int, dict[int, _Peer]] = {}
+        self._groups: dict[int, _Group] = {}
 
     async def attach_launcher(self, client: socket.socket) -> None:
         reported: list[LauncherState] = []
@@ -106,9 +184,9 @@ class RendezvousServer:
 
         def handle_close() -> None:
             for state in reported:
-                peers = self._groups.get(state.group, {})
-                if state.index in peers and peers[state.index].connection is connection:
-                    del peers[state.index]
+                group = self._groups[state.group]
+                if (peer := group.peers.get(state.index)) and peer.connection is connection:
+                    group.remove_peer(state.index)
 
         connection: Connection[LauncherState] = Connection(
             LauncherState, handle_state, handle_close
@@ -121,9 +199,11 @@ class RendezvousServer:
 
     def _handle_state(self, arrival: _Peer) -> None:
         connection, state = arrival.connection, arrival.state
-        peers = self._groups.setdefault(state.group, {})
+        group = self._groups.setdefault(state.group, _Group(state.count))
+        peers = group.peers
+        group.count = group.count if peers else state.count
         name = f"launcher {state.index} of group {state.group}"
-        if any(peer.state.count != state.count for peer in peers.values()):
+        if state.count != group.count or not 0 <= state.index < state.count:
             reason = f"{name} expects {state.count} launchers in its group, but the others do not"
             self._send_refusal(connection, reason)
             connection.close()
@@ -140,31 +220,7 @@ class RendezvousServer:
             replaced.connection.close()
             if replaced is arrival:
                 return
-        peers[state.index] = arrival
-        self._advance_group(peers, state.count)
-
-    @staticmethod
-    def _advance_group(peers: dict[int, _Peer], count: int) -> None:
-        is_complete = set(peers) == set(range(count))
-        if is_complete and all(peer.state.is_ready for peer in peers.values()):
-            if master := peers[0].state.master:
-                start = StartRound(secrets.randbits(62), master)
-                for peer in peers.values():
-                    peer.state = replace(peer.state, round_id=start.round_id, is_ready=False)
-                    peer.connection.send_message(start)
-            return
-        for peer in peers.values():
-            if (round_id := peer.state.round_id) is None:
-                continue
-            for index, other in peers.items():
-                if other.state.has_finished and other.state.round_id == round_id:
-                    peer.connection.send_message(FinishRound(round_id))
-                elif other.state.is_stopping or other.state.round_id != round_id:
-                    action = "stopped" if other.state.is_stopping else "restarted its ranks"
-                    reason = f"launcher {index} of the group {action}"
-                    peer.connection.send_message(
-                        EndRound(round_id, reason, other.state.is_stopping)
-                    )
+        group.record_peer(arrival)
 
 
 class RendezvousClient:
@@ -186,7 +242,7 @@ class RendezvousClient:
         while True:
             address = locator.address
             assert address is not None
-            session = asyncio.create_task(self._run_session(address, token))
+            session = asyncio.create_task(self._run_session(address, token, locator.backoff))
             try:
                 # The launchers of a group meet only if all follow the active service.
                 while locator.address == address and not session.done():
@@ -196,6 +252,7 @@ class RendezvousClient:
             if self._refusal:
                 raise RefusedError(self._refusal.reason)
             await self._spread_reconnection()
+            await locator.backoff.wait_for_retry()
 
     async def _spread_reconnection(self) -> None:
         """Let the members of a large job reach a restarted service first, while the round runs."""
@@ -206,13 +263,15 @@ class RendezvousClient:
                 return
             await asyncio.sleep(min(remaining_seconds, RECONNECT_SECONDS))
 
-    async def _run_session(self, address: Address, token: Token) -> None:
+    async def _run_session(
+        self, address: Address, token: Token, backoff: ConnectionBackoff
+    ) -> None:
         closed = asyncio.Event()
         connection: Connection[ServerMessage] = Connection(
             ServerMessage, self._handle_message, closed.set
         )
         try:
-            connected = await connect_async(address, Channel.RENDEZVOUS, token)
+            connected = await backoff.connect_service(address, Channel.RENDEZVOUS, token)
             await connection.attach_socket(enable_keepalive(connected))
             self._connection = connection
             uptime_seconds = time.clock_gettime(time.CLOCK_BOOTTIME) - self._started_at

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 import random
+import socket
 import time
 from collections.abc import Iterable, Sequence
 from contextlib import closing, suppress
@@ -29,7 +30,6 @@ from epochfence.protocol.status import (
 from epochfence.transport.connection import Connection, request_answer
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import Channel
-from epochfence.transport.sockets import connect_async
 
 logger = logging.getLogger(__name__)
 RETRY_SECONDS = 0.25
@@ -123,12 +123,17 @@ class StatusWatcher:
         if self._connection is not None:
             self._connection.send_message(message)
 
+    async def connect_service(self, address: Address) -> socket.socket:
+        return await self.locator.backoff.connect_service(
+            address, Channel.SERVICE, self.credentials
+        )
+
     async def send_command(self, command: ToService, timeout: float | None) -> FromService | None:
         """Return the answer of the service that was last located. Raises RefusedError."""
         if address := self.locator.address:
             try:
                 async with asyncio.timeout(timeout):
-                    connected = await connect_async(address, Channel.SERVICE, self.credentials)
+                    connected = await self.connect_service(address)
                     return await request_answer(connected, command)
             except OSError as error:
                 if isinstance(error, WrongPortError) and self.status is None:
@@ -185,6 +190,7 @@ class StatusWatcher:
                     "standbys of the quorum service: %s", ", ".join(answer.standbys) or "none"
                 )
             self.status, self.requested_at = self._keep_drains(answer), requested_at
+            self.locator.backoff.set_group_count(answer.group_count)
             self.is_resuming |= answer.is_resuming
             if answer.saved_step is not None:
                 self.saved_step, self.is_resuming = answer.saved_step, False
@@ -202,6 +208,7 @@ class StatusWatcher:
                 logger.warning("waiting for the quorum service at %s", addresses)
                 self.status = self._standby_status
             await asyncio.sleep(RETRY_SECONDS)
+            await self.locator.backoff.wait_for_retry()
             await self.refresh_status()
         return self.status
 
@@ -211,9 +218,7 @@ class StatusWatcher:
         connection: Connection[FromService] = Connection(
             FromService, messages.put_nowait, lambda: messages.put_nowait(None)
         )
-        await connection.attach_socket(
-            await connect_async(address, Channel.SERVICE, self.credentials)
-        )
+        await connection.attach_socket(await self.connect_service(address))
         self._connection, locate_at = connection, time.monotonic() + self.refresh_seconds
         with closing(connection):
             self._send_subscription()
@@ -230,10 +235,16 @@ class StatusWatcher:
                     await self.locator.locate_service()
 
     async def watch_status(self) -> None:
+        is_request_due = True
         while True:
-            await self.wait_for_status()
+            # A request reports a refusal and finds another service, but costs a handshake.
+            if is_request_due:
+                await self.wait_for_status()
+            requested_at = self.requested_at
             if address := self.locator.address:
-                with suppress(OSError, RefusedError):  # The next request reports a refusal.
+                with suppress(OSError, RefusedError):
                     await self._receive_statuses(address)
+            is_request_due = self.requested_at == requested_at or len(self.quorum) > 1
             # The members of a large job reconnect to a restarted service first.
             await asyncio.sleep(random.uniform(RETRY_SECONDS, self.refresh_seconds))
+            await self.locator.backoff.wait_for_retry()

@@ -59,10 +59,13 @@ from epochfence.transport.listener import accept_clients
 from epochfence.transport.packing import pack_proposal
 from epochfence.transport.peer_log import PeerLog
 from epochfence.transport.sockets import raise_file_limit
+from epochfence.transport.tcp_progress import count_queued_connections
 
 logger = logging.getLogger(__name__)
 TIMER_RESOLUTION_SECONDS = 0.001
 DELETION_TIMEOUT_SECONDS = 1.0
+MIN_BACKLOG_COUNT = 32
+"""With this many connections in the accept queue, a silent group may be among them."""
 _QUERY_TYPES = frozenset({Subscribe, GetStatus, GetIncidents, ReportScriptPosition})
 
 
@@ -252,6 +255,8 @@ class QuorumServer:
             return
         self._loop.call_later(CHECK_SECONDS, self._notify_launchers)
         if state := self._machine.state:
+            if count_queued_connections(self._listener) >= MIN_BACKLOG_COUNT:
+                self._machine.record_accept_backlog(time.monotonic())
             state.readers.expect_groups(self._subscriptions.get_expected_groups())
         if subscriptions := self._subscriptions:
             for receiver, status in subscriptions.iter_due_messages(

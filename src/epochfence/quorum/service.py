@@ -131,6 +131,11 @@ class ServiceMachine:
             standbys=tuple(map(str, addresses)),
         )
 
+    def record_accept_backlog(self, now: float) -> None:
+        """Extend the grace period after a recovery, as the arrival of a group does."""
+        if isinstance(self._role, QuorumMachine):
+            self._role.state.recovery.record_accept_backlog(now)
+
     def count_refusal(self) -> None:
         if isinstance(self._role, QuorumMachine):
             self._role.count_refusal()

@@ -20,7 +20,7 @@ from epochfence.transport.tcp_progress import read_tcp_progress
 
 logger = logging.getLogger(__name__)
 ACCEPT_RETRY_SECONDS = 0.1
-MAX_ACCEPT_BATCH = 256
+MAX_ACCEPT_BATCH = 1024
 MAX_HANDSHAKE_COUNT = 8192
 HANDSHAKE_FILE_FRACTION = 1 / 4
 GRACE_SECONDS = 0.1

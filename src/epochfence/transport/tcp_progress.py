@@ -39,3 +39,9 @@ def read_busy_seconds(connection: socket.socket) -> float | None:
             info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _BUSY_TIME.size)
             return float(_BUSY_TIME.unpack(info)[0]) / 1e6
     return None
+
+
+def count_queued_connections(listener: socket.socket) -> int:
+    """Return the length of the accept queue, which Linux reports as tcpi_unacked."""
+    progress = read_tcp_progress(listener)
+    return progress.unacknowledged_segment_count if progress else 0

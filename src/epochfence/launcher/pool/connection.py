@@ -14,8 +14,6 @@ from epochfence.protocol.pool import AssignMachine, MachineReport
 from epochfence.protocol.records import Address
 from epochfence.protocol.service_messages import FromService, Refusal
 from epochfence.transport.connection import Connection
-from epochfence.transport.handshake import Channel
-from epochfence.transport.sockets import connect_async
 
 logger = logging.getLogger(__name__)
 
@@ -48,9 +46,7 @@ class PoolConnection:
             FromService, messages.put_nowait, lambda: messages.put_nowait(None)
         )
         watcher = self._watcher
-        await connection.attach_socket(
-            await connect_async(address, Channel.SERVICE, watcher.credentials)
-        )
+        await connection.attach_socket(await watcher.connect_service(address))
         sent, heard_at = None, time.monotonic()
         with closing(connection):
             while watcher.locator.address == address:
@@ -77,3 +73,4 @@ class PoolConnection:
                     await self._run_session(address)
             self.assignment = None
             await asyncio.sleep(random.uniform(RETRY_SECONDS / 2, 2 * RETRY_SECONDS))
+            await self._watcher.locator.backoff.wait_for_retry()

@@ -59,6 +59,9 @@ class Recovery:
         self.is_delayed = False
         """The recovery has its proof, and waits only for that deadline."""
 
+    def record_accept_backlog(self, now: float) -> None:
+        self.last_arrival_at = now
+
     def record_arrival(self, group: int, now: float) -> None:
         if group not in self.arrived_groups:
             self.arrived_groups.add(group)

@@ -1,0 +1,81 @@
+"""Thousands of launchers neither flood each other nor overload the service."""
+
+import select
+import socket
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from epochfence.launcher import rendezvous
+from epochfence.launcher.backoff import MAX_DELAY_SECONDS, ConnectionBackoff
+from epochfence.launcher.rendezvous import EndRound, FinishRound, LauncherState, StartRound
+from epochfence.protocol.records import Address
+from epochfence.transport.tcp_progress import count_queued_connections
+
+LAUNCHER_COUNT = 256
+
+
+class RecordingConnection:
+    def __init__(self):
+        self.messages = []
+        self.send_message = self.messages.append
+
+    @staticmethod
+    def broadcast_messages(connections, messages):
+        for connection in connections:
+            connection.messages += messages
+
+
+@pytest.fixture
+def group(monkeypatch):
+    """Return the launchers' connections, and a function that reports a launcher's state."""
+    monkeypatch.setattr(rendezvous, "Connection", RecordingConnection)
+    server = rendezvous.RendezvousServer()
+    connections = [RecordingConnection() for _ in range(LAUNCHER_COUNT)]
+
+    def report_state(index, **fields):
+        state = replace(LauncherState(0, index, LAUNCHER_COUNT, index), **fields)
+        server._handle_state(rendezvous._Peer(connections[index], state, 0.0))
+
+    return connections, report_state
+
+
+def test_restart_of_a_group_sends_two_messages_per_launcher(group):
+    connections, report_state = group
+    for fields in ({"is_ready": True}, {}, {"is_ready": True}):
+        for index in range(LAUNCHER_COUNT):
+            report_state(index, master=Address("127.0.0.1", 1), **fields)
+    counts = Counter(type(message) for each in connections for message in each.messages)
+    assert counts == {StartRound: 2 * LAUNCHER_COUNT, EndRound: LAUNCHER_COUNT - 1}
+
+
+@pytest.mark.parametrize(
+    ("fields", "notice_type"),
+    [({}, EndRound), ({"round_id": 5, "has_finished": True}, FinishRound)],
+)
+def test_launchers_that_reconnect_later_get_the_notice_of_their_round(group, fields, notice_type):
+    connections, report_state = group
+    report_state(0, **fields)
+    for index in (1, 2):
+        report_state(index, round_id=5)
+        assert list(map(type, connections[index].messages)) == [notice_type]
+
+
+@pytest.mark.parametrize(("group_count", "max_seconds"), [(3, 0.5), (2048, MAX_DELAY_SECONDS)])
+def test_only_slow_failures_lengthen_the_delay(group_count, max_seconds):
+    backoff = ConnectionBackoff()
+    backoff.set_group_count(group_count)
+    for _ in range(10):
+        backoff.record_attempt(2.0, is_successful=False)
+    assert backoff.get_delay_limit() == max_seconds
+    backoff.record_attempt(0.001, is_successful=False)
+    assert backoff.get_delay_limit() == 0
+
+
+def test_accept_queue_is_counted():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        assert count_queued_connections(listener) == 0
+        with socket.create_connection(listener.getsockname()):
+            assert select.select([listener], [], [], 10)[0]
+            assert count_queued_connections(listener) == 1
