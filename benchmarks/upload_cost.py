@@ -131,7 +131,7 @@ def measure_transfers(job, arguments):
 
     share_bytes = arguments.state_mib * 2**20 / arguments.groups
     share_seconds = share_bytes / limited_links.get_payload_rate(arguments.link_mbit)
-    wait_until(lambda: get_upload_status().step is not None)
+    wait_until(lambda: (upload := get_upload_status()) and upload.step is not None)
     results = {"upload": [], "fetching_export": []}
     for _ in range(arguments.runs):
         wait_until(lambda: not is_idle())

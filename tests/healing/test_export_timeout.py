@@ -60,6 +60,7 @@ def test_heartbeats_stop_while_a_write_is_blocked(monkeypatch, tmp_path):
     monkeypatch.setattr(export, "write_rank_file", write_rank_file)
     # Each poll sees new bytes, so the fetch never times out.
     fetcher = Mock(missing={})
+    fetcher.fetch_manifests.return_value = [Mock(byte_count=0, tensors=())]
     type(fetcher).state_bytes = property(lambda _: time.monotonic_ns())
     monkeypatch.setattr(export, "Fetcher", lambda _: fetcher)
     export.export_from_service([], "", tmp_path / "export", timeout)

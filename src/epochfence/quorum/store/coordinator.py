@@ -109,6 +109,10 @@ def _report_error(state: JobState) -> None:
 def advance_store(state: JobState) -> None:
     store, job = state.store, state.job
     if not state.is_recovered or job is None:
+        if not state.recovery.reports:  # The store's errors are shown before any group starts.
+            epoch = state.epoch
+            select_store(state, epoch.job if epoch else None, [epoch] if epoch else [])
+            _report_error(state)
         store_index.read_index(state, refreshes=True)
         return
     if job.store is None and state.options.checkpoint_url is None and store.view.url is None:
