@@ -23,7 +23,7 @@ class GroupInputs:
         self._group, self._group_size = context.group, context.group_size
         self._declarations: dict[int, Declaration] = {}
         self._initial_checksums: dict[int, str] = {}
-        self._merged = Declaration()
+        self._merged, self._is_merge_due = Declaration(), False
         self._sent: tuple[int, Declaration] | None = None
         self._accepted: dict[str, str] = {}
         self._first_session: int | None = None
@@ -47,15 +47,14 @@ class GroupInputs:
 
     def record_declaration(self, rank: int, declaration: Declaration) -> None:
         self._declarations[rank] = declaration
-        self._merge_declarations()
+        self._is_merge_due = True
 
     def record_position(self, rank: int, position: RankPosition) -> None:
         """A process's first Rollback checksums its initial state."""
         is_initial = position.step == 0 and position.checksum and not position.is_copied
         if is_initial and position.request_id is not None and rank not in self._initial_checksums:
             self._initial_checksums[rank] = position.checksum
-            if len(self._initial_checksums) == self._group_size:
-                self._merge_declarations()
+            self._is_merge_due |= len(self._initial_checksums) == self._group_size
 
     def remove_rank(self, rank: int) -> None:
         self._declarations.pop(rank, None)
@@ -68,6 +67,11 @@ class GroupInputs:
         if session is not None and self._sent != (session, self._merged):
             self._sent = (session, self._merged)
             self._context.effects.append(SendToService(session, self._merged))
+
+    def merge_changes(self) -> None:
+        if self._is_merge_due:
+            self._is_merge_due = False
+            self._merge_declarations()
 
     def _merge_declarations(self) -> None:
         if len(self._declarations) < self._group_size:

@@ -24,6 +24,7 @@ from epochfence.group.session import LeaderIdentity
 from epochfence.monitoring.history import HistoryWriter
 from epochfence.protocol.discovery import ServiceInfo
 from epochfence.protocol.member_settings import MemberSettings
+from epochfence.protocol.own_checksums import CHECKSUM_FIELDS, select_own_checksums
 from epochfence.protocol.rank_messages import Join, RankCommand, RankReply
 from epochfence.protocol.records import Address, HardState, ProgressRecord
 from epochfence.protocol.service_messages import (
@@ -94,7 +95,7 @@ class Leader:
         self._was_responsive = False
         self._ranks: dict[int, Connection[RankReply]] = {}
         self._reconnect_waits: set[asyncio.Task[None]] = set()
-        self._is_executing = self._is_closed = False
+        self._is_executing = self._is_closed = self._is_execution_scheduled = False
         self._reconnect_at = 0.0
         self._run_file_path = settings.run_file_path
 
@@ -137,8 +138,19 @@ class Leader:
 
     def handle_reply(self, rank: int, reply: RankReply) -> None:
         self._machine.handle_rank_message(rank, reply, time.monotonic())
+        self._execute_or_defer()
+
+    def _execute_or_defer(self) -> None:
+        """Work that scans all ranks runs once for all messages of this loop iteration."""
         if self._context.effects:
             self._execute_effects()
+        elif self._machine.has_deferred_work and not self._is_execution_scheduled:
+            self._is_execution_scheduled = True
+            asyncio.get_running_loop().call_soon(self._execute_deferred_work)
+
+    def _execute_deferred_work(self) -> None:
+        self._is_execution_scheduled = False
+        self._execute_effects()
 
     def _execute_effects(self) -> None:
         # Rank 0 may reply from within a command. Other ranks must still see commands in order.
@@ -146,8 +158,7 @@ class Leader:
             return
         self._is_executing = True
         try:
-            while self._context.effects:
-                effects = self._machine.take_effects()
+            while effects := self._machine.take_effects():
                 if self._ranks:
                     self._send_commands(effects)
                 for effect in effects:
@@ -159,8 +170,13 @@ class Leader:
         """Send consecutive commands for the same ranks with one system call per rank."""
         sends = [effect for effect in effects if type(effect) is SendToRanks]
         for ranks, batch in itertools.groupby(sends, _get_ranks):
-            connections = filter(None, map(self._ranks.get, ranks))
-            Connection.broadcast_messages(connections, list(map(_get_command, batch)))
+            commands = list(map(_get_command, batch))
+            if CHECKSUM_FIELDS.keys().isdisjoint(map(type, commands)):
+                Connection.broadcast_messages(filter(None, map(self._ranks.get, ranks)), commands)
+                continue
+            for rank in filter(self._ranks.__contains__, ranks):
+                own_commands = [select_own_checksums(command, rank) for command in commands]
+                Connection.broadcast_messages((self._ranks[rank],), own_commands)
 
     def _execute_effect(self, effect: GroupEffect) -> None:
         if isinstance(effect, SendToRanks):
@@ -220,11 +236,11 @@ class Leader:
     def _remove_rank(self, rank: int) -> None:
         self._ranks.pop(rank).close()
         self._machine.handle_rank_lost(rank, "its connection closed", time.monotonic())
-        self._execute_effects()
+        self._execute_or_defer()
 
     def _close_exited_rank(self, exited: ProcessExited) -> None:
-        identities = {(join.rank, join.process_id) for join in self._machine.ranks.get_joins()}
-        if (exited.rank, exited.process_id) in identities and exited.rank in self._ranks:
+        process_id = self._machine.ranks.find_process_id(exited.rank)
+        if process_id == exited.process_id and exited.rank in self._ranks:
             self._remove_rank(exited.rank)
 
     def list_linked_processes(self) -> tuple[int, ...]:
@@ -243,7 +259,7 @@ class Leader:
         if replaced := self._ranks.get(join.rank):
             replaced.close()
         self._ranks[join.rank] = connection
-        self._execute_effects()
+        self._execute_or_defer()
         return True
 
     # The service.
@@ -303,7 +319,7 @@ class Leader:
             answered.set()
             if type(message) is PackedProposal:
                 message = unpack_proposal(message)
-            elif type(message) is Directive and self._context.effects:
+            elif type(message) is Directive:
                 self._execute_effects()  # No command of an earlier attempt may follow it.
             if isinstance(message, ServiceInfo | RequestVote):
                 self._addresses_changed.set()

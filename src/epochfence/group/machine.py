@@ -47,6 +47,11 @@ SPARSE_HEARTBEAT_SECONDS = 0.5
 SPARSE_PING_SECONDS = 2.0
 DRAIN_WITHOUT_SERVICE_SECONDS = 2.0
 LEAVE_WITHOUT_SERVICE_SECONDS = 15.0
+MAX_LISTED_RANKS = 16
+_MERGED_REPLIES = frozenset(
+    (ranks.SetFinalStep, Declaration, ranks.RankHeartbeat, messages.KeepAlive)
+)
+"""Their handlers read no summary of the ranks, so one update follows a series of them."""
 _STEP_REPLIES = frozenset((ranks.Computed, ranks.Reduced, ranks.Applied))
 
 
@@ -88,8 +93,37 @@ class GroupMachine:
         self._probes: Gather[messages.LinksProbed] | None = None
         self._digests: dict[int, dict[str, str]] = {}
         self._stage_end: messages.EndStage | None = None
+        self._is_advance_due = self._are_ranks_changed = False
+        self._has_new_rank = self._has_new_final_step = False
+
+    @property
+    def has_deferred_work(self) -> bool:
+        """Work that scans all ranks is left to `take_effects`, so that it is not quadratic."""
+        return self._is_advance_due
+
+    def _apply_rank_changes(self) -> None:
+        """Call this before anything reads the context's summary of the ranks."""
+        if not self._are_ranks_changed:
+            return
+        self._are_ranks_changed = False
+        self._inputs.merge_changes()
+        self._update_ranks()
+        if self._has_new_rank:
+            self._has_new_rank = False
+            joins = self.ranks.get_joins()
+            self.context.has_computed = all(join.description.has_computed for join in joins)
+        if self._has_new_final_step:
+            self._has_new_final_step = False
+            self._announce_final_step()
+            self.context.send_pending_finish()
+
+    def _run_deferred_work(self) -> None:
+        if self._is_advance_due:
+            self._apply_rank_changes()
+            self._advance_role()
 
     def take_effects(self) -> list[GroupEffect]:
+        self._run_deferred_work()
         effects, self.context.effects = self.context.effects, []
         for effect in effects:
             if type(effect) is SendToRanks:
@@ -107,6 +141,7 @@ class GroupMachine:
 
     def handle_session_closed(self, session: int, now: float) -> None:
         self._set_time(now)
+        self._run_deferred_work()
         if session == self.context.session:
             self.service.close_session(None)
 
@@ -116,6 +151,7 @@ class GroupMachine:
 
     def handle_persisted(self, error: str | None, now: float) -> None:
         self._set_time(now)
+        self._run_deferred_work()
         if error is not None:
             self.service.record_sync_failure(error)
             self._break_group(f"cannot sync its memory: {error}", 0)
@@ -129,6 +165,8 @@ class GroupMachine:
         if refusal := self.ranks.check_join(join, self.service.get_job_id(), now):
             return refusal
         link, cause = self._links.get(join.rank), "was restarted"
+        if link and self.ranks.find_process_id(join.rank) == join.process_id:
+            self._run_deferred_work()
         if link and not link.is_continued_by(join, self._address):
             link = None
         if link.is_outdated(join.link) if link else join.link.is_direct:
@@ -137,7 +175,7 @@ class GroupMachine:
             # A lost rank gets them too, since its program must see the steps of its siblings.
             missed = link.take_missed_commands(join.link)
             self.context.effects[:0] = [SendToRanks((join.rank,), command) for command in missed]
-            if join.rank in self.context.joined_ranks and link.resume_replies(join.link):
+            if self.ranks.find_process_id(join.rank) is not None and link.resume_replies(join.link):
                 self.ranks.record_message(join.rank, join, now)
                 self._ping = (-math.inf, None)  # The next Ping ends the rank's stall.
                 return None
@@ -149,20 +187,18 @@ class GroupMachine:
         self._release_repeating_ranks()
         self.context.knows_saved_step |= join.description.knows_saved_step
         self._inputs.record_declaration(join.rank, join.declaration)
-        self._update_ranks()
-        self.context.has_computed = all(
-            join.description.has_computed for join in self.ranks.get_joins()
-        )
-        self._advance_role()
+        self._is_advance_due = self._are_ranks_changed = self._has_new_rank = True
         return None
 
     def handle_rank_lost(self, rank: int, cause: str, now: float) -> None:
         self._set_time(now)
-        was_complete = self.ranks.is_complete
+        if was_complete := self.ranks.is_complete:
+            self._run_deferred_work()
         if self.ranks.remove_rank(rank):
             self._inputs.remove_rank(rank)
-            self._update_ranks()
+            self._is_advance_due = self._are_ranks_changed = True
             if was_complete and not self.is_released:
+                self._apply_rank_changes()
                 self._break_group(f"lost rank {rank}: {cause}", rank, has_exited=True)
 
     def _update_ranks(self) -> None:
@@ -227,6 +263,7 @@ class GroupMachine:
 
     def handle_service_message(self, session: int, message: FromService, now: float) -> None:
         self._set_time(now)
+        self._run_deferred_work()
         if session == self.context.session:
             self.service.reset_silence()
             self._dispatch_service_message(message)
@@ -427,6 +464,8 @@ class GroupMachine:
         self._set_time(now)
         if (link := self._links.get(rank)) and not link.accept_reply(reply):
             return
+        if self._are_ranks_changed and type(reply) not in _MERGED_REPLIES:
+            self._run_deferred_work()
         context, role = self.context, self.role
         self.ranks.record_message(rank, reply, now)
         # These are nearly all replies, and only the last rank's can advance the step.
@@ -442,17 +481,19 @@ class GroupMachine:
             return
         if isinstance(reply, ranks.RankPosition):
             self._inputs.record_position(rank, reply)
+            self._inputs.merge_changes()
         match reply:
             case Declaration():
                 self._inputs.record_declaration(rank, reply)
+                self._are_ranks_changed = True
             case ranks.RankHeartbeat() if rank == 0 and reply.extension_seconds:
+                self._run_deferred_work()
                 self._send_heartbeat()  # The leader cannot run while its own rank holds the GIL.
                 return
             case ranks.RankHeartbeat() | messages.KeepAlive():
                 return
             case ranks.SetFinalStep():
-                self._announce_final_step()
-                context.send_pending_finish()
+                self._are_ranks_changed = self._has_new_final_step = True
             case messages.Stop() if context.stage_end_step is not None and (
                 rank not in context.advanced_ranks
             ):
@@ -489,7 +530,7 @@ class GroupMachine:
                 self._break_group(reason, rank, is_checksum_mismatch=True)
             case _ if self.role and not self._is_broken:
                 self.role.handle_reply(rank, reply)
-        self._advance_role()
+        self._is_advance_due = True
 
     def _refuse_other_update(self, step: int) -> None:
         self._break_group(f"repeats a command with another update than step {step}")
@@ -531,7 +572,7 @@ class GroupMachine:
 
     def _release_repeating_ranks(self) -> bool:
         """Return whether only earlier Replicas were closed. The other ranks stay in the job."""
-        closed = self.ranks.list_closed_ranks()
+        closed = self.ranks.get_closed_ranks()
         if self.is_released or (self._leave and self._leave.is_drain):
             return False
         if not (closed and all(map(self.ranks.is_in_earlier_replica, closed))):
@@ -539,9 +580,10 @@ class GroupMachine:
         self._leave = None  # A close may precede the join of the rank that shows its repetition.
         self.ranks.clear_leaving_rank()
         reason = "closed a Replica that another rank had closed before"
-        for rank in closed:
+        for rank in sorted(closed):
             self.context.send_command(rank, messages.Release(reason))
         if 0 in closed:
+            self._update_ranks()
             self._break_group(f"lost rank 0: it {reason}", 0, has_exited=True)
             self.is_released = True
         return True
@@ -574,6 +616,7 @@ class GroupMachine:
         self.context.effects.append(SendToRanks(receivers, release))
 
     def _advance_role(self) -> None:
+        self._is_advance_due = False
         if not self._can_report:
             return
         self._inputs.send_declaration()
@@ -586,7 +629,12 @@ class GroupMachine:
 
     def get_stall_reason(self) -> str | None:
         if not self.ranks.is_complete:
-            return f"group {self.context.group} waits for its ranks {self.ranks.get_missing()}"
+            # Each change of this text is broadcast, so it must not follow thousands of joins.
+            missing = self.ranks.get_missing()
+            listed = (
+                missing if len(missing) <= MAX_LISTED_RANKS else f"(more than {MAX_LISTED_RANKS})"
+            )
+            return f"group {self.context.group} waits for its ranks {listed}"
         return self.service.get_stall_reason()
 
     def _create_heartbeat(self) -> messages.Heartbeat | None:
@@ -623,6 +671,7 @@ class GroupMachine:
 
     def advance(self, now: float) -> None:
         self._set_time(now)
+        self._run_deferred_work()
         self.service.advance()
         # A saved step shows that the service has just had this group's acknowledgement.
         commit, is_stepping = self.context.progress.commit, self.context.is_synchronized

@@ -1,5 +1,6 @@
 """The leader's table of its group's rank processes."""
 
+from collections.abc import Set
 from dataclasses import dataclass, field
 
 from epochfence.protocol.rank_messages import (
@@ -95,6 +96,10 @@ class RankTable:
         self._group_size = group_size
         self._ranks: dict[int, _Rank] = {}
         self._leaving: _Rank | None = None
+        self._job_ids: dict[int, str] = {}
+        self._closed_ranks: set[int] = set()
+        self._distinct_replicas: list[_Rank] | None = None
+        """One rank per stage, Replica and final step, or None after a change of those."""
 
     @property
     def is_complete(self) -> bool:
@@ -110,22 +115,29 @@ class RankTable:
         return [self._ranks[rank].join for rank in self.get_ranks()]
 
     def get_job_id(self) -> str | None:
-        return next(
-            (join.description.job_id for join in self.get_joins() if join.description.job_id), None
-        )
+        return next(iter(self._job_ids.values()), None)
+
+    def find_process_id(self, rank: int) -> int | None:
+        return self._ranks[rank].join.process_id if rank in self._ranks else None
 
     def get_final_step(self) -> int:
         """An unhealed rank's earlier Replica must not make the group's close a repetition."""
         counted = self._ranks.keys() - self.list_unhealed_ranks()
         return min((self._ranks[rank].final_step for rank in counted), default=NO_STEP)
 
-    def list_closed_ranks(self) -> list[int]:
-        return [rank for rank, entry in self._ranks.items() if entry.has_closed]
+    def get_closed_ranks(self) -> Set[int]:
+        return self._closed_ranks
 
     def is_in_earlier_replica(self, rank: int) -> bool:
         """Return whether `rank` repeats a Replica that another rank's program has closed."""
+        if self._distinct_replicas is None:
+            entries = self._ranks.values()
+            by_key = {
+                (e.join.stages, e.join.closed_replica_count, e.final_step): e for e in entries
+            }
+            self._distinct_replicas = list(by_key.values())
         entry = self._ranks.get(rank)
-        return entry is not None and any(map(entry.is_in_earlier_replica, self._ranks.values()))
+        return entry is not None and any(map(entry.is_in_earlier_replica, self._distinct_replicas))
 
     def get_stages(self) -> tuple[str, ...]:
         """Return `Join.stages` of a rank in the earliest stage."""
@@ -209,7 +221,10 @@ class RankTable:
         entry = _Rank(join, description.final_step, now, description.gradient_layout, now, now)
         entry.has_entered_epoch = description.epoch_number > 0
         entry.has_finished = description.has_finished
+        self.remove_rank(join.rank)
         self._ranks[join.rank] = entry
+        if description.job_id:
+            self._job_ids[join.rank] = description.job_id
 
     def record_command(self, receivers: tuple[int, ...], command: RankCommand) -> None:
         if type(command) is EnterEpoch or type(command) is Finish:
@@ -218,6 +233,9 @@ class RankTable:
                 entry.has_finished |= type(command) is Finish
 
     def remove_rank(self, rank: int) -> bool:
+        self._job_ids.pop(rank, None)
+        self._closed_ranks.discard(rank)
+        self._distinct_replicas = None
         return self._ranks.pop(rank, None) is not None
 
     def reset_silence_timers(self, now: float) -> None:
@@ -248,11 +266,12 @@ class RankTable:
             entry.mark_idle(now)
         elif type(message) in (Reduced, RankPosition, WarmupCompared):
             entry.mark_idle(now)
-        elif type(message) is Leave:
-            entry.has_closed |= not message.can_step
+        elif type(message) is Leave and not message.can_step:
+            entry.has_closed = True
+            self._closed_ranks.add(rank)
         elif type(message) is SetFinalStep and message.final_step != entry.final_step:
             # The work before or between `iter_steps` calls is no part of the next step.
-            entry.final_step = message.final_step
+            entry.final_step, self._distinct_replicas = message.final_step, None
             entry.mark_idle(now)
 
     def summarize_heartbeats(self, now: float, silence_seconds: float) -> HeartbeatSummary:

@@ -25,6 +25,7 @@ from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol.discovery import RELAY_DELAY_SECONDS, ServiceAddresses, ServiceInfo
 from epochfence.protocol.inputs import Declaration, ReplacementNotice
 from epochfence.protocol.member_settings import MemberSettings
+from epochfence.protocol.own_checksums import expand_own_checksums
 from epochfence.protocol.records import Address
 from epochfence.protocol.service_messages import (
     Hello,
@@ -413,7 +414,7 @@ class MemberClient:
         def receive_command(command: ranks.RankCommand) -> None:
             self._is_link_accepted = type(command) is not Refusal
             self._leader_link.record_command(command, redirect.leader)
-            self._handle_command(command)
+            self._handle_command(expand_own_checksums(command, self._settings.rank))
 
         link: Connection[ranks.RankCommand] = Connection(
             ranks.RankCommand, receive_command, lambda: self._handle_link_closed(link)

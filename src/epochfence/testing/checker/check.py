@@ -96,6 +96,8 @@ def _check_evidence(evidence: Evidence, directory: Path, pool: Executor) -> Chec
     if len(views) > 1:
         evidence.counts.update(rollbacks=len(views) - 1, abandoned_steps=len(timeline) - len(steps))
     check_history_end(view)
+    if not evidence.counts["rank_checksums"]:
+        evidence.add_gap(tuple(PROMISE_TITLES), "no member file has a saved step")
     check_used_states(evidence)
     check_retentions(evidence)
     check_epochs(evidence)
@@ -104,8 +106,6 @@ def _check_evidence(evidence: Evidence, directory: Path, pool: Executor) -> Chec
     check_unrecorded_exits(evidence)
     check_progress(evidence, list(views.values()))
     recovery_seconds = timing.measure_recoveries(evidence, timeline)
-    if not evidence.counts["rank_checksums"]:
-        evidence.add_gap(tuple(PROMISE_TITLES), "no member file has a saved step")
 
     gaps = [later.time - earlier.time for earlier, later in pairwise(timeline)]
     step_seconds = statistics.median(gaps) if gaps else None

@@ -9,7 +9,8 @@ from epochfence.testing.checker.messages import Snapshot
 
 def _is_written(evidence: Evidence, checkpoint: Snapshot, rank: int, time: float) -> bool:
     """Return whether one write has all its stripes, but for records that a power loss took."""
-    counts = Counter(stripe.count for stripe in evidence.written_stripes[checkpoint, rank])
+    stripes = evidence.written_stripes[checkpoint.step, rank, checkpoint.checksums[rank]]
+    counts = Counter(stripe.count for stripe in stripes)
     missing_count = min((expected - count for expected, count in counts.items()), default=1)
     return not missing_count or missing_count <= sum(
         is_loss_explained(evidence, group, [member.file for member in members], time)

@@ -21,7 +21,9 @@ def check_epochs(evidence: Evidence) -> None:
     ):
         evidence.add_violation("P3", f"the epochs of one history belong to jobs {job_ids}")
     for member, value, saving_number, number in evidence.stale_commits:
-        if number in evidence.epochs and not evidence.epochs[number].has_adopted(value):
+        if number in evidence.epochs and not evidence.epochs[number].has_adopted(
+            value, member.rank
+        ):
             text = f"{member} adopted step {value.step} of epoch {saving_number} in epoch {number}"
             evidence.add_violation("P3", text)
     _check_incarnations(evidence)

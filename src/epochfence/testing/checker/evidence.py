@@ -90,11 +90,12 @@ class Epoch:
         self.base = record.base_commit.value if record.base_commit else None
         self.adopted = record.adopted.value if record.adopted else None
 
-    def has_adopted(self, value: Value) -> bool:
+    def has_adopted(self, value: Value, rank: int | None = None) -> bool:
         """An adopted update may lead to another state than the one that its holder reported."""
+        ranks = slice(None) if rank is None or value.checksums[0] else slice(rank, rank + 1)
         return self.adopted is not None and (
-            (self.adopted.step, self.adopted.update_checksums)
-            == (value.step, value.update_checksums)
+            (self.adopted.step, self.adopted.update_checksums[ranks])
+            == (value.step, value.update_checksums[ranks])
         )
 
 
@@ -193,8 +194,8 @@ class Evidence:
         """`select_steps` derives this and the next two fields from the previous three."""
         self.logged_at: dict[int, float] = {}
         self.checkpoints: dict[Snapshot, int] = {}
-        self.written_stripes: dict[tuple[Snapshot, int], set[Stripe]] = defaultdict(set)
-        """By checkpoint and rank."""
+        self.written_stripes: dict[tuple[int, int, str], set[Stripe]] = defaultdict(set)
+        """By the step of a checkpoint, a rank and its checksum."""
         self.retentions: set[tuple[tuple[int, ...], int]] = set()
         self.reported_batches: dict[int, list[tuple[int, ReportedBatches]]] = defaultdict(list)
         """By step, each distinct epoch and batches that the training programs were told."""

@@ -12,9 +12,7 @@ from epochfence.testing.checker.files import Event
 from epochfence.testing.checker.messages import Json
 from epochfence.testing.checker.report import Promise
 
-SEQUENCED_COMMANDS = (
-    messages.Compute, messages.Apply, messages.Rollback, messages.CommitStep, messages.Finish,
-)  # fmt: skip
+SEQUENCED_COMMANDS = (messages.Compute, messages.Apply, messages.Rollback, messages.Finish)
 
 
 class RankReader:
@@ -41,7 +39,9 @@ class RankReader:
         self._evidence.add_violation(promise, f"{self._member} {text}")
 
     def read_event(self, event: Event, message: object) -> None:
-        if isinstance(message, SEQUENCED_COMMANDS):
+        if isinstance(message, messages.CommitStep):  # Its checksums differ between ranks.
+            self._previous_command = {"epoch": message.epoch, "step": message.value.step}
+        elif isinstance(message, SEQUENCED_COMMANDS):
             self._compare_with_other_ranks(message, event.body)
         if event.kind == "command":
             self._read_command(message, event.time)
@@ -194,7 +194,11 @@ class RankReader:
 
     def _record_commit_command(self, value: messages.Value, epoch: int, time: float) -> None:
         member = self._member
-        self._evidence.commits[value.step][Commit(value, epoch, None)] = None
+        if value.checksums[0]:
+            self._evidence.commits[value.step][Commit(value, epoch, None)] = None
+        else:  # Since format 4, a rank above 0 gets only its own checksums.
+            state = (value.step, member.rank, value.checksums[member.rank])
+            self._evidence.announced_states[state] = member
         self._evidence.add_announcement(epoch, value.step, time)
         member.committed_step = value.step
         if epoch < member.epoch:
@@ -228,7 +232,8 @@ class RankReader:
                 self._record_state(reply.step, reply.checksum)
             case messages.CheckpointWritten():
                 for write in self._pending_writes.pop(reply.checkpoint_id, ()):
-                    key = (write.snapshot, self._member.rank)
+                    rank = self._member.rank
+                    key = (write.snapshot.step, rank, write.snapshot.checksums[rank])
                     self._evidence.written_stripes[key].add(write.stripe)
 
     def _read_applied(self, reply: messages.Applied, time: float) -> None:

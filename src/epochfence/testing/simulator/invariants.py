@@ -246,10 +246,14 @@ class Invariants:
         require(is_current, "P2", f"{name} reduces step {step} without saved step {step - 1}")
 
     def check_announced_commit(
-        self, name: str, epoch: int, value: StepValue, batch_indexes: BatchLists
+        self, name: str, epoch: int, value: StepValue, batch_indexes: BatchLists, rank: int = 0
     ) -> None:
         branch = self.get_branch(epoch)
-        require(branch.saved.get(value.step) == value, "P1", f"{name} was told of unsaved {value}")
+        saved = branch.saved.get(value.step)
+        if saved and rank:  # It gets only its own checksums.
+            own = (("",) * rank + (c[rank],) for c in (saved.checksums, saved.update_checksums))
+            saved = StepValue(saved.step, *own)
+        require(saved == value, "P1", f"{name} was told of unsaved {value}")
         if value.step > 0:
             used = branch.saved_batches[value.step]
             require(batch_indexes == used, "P8", f"{name} was told {batch_indexes}, used {used}")

@@ -9,6 +9,7 @@ from epochfence.group.context import CloseSession, Persist, SendToRanks, SendToS
 from epochfence.group.links import RECONNECT_TIMEOUT_SECONDS
 from epochfence.group.machine import GroupMachine
 from epochfence.group.session import LeaderIdentity
+from epochfence.protocol.own_checksums import select_own_checksums
 from epochfence.protocol.rank_messages import Join, RankReply
 from epochfence.protocol.records import HardState, ProgressRecord
 from epochfence.protocol.service_messages import Acknowledge, FromService, Refusal
@@ -129,7 +130,9 @@ class LeaderShell:
                         if rank == 0:
                             self._member.execute_command(effect.command)
                         elif rank in self._ranks:
-                            self._ranks[rank].send_message(effect.command)
+                            self._ranks[rank].send_message(
+                                select_own_checksums(effect.command, rank)
+                            )
                 case SendToService() if effect.session in self._sessions:
                     if isinstance(effect.message, Acknowledge):
                         acknowledgement = effect.message.acknowledgement

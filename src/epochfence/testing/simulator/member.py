@@ -9,6 +9,7 @@ from epochfence.group.links import LeaderLink
 from epochfence.group.machine import HEARTBEAT_SECONDS
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol import service_messages as messages
+from epochfence.protocol.own_checksums import expand_own_checksums
 from epochfence.protocol.records import Address, ScheduleRevision, Stripe
 from epochfence.protocol.status import RESIZE_CAUSE
 from epochfence.protocol.uploads import UploadStripe
@@ -140,7 +141,7 @@ class MemberProcess(Process):
 
     def _receive_command(self, leader: Address, command: ranks.RankCommand) -> None:
         self._leader_link.record_command(command, leader)
-        self.execute_command(command)
+        self.execute_command(expand_own_checksums(command, self.rank))
 
     def _lose_leader(self) -> None:
         self._link = None
@@ -201,7 +202,7 @@ class MemberProcess(Process):
             case work.SaveState():
                 assert self.machine.head is not None
                 self.job.invariants.check_announced_commit(
-                    self.name, effect.epoch, self.machine.head, effect.batch_lists
+                    self.name, effect.epoch, self.machine.head, effect.batch_lists, self.rank
                 )
                 self.saved_state, self.saved_step = effect.checksum, effect.step
                 self._queue.put_item(effect)
