@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 
 from epochfence.errors import (
     ConfigurationError,
+    DeviceError,
     EpochfenceError,
     MemberReleased,
     RefusedError,
@@ -27,6 +28,7 @@ if TYPE_CHECKING:
 __all__ = [
     "GROUP_SUM_KEY",
     "ConfigurationError",
+    "DeviceError",
     "EpochfenceError",
     "JobRollback",
     "MemberReleased",

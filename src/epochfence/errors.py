@@ -41,6 +41,10 @@ class StorageError(EpochfenceError):
     """A data directory is locked, corrupt or has an unsupported format version."""
 
 
+class DeviceError(EpochfenceError):
+    """The bytes on an accelerator differ from the expected ones. A restart heals the group."""
+
+
 class ReplayMismatchError(EpochfenceError):
     """Replaying saved updates repeatedly gave another checksum than the job recorded."""
 

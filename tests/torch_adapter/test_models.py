@@ -125,7 +125,7 @@ def test_change_that_cannot_be_replayed_is_refused(modify_model, message):
 @pytest.mark.parametrize(
     ("create_model", "keywords", "message"),
     [
-        (lambda: nn.Linear(2, 2, device="meta"), {}, "supports CPU tensors only"),
+        (lambda: nn.Linear(2, 2, device="meta"), {}, "is on device meta"),
         (lambda: nn.LazyLinear(2), {}, "'weight' is uninitialized"),
         (lambda: nn.Linear(2, 2).requires_grad_(False), {}, "no parameter with requires_grad"),
         (lambda: nn.Linear(2, 2), {"group_size": 2}, "would train different models"),

@@ -19,7 +19,7 @@ from epochfence.rank.client import MemberClient
 from epochfence.rank.executor import RankExecutor
 from epochfence.rank.state_worker import Callbacks
 from epochfence.rank.watchdog import Watchdog
-from epochfence.state.backend import HostBackend, State
+from epochfence.state.backend import State
 from epochfence.storage import DiskStore
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.interfaces import data_interface
@@ -48,7 +48,7 @@ class MemberRuntime:
         with ExitStack() as resources:
             self._loop = uvloop.new_event_loop()
             resources.callback(self._loop.close)
-            backend = HostBackend(
+            backend = callbacks.create_backend(
                 state, callbacks.apply_update, callbacks.update_only, settings.saved_copy_path
             )
             resources.callback(backend.close)

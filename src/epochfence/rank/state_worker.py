@@ -18,7 +18,7 @@ from epochfence.rank.stripe_writer import EarlyWrite, StripeWriter
 from epochfence.rank.threads import RankThreads
 from epochfence.rank.update_worker import HeldUpdate
 from epochfence.state import Manifest, Update, UpdateLink
-from epochfence.state.backend import StateBackend
+from epochfence.state.backend import HostBackend, StateBackend
 from epochfence.state.gradients import Gradients, describe_gradients
 from epochfence.state.saved_copy import RowChanges
 from epochfence.state.sparse import ChangedRows
@@ -37,6 +37,8 @@ class Callbacks:
     update_only: frozenset[str] = frozenset()
     describe_layout: Callable[[Gradients], Manifest] = describe_gradients
     on_rollback: Callable[[JobRollback], object] | None = None
+    create_backend: Callable[..., StateBackend] = HostBackend
+    """It gets the arguments of HostBackend."""
 
 
 @dataclass(frozen=True)
@@ -77,10 +79,10 @@ class StateWorker:
             self._restore_state(task)
 
     def verify_state(self, request_id: int) -> None:
+        """Runs on the training thread."""
+        verify = self._backend.start_verification()
         self._threads.read_state(
-            lambda: self._complete(
-                work.VerificationEnded(request_id, *self._backend.verify_state())
-            )
+            lambda: self._complete(work.VerificationEnded(request_id, *verify()))
         )
 
     def start_early_verification(self) -> EarlyVerification | None:
@@ -187,6 +189,7 @@ class StateWorker:
             self.initial_state.record_checksum()
         elif effect.undoes_update or shard.compute_manifest().checksum != shard.position[1]:
             shard.restore_state()
+        self._backend.reload_state()
         if effect.restores_initial_state:
             with self._backend.allow_writes():
                 self.initial_state.restore_copy()

@@ -13,6 +13,8 @@ from epochfence.state.memory import Array
 from epochfence.state.shard import Shard
 
 State = MutableMapping[str, Array]
+Verdict = tuple[bool, StateModified | None]
+"""Whether a computation has read the shard's position, and otherwise what has changed."""
 
 
 class StateBackend(Protocol):
@@ -43,19 +45,22 @@ class StateBackend(Protocol):
     def allow_writes(self) -> AbstractContextManager[None]:
         """Enclose a write to `state` that is no update."""
 
+    def reload_state(self) -> None:
+        """Make what the program computes with equal `state`, after a restore."""
+
     def prepare_computation(self) -> None:
         """Called before the program receives a step."""
 
     def check_bindings(self) -> None:
         """Raise ConfigurationError if the program has added, removed or replaced a tensor."""
 
-    def verify_state(self) -> tuple[bool, StateModified | None]:
-        """Return whether the computation read the shard's position. Runs on the state thread."""
+    def start_verification(self) -> Callable[[], Verdict]:
+        """Called after a computation. Returns a function for the state thread."""
 
     def create_early_verifier(self) -> Callable[[], bool] | None:
         """Return a function for any thread: whether the state equals the last applied one.
 
-        Returns None if only `verify_state` may decide.
+        Returns None if only `start_verification` may decide.
         """
 
     def close(self) -> None: ...
@@ -107,14 +112,17 @@ class HostBackend:
     def allow_writes(self) -> AbstractContextManager[None]:
         return self._guard.allow_writes()
 
+    def reload_state(self) -> None:
+        """The program computes with `state` itself."""
+
     def prepare_computation(self) -> None:
         self._guard.prepare_computation()
 
     def check_bindings(self) -> None:
         self._guard.check_bindings()
 
-    def verify_state(self) -> tuple[bool, StateModified | None]:
-        return self._guard.verify_state()
+    def start_verification(self) -> Callable[[], Verdict]:
+        return self._guard.verify_state
 
     def create_early_verifier(self) -> Callable[[], bool] | None:
         if self._guard.has_last_verification_failed:

@@ -34,9 +34,19 @@ def _create_error(names: Sequence[str], change: str) -> ConfigurationError:
     )
 
 
-def _describe_modification(suspects: Sequence[str]) -> str:
+def describe_modification(suspects: Sequence[str]) -> str:
     change = "was modified" if len(suspects) == 1 else "(or one of them) was modified"
     return str(_create_error(suspects, change))
+
+
+def is_bit_flip(difference: Array) -> bool:
+    """Return whether the bytes of `difference`, an XOR, have a few isolated bits set."""
+    if not 0 < np.count_nonzero(difference) <= MAX_FLIPPED_BIT_COUNT:
+        return False
+    offsets = np.flatnonzero(difference)
+    rows, bits = np.nonzero(np.unpackbits(difference[offsets, None], axis=1, bitorder="little"))
+    has_adjacent_bits = (np.diff(8 * offsets[rows] + bits) < MIN_FLIP_DISTANCE_BITS).any()
+    return not has_adjacent_bits
 
 
 def _can_restore_write_access(array: Array) -> bool:
@@ -122,12 +132,10 @@ class StateGuard:
         if parity is None:
             return
         difference = (self._shard.hash_with_parity()[1] ^ parity).view(np.uint8)
-        bit_indexes = np.flatnonzero(np.unpackbits(difference, bitorder="little"))
-        has_adjacent_bits = (np.diff(bit_indexes) < MIN_FLIP_DISTANCE_BITS).any()
         # The state has changed, so an equal parity means that several changes cancel each other.
-        if has_adjacent_bits or not 0 < len(bit_indexes) <= MAX_FLIPPED_BIT_COUNT:
+        if not is_bit_flip(difference):
             names = sorted(self._shard.find_parity_tensors(difference).intersection(suspects))
-            raise create_unsaved_change_error(_describe_modification(names or suspects))
+            raise create_unsaved_change_error(describe_modification(names or suspects))
 
     def verify_state(self) -> tuple[bool, StateModified | None]:
         """Return whether the state that the computation read equals the shard's position.
@@ -154,5 +162,5 @@ class StateGuard:
                 _format_names(suspects),
             )
             digest = compute_digest(self._shard.hash_exposed_chunks().values()).hex()
-            return False, StateModified(digest, _describe_modification(suspects))
+            return False, StateModified(digest, describe_modification(suspects))
         return True, None

@@ -26,7 +26,7 @@ from epochfence.torch.buffer_reductions import (
     resolve_reductions,
 )
 from epochfence.torch.parameters import MODEL_PREFIX, strip_wrappers
-from epochfence.torch.tensors import validate_tensor, view_as_array
+from epochfence.torch.tensors import read_array, validate_tensor, write_array
 
 FLOAT_BUFFERS_KEY = "float_buffers"
 FLOAT_SCALE = 2.0**-200
@@ -59,7 +59,9 @@ class _Buffer:
     name: str
     tensor: Tensor
     live: Array
+    """A view of a CPU tensor, or the last copy of a device's."""
     saved: Array
+    address: int
     owners: list[tuple[nn.Module, str]] = field(default_factory=list)
     """The modules and attributes, of which a tied buffer has several."""
     is_summed: bool = False
@@ -71,16 +73,16 @@ class _Buffer:
     def get_live_array(self) -> Array:
         """A forward pass may have assigned another tensor to the attribute."""
         tensor = getattr(*self.owners[0])
-        if tensor is not self.tensor or tensor.data_ptr() != self.live.ctypes.data:
-            live = view_as_array(tensor)
+        if tensor is not self.tensor or tensor.data_ptr() != self.address or not tensor.is_cpu:
+            live = read_array(tensor)
             if (live.shape, live.dtype) != (self.saved.shape, self.saved.dtype):
                 raise ConfigurationError(
                     f"buffer {self.name!r} changed from {self.saved.dtype}{list(self.saved.shape)} "
                     f"to {live.dtype}{list(live.shape)}; register a cache with persistent=False"
                 )
             self.is_assigned_tensor |= tensor is not self.tensor
-            self.is_assigned_memory |= live.ctypes.data != self.live.ctypes.data
-            self.tensor, self.live = tensor, live
+            self.is_assigned_memory |= tensor.data_ptr() != self.address
+            self.tensor, self.live, self.address = tensor, live, tensor.data_ptr()
         return self.live
 
     def bind_tensor(self) -> None:
@@ -99,10 +101,15 @@ class _Buffer:
                 self.bind_tensor()
             else:
                 self.tensor.data = duplicate
-            self.live = view_as_array(self.tensor)
+            self.live, self.address = read_array(self.tensor), self.tensor.data_ptr()
             self.is_assigned_tensor = self.is_assigned_memory = False
-        if not self.is_assigned_memory:
+        if self.is_assigned_memory:
+            return
+        if self.tensor.is_cpu:
             self.live[...] = values
+        elif self.live.tobytes() != values.tobytes():
+            self.live[...] = values
+            write_array(self.tensor, self.live)
 
     def has_changed(self) -> bool:
         return self.get_live_array().tobytes() != self.saved.tobytes()
@@ -140,8 +147,8 @@ class ModelBuffers:
                 if id(tensor) not in by_id:
                     name = f"{prefix}.{attribute}".removeprefix(".")
                     validate_tensor(name, tensor)
-                    live = view_as_array(tensor)
-                    by_id[id(tensor)] = _Buffer(name, tensor, live, live.copy())
+                    live = read_array(tensor)
+                    by_id[id(tensor)] = _Buffer(name, tensor, live, live.copy(), tensor.data_ptr())
                 aliases = (alias for alias, each in module._buffers.items() if each is tensor)
                 by_id[id(tensor)].owners += [(module, alias) for alias in aliases]
         self._buffers = list(by_id.values())
@@ -199,7 +206,7 @@ class ModelBuffers:
         for prefix, module in self._model.named_modules():
             for attribute in module._non_persistent_buffers_set:
                 tensor = module._buffers.get(attribute)
-                if type(tensor) is Tensor and tensor.is_cpu and tensor.layout == torch.strided:
+                if type(tensor) is Tensor and not tensor.is_meta and tensor.layout == torch.strided:
                     sample = tensor.flatten()[:SAMPLE_ELEMENT_COUNT]
                     name = strip_wrappers(f"{prefix}.{attribute}".removeprefix("."))
                     samples[name] = sample.bfloat16() if sample.is_floating_point() else sample

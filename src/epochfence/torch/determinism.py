@@ -3,7 +3,7 @@
 import random
 import sys
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from typing import Any
 
 import numpy as np
@@ -12,6 +12,8 @@ from torch import optim
 from torch.optim.optimizer import _global_optimizer_post_hooks, _global_optimizer_pre_hooks
 
 from epochfence.streams.items import derive_seed as derive_seed
+from epochfence.torch.device.generators import fork_torch_generators, seed_torch_generators
+from epochfence.torch.device.selection import describe_device, find_active_module
 from epochfence.torch.square_root import ExactSquareRoots, replace_square_roots
 from epochfence.torch.unsaved_state import is_user_hook
 
@@ -22,7 +24,7 @@ _ELEMENTWISE_OPTIMIZERS = (
 
 
 def seed_generators(seed: int) -> None:
-    torch.default_generator.manual_seed(seed)
+    seed_torch_generators(seed)
     random.seed(seed)
     np.random.seed(seed)
 
@@ -55,10 +57,17 @@ def keeps_gradients_unmodified(optimizer: optim.Optimizer) -> bool:
     return type(optimizer) in (optim.Adam, optim.AdamW) and has_original_step(optimizer)
 
 
+def _find_device(optimizer: optim.Optimizer) -> torch.device:
+    parameters = (parameter for group in optimizer.param_groups for parameter in group["params"])
+    return next((parameter.device for parameter in parameters), torch.device("cpu"))
+
+
 def use_exact_square_roots(
     optimizer: optim.Optimizer, *, uses_native_adam: bool = True
 ) -> AbstractContextManager[object]:
     if is_elementwise(optimizer) and not has_step_hooks(optimizer):
+        if _find_device(optimizer).type != "cpu":
+            return nullcontext()
         return replace_square_roots(uses_native_adam=uses_native_adam)
     return ExactSquareRoots()
 
@@ -101,18 +110,22 @@ def limit_threads(*, is_single_threaded: bool) -> Iterator[None]:
 def isolate_update(seed: int, *, runs_user_code: bool) -> Iterator[None]:
     """Make an update independent of the caller's generators and autocast."""
     with ExitStack() as restorations, torch.no_grad(), torch.autocast("cpu", enabled=False):
-        restorations.callback(torch.set_rng_state, torch.get_rng_state())
+        restorations.enter_context(fork_torch_generators())
+        if (active := find_active_module()) and torch.is_autocast_enabled(active[0]):
+            restorations.enter_context(torch.autocast(active[0], enabled=False))
         if runs_user_code:
             restorations.callback(random.setstate, random.getstate())
             restorations.callback(np.random.set_state, np.random.get_state())
             seed_generators(seed)
         else:
-            torch.default_generator.manual_seed(seed)
+            seed_torch_generators(seed)
         yield
 
 
 def describe_torch_environment(optimizers: list[optim.Optimizer]) -> dict[str, str]:
+    devices = {_find_device(optimizer) for optimizer in optimizers} - {torch.device("cpu")}
     return {
+        **({"torch_device": describe_device(devices.pop())} if devices else {}),
         "torch": str(torch.__version__),
         "torch_cpu_capability": torch.backends.cpu.get_cpu_capability(),
         "torch_threads": str(torch.get_num_threads()),

@@ -12,6 +12,7 @@ from torch.nn import functional
 from torch.overrides import TorchFunctionMode
 
 from epochfence.errors import ConfigurationError
+from epochfence.torch.device.generators import get_torch_generator_states
 from epochfence.torch.parallelism import summarize_tensor
 from epochfence.torch.tensors import get_local_tensor
 
@@ -75,8 +76,9 @@ def _summarize_result(result: Any) -> list[float]:
     return summarize_tensor(values[::stride])[1:].tolist()
 
 
-def _compute_generator_digest() -> int:
-    return xxhash.xxh3_64_intdigest(torch.get_rng_state().numpy().tobytes())
+def _compute_generator_digests() -> list[int]:
+    states = get_torch_generator_states()
+    return [xxhash.xxh3_64_intdigest(state.numpy().tobytes()) for state in states]
 
 
 class DropoutMaskGuard(TorchFunctionMode):
@@ -110,10 +112,13 @@ class DropoutMaskGuard(TorchFunctionMode):
             return result
         if func not in _OBSERVED_FUNCTIONS or torch.compiler.is_compiling():
             return func(*args, **kwargs)
-        digest = _compute_generator_digest()
+        digests = _compute_generator_digests()
         result = func(*args, **kwargs)
-        if _compute_generator_digest() != digest and digest not in self._summaries:
-            self._summaries[digest] = _summarize_result(result)
+        for digest in [
+            a for a, b in zip(digests, _compute_generator_digests(), strict=False) if a != b
+        ]:
+            if digest not in self._summaries:
+                self._summaries[digest] = _summarize_result(result)
         return result
 
     def check_masks(self) -> None:

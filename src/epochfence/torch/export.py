@@ -16,6 +16,7 @@ from epochfence.protocol.inputs import describe_conflicts, find_conflicts
 from epochfence.streams.table import get_table_bytes
 from epochfence.torch.assignments import read_scalars
 from epochfence.torch.buffers import ModelBuffers
+from epochfence.torch.device.mirror import create_state_arrays
 from epochfence.torch.layout_inputs import ModelLayout
 from epochfence.torch.loaded_values import (
     LoadedValues,
@@ -76,10 +77,12 @@ def load_export(
     owners = {name: name for name in layout.tensors}
     if optimizer is None:
         buffers = ModelBuffers(unwrap_model(model))
-        arrays, prefix = parameters.arrays | buffers.arrays, MODEL_PREFIX
+        arrays, mirror = create_state_arrays(parameters.tensors)
+        arrays, prefix = arrays | buffers.arrays, MODEL_PREFIX
     else:
         training = TrainingState(model, optimizer, scheduler, objects=state)
         arrays, prefix, constructed = training.arrays, "", _describe_options(optimizer)
+        mirror = training.mirror
         constructed_scalars = _read_scalars_by_address(training)
         owners |= {
             strip_wrappers(name): MODEL_PREFIX + strip_wrappers(owner)
@@ -94,7 +97,7 @@ def load_export(
                 (owners[key], layout.tensors[owners[key]]) if key in owners else None,
                 # Buffers, such as BatchNorm statistics, and metrics differ among replicas.
                 has_equal_replicas=len(info.checksums) > 1
-                and (name in parameters.arrays or name.startswith("optimizer.")),
+                and (name in parameters.tensors or name.startswith("optimizer.")),
             )
             for key, name in names.items()
         }
@@ -106,6 +109,8 @@ def load_export(
         location = "the model" if min(unmatched) in views else f"export {path}"
         raise create_absence_error(min(unmatched), location, info)
     export_file.copy_tensors(path, rank or 0, {names[k]: v for k, v in views.items()}, arrays)
+    if mirror is not None:
+        mirror.load_device()
     if optimizer is None:
         buffers.load_buffers()
     else:

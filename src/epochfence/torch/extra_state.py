@@ -9,7 +9,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from epochfence.errors import ConfigurationError, create_unsaved_change_error
-from epochfence.torch.tensors import get_storage_address, view_as_array
+from epochfence.torch.tensors import get_storage_address, read_array
 
 _STATE_METHODS = ("get_extra_state", "_save_to_state_dict", "state_dict")
 
@@ -19,7 +19,7 @@ class _ContentPickler(pickle.Pickler):
 
     def persistent_id(self, value: Any) -> str | None:
         if isinstance(value, Tensor):
-            digest = xxhash.xxh3_64_hexdigest(view_as_array(value).tobytes())
+            digest = xxhash.xxh3_64_hexdigest(read_array(value).tobytes())
             return f"{value.dtype}{list(value.shape)}{digest}"
         return repr(sorted(map(repr, value))) if isinstance(value, set | frozenset) else None
 

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 from torch import Tensor
+from xxhash import xxh3_64_intdigest
 
 from epochfence.errors import ConfigurationError
 from epochfence.state.gradients import Gradients
@@ -106,6 +107,14 @@ class Bucket:
         self.release_submitted()
         return array
 
+    def wait_for_array(self) -> bool:
+        """Return whether the last packed array is usable. Safe on any thread."""
+        return True
+
+    def compute_checksum(self, array: Array) -> int:
+        """Identify the content of `array`, the last packed one. Safe on any thread."""
+        return xxh3_64_intdigest(array.view(np.uint8).data)
+
     def unpack_gradients(self, mean: Array, scale: float, *, is_read_only: bool) -> list[Tensor]:
         """Copy `mean`, unless the optimizer only reads it, since the core stores it afterwards.
 
@@ -174,6 +183,8 @@ def _sum_squares(values: Array) -> float:
 
 
 class GradientBuckets:
+    bucket_type = Bucket
+
     def __init__(
         self,
         parameters: dict[str, Tensor],
@@ -200,7 +211,7 @@ class GradientBuckets:
             members.setdefault(key, {})[name] = parameter
         # The sum over the group's ranks then counts a replicated element once.
         self.buckets = [
-            Bucket(named, count_shards(next(iter(named.values()))) / group_size)
+            self.bucket_type(named, count_shards(next(iter(named.values()))) / group_size)
             for named in members.values()
         ]
         self.dense_parameters = [p for bucket in self.buckets for p in bucket.parameters]
@@ -228,7 +239,7 @@ class GradientBuckets:
         if names == self._sparse_names and is_sorted:
             self._other_layouts = {}  # Their buffers may be as large as the tables.
             return self
-        layout = self._other_layouts.get((names, is_sorted)) or GradientBuckets(
+        layout = self._other_layouts.get((names, is_sorted)) or type(self)(
             self.parameters, self._group_size, names, is_sorted=is_sorted
         )
         self._other_layouts = {(names, is_sorted): layout}
@@ -254,6 +265,15 @@ class GradientBuckets:
         arrays[PRESENCE_KEY] = np.array(presence, np.float32)
         return arrays
 
+    def unpack_means(self, update: Gradients, scale: float, *, is_read_only: bool) -> list[Tensor]:
+        """Return the gradient of each of `dense_parameters`."""
+        gradients = []
+        for bucket in self.buckets:
+            gradients += bucket.unpack_gradients(
+                update[bucket.key], scale, is_read_only=is_read_only
+            )
+        return gradients
+
     def assign_gradients(
         self, update: Gradients, scale: float, sparse_inputs: Collection[str], *, is_read_only: bool
     ) -> dict[str, Array]:
@@ -261,11 +281,8 @@ class GradientBuckets:
 
         Only `sparse_inputs` may get a sparse one. Returns the row indexes of each that did.
         """
-        layout, gradients, rows = self._find_layout(update), [], {}
-        for bucket in layout.buckets:
-            gradients += bucket.unpack_gradients(
-                update[bucket.key], scale, is_read_only=is_read_only
-            )
+        layout, rows = self._find_layout(update), {}
+        gradients = layout.unpack_means(update, scale, is_read_only=is_read_only)
         presence = iter(update[PRESENCE_KEY].tolist())
         for parameter, gradient in zip(layout.dense_parameters, gradients, strict=True):
             parameter.grad = gradient if next(presence) else None

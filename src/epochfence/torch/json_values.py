@@ -38,8 +38,10 @@ def encode_value(value: Any, *, keeps_structure: bool = False) -> Any:
     if isinstance(value, torch.Tensor):
         dtype = str(value.dtype).removeprefix("torch.")
         if keeps_structure and not value.numel():
-            return ["empty", dtype, list(value.shape)]
-        return ["tensor", dtype, value.tolist()]
+            encoded = ["empty", dtype, list(value.shape)]
+        else:
+            encoded = ["tensor", dtype, value.tolist()]
+        return encoded if value.is_cpu else ["device", encoded]
     if isinstance(value, torch.dtype):
         return ["dtype", str(value).removeprefix("torch.")]
     raise ConfigurationError(
@@ -56,6 +58,9 @@ def decode_value(value: Any) -> Any:
             return torch.tensor(items, dtype=getattr(torch, dtype))
         case ["empty", dtype, shape]:
             return torch.empty(shape, dtype=getattr(torch, dtype))
+        case ["device", encoded]:  # A machine without an accelerator can still load an export.
+            accelerator = torch.accelerator.current_accelerator(check_available=True)
+            return decode_value(encoded).to(accelerator or "cpu")
         case ["dtype", dtype]:
             return getattr(torch, dtype)
         case ["dict" | "counter" as kind, *items]:

@@ -14,6 +14,7 @@ from torch.utils._pytree import tree_map_only
 
 from epochfence.errors import ConfigurationError
 from epochfence.torch.determinism import is_elementwise
+from epochfence.torch.device.generators import fork_torch_generators
 from epochfence.torch.tensors import allocate_zeros, get_local_tensor, is_distributed
 from epochfence.torch.unsaved_state import ONE_TIME_FLAG_PREFIXES
 
@@ -93,7 +94,7 @@ def _run_trial_step(
     if is_distributed(parameter):
         guard = _CollectiveGuard()  # type: ignore[no-untyped-call]
     try:
-        with guard, torch.random.fork_rng(devices=[]):
+        with guard, fork_torch_generators():
             probe.step()
     except Exception as error:
         reason = f"a trial step on a parameter of shape {list(parameter.shape)} failed: {error}"

@@ -5,7 +5,8 @@ itself, in the parameter's first step with a gradient, and the entry then moves 
 initial values are exact, and a rollback removes entries that did not exist in the saved step.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import chain, repeat
 from operator import is_, methodcaller
@@ -27,7 +28,6 @@ from epochfence.torch.tensors import (
     get_storage_address,
     is_distributed,
     validate_tensor,
-    view_as_array,
 )
 
 _ABSENT, _TENSOR = 0, 1
@@ -43,6 +43,10 @@ _SCALAR_TYPES = {kind: scalar_type for scalar_type, kind in _SCALAR_KINDS.items(
 class _Slot:
     index: int
     tensor: Tensor | None
+
+
+def _get_layout(value: object) -> tuple[object, object]:
+    return getattr(value, "shape", None), getattr(value, "dtype", None)
 
 
 class _Entries:
@@ -82,8 +86,9 @@ class OptimizerState:
         self._untrimmed_bytes = 0
         self._slots: list[tuple[str, Tensor, dict[str, _Slot]]] = []
         self.arrays: dict[str, Array] = {}
+        self.tensors: dict[str, Tensor] = {}
         self.row_array_names: dict[str, list[str]] = {name: [] for name in parameters}
-        """By parameter, the keys of `arrays` that have its shape."""
+        """By parameter, the keys of `tensors` that have its shape."""
         group_by_id = {id(p): group for group in optimizer.param_groups for p in group["params"]}
         templates: dict[object, dict[str, Any]] = {}
         slot_count = 0
@@ -106,7 +111,7 @@ class OptimizerState:
                 if isinstance(template, Tensor):
                     validate_tensor(f"optimizer.{name}.{key}", template)
                     tensor = template if is_first else allocate_zeros(template, template.dtype)
-                    self.arrays[f"optimizer.{name}.{key}"] = view_as_array(tensor)
+                    self.tensors[f"optimizer.{name}.{key}"] = tensor
                     if tensor.shape == parameter.shape:
                         self.row_array_names[name].append(f"optimizer.{name}.{key}")
                 elif type(template) not in _SCALAR_KINDS:
@@ -146,8 +151,7 @@ class OptimizerState:
             if slot and (value is slot.tensor or type(value) in _SCALAR_KINDS):
                 continue
             tensor = slot.tensor if slot else None
-            layout = (getattr(value, "shape", None), getattr(value, "dtype", None))
-            if tensor is None or layout != (tensor.shape, tensor.dtype):
+            if tensor is None or _get_layout(value) != _get_layout(tensor):
                 reason = (
                     f"state {key!r} of {name!r} has another layout than after a first step with "
                     "the constructor's options. To enable an option such as momentum later, start "
@@ -160,6 +164,35 @@ class OptimizerState:
         if self._untrimmed_bytes >= TRIM_INTERVAL_BYTES:
             self._untrimmed_bytes = 0
             trim_heap()
+
+    @contextmanager
+    def release_unused_slots(self) -> Iterator[None]:
+        """Enclose a step on a device, so that the entries that it creates replace their slots.
+
+        A slot has its memory back after the block. Otherwise a first step would double the state.
+        """
+        released = [
+            (parameter, key, slot.tensor, storage, storage.nbytes())
+            for _, parameter, slots in (self._slots if not self._kinds.all() else ())
+            if parameter.grad is not None and not self._optimizer.state.get(parameter)
+            for key, slot in slots.items()
+            if slot.tensor is not None and not (local := get_local_tensor(slot.tensor)).is_cpu
+            if (storage := local.untyped_storage()).nbytes() == local.nbytes
+        ]
+        for *_, storage, _ in released:
+            storage.resize_(0)
+        try:
+            yield
+        finally:
+            for parameter, key, tensor, storage, byte_count in released:
+                storage.resize_(byte_count)
+                state, local = self._optimizer.state.get(parameter, {}), get_local_tensor(tensor)
+                value = state.get(key)
+                if isinstance(value, Tensor) and _get_layout(value) == _get_layout(tensor):
+                    local.copy_(get_local_tensor(value).detach())
+                    state[key] = tensor
+                else:
+                    local.zero_()
 
     def isolate_values(self) -> None:
         """Copy each entry that is in another key's slot, before storing that key overwrites it."""

@@ -10,7 +10,7 @@ from torch import nn
 from epochfence.errors import ConfigurationError
 from epochfence.torch.assignments import read_scalars
 from epochfence.torch.optimizers import Optimizers
-from epochfence.torch.tensors import is_distributed, view_as_array
+from epochfence.torch.tensors import is_distributed, read_array
 
 if TYPE_CHECKING:
     from torch.distributed.device_mesh import DeviceMesh
@@ -39,7 +39,7 @@ def _find_unequal_parameters(model: nn.Module) -> set[str]:
     if not (groups := list_process_groups(model)):
         return set()
     digests = {
-        name: xxhash.xxh3_64_intdigest(view_as_array(parameter).tobytes())
+        name: xxhash.xxh3_64_intdigest(read_array(parameter).tobytes())
         for name, parameter in model.named_parameters()
         if parameter.requires_grad and not is_distributed(parameter)
     }
@@ -112,6 +112,8 @@ class RankAgreement:
             and torch.distributed.is_initialized()
             and torch.distributed.get_world_size() == group_size
         )
+        has_cpu_backend = not self._is_enabled or "cpu:" in torch.distributed.get_backend_config()
+        self._device = "cpu" if has_cpu_backend else torch.accelerator.current_accelerator()
 
     def check_step(self, weight: float | None, *, has_metrics: bool, is_warmup: bool) -> None:
         """Raise on every rank if two that are not in a warm-up differ.
@@ -126,7 +128,7 @@ class RankAgreement:
         digest = xxhash.xxh32_intdigest(repr(options).encode())
         is_needed, weight = has_metrics or weight is not None, 1.0 if weight is None else weight
         values = [-math.inf] * 4 if is_warmup else [weight, -weight, digest, -digest]
-        bounds = torch.tensor([*values, is_needed], dtype=torch.float64, device="cpu")
+        bounds = torch.tensor([*values, is_needed], dtype=torch.float64, device=self._device)
         torch.distributed.all_reduce(bounds, torch.distributed.ReduceOp.MAX)
         max_weight, negated_min_weight, max_digest, negated_min_digest, _ = bounds.tolist()
         if self._is_first_step:

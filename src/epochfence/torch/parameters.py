@@ -6,11 +6,11 @@ from collections.abc import Mapping
 from torch import Tensor, nn
 
 from epochfence.errors import ConfigurationError, create_unsaved_change_error
+from epochfence.torch.device.selection import find_device
 from epochfence.torch.tensors import (
     TensorBindings,
     get_local_tensor,
     validate_tensor,
-    view_as_array,
 )
 
 MODEL_PREFIX = "model."
@@ -61,7 +61,8 @@ class ModelParameters:
         self.named = dict(model.named_parameters())
         for name, parameter in self.named.items():
             validate_tensor(name, parameter)
-        self.arrays = {MODEL_PREFIX + name: view_as_array(p) for name, p in self.named.items()}
+        self.device = find_device({name: get_local_tensor(p) for name, p in self.named.items()})
+        self.tensors = {MODEL_PREFIX + name: parameter for name, parameter in self.named.items()}
         self._addresses = self._get_addresses()
         self.bindings = TensorBindings(self.named.values())
         self.record_versions()

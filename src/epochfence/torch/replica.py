@@ -36,6 +36,9 @@ from epochfence.torch.determinism import (
     is_flushing_denormals,
     seed_generators,
 )
+from epochfence.torch.device.backend import DeviceBackend
+from epochfence.torch.device.generators import fork_torch_generators
+from epochfence.torch.device.selection import validate_member_device
 from epochfence.torch.dropout_masks import DropoutMaskGuard
 from epochfence.torch.gradients import DUPLICATES_KEY, PRESENCE_KEY
 from epochfence.torch.heap import disable_heap_trimming
@@ -175,6 +178,10 @@ class Replica:
             stage=stage,
             **settings,
         )
+        if training.mirror is not None:
+            validate_member_device(training.mirror.device)
+            create_backend = partial(DeviceBackend, training.mirror)
+            self._core._callbacks = replace(self._core._callbacks, create_backend=create_backend)
         # The other tensors are flags and buffers, which must not hide an outlying gradient.
         self._core._has_unweighted_gradients = False
         if tracer := self._core._tracer:
@@ -299,7 +306,7 @@ class Replica:
                     is_callback=is_callback,
                     keep_additions=keep_additions,
                 ),
-                torch.random.fork_rng(devices=[]),
+                fork_torch_generators(),
             ):
                 yield
         finally:

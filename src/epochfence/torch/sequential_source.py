@@ -14,6 +14,10 @@ from torch.utils.data._utils import worker
 
 from epochfence.errors import ConfigurationError
 from epochfence.torch.determinism import derive_seed, seed_generators
+from epochfence.torch.device.generators import (
+    get_torch_generator_states,
+    set_torch_generator_states,
+)
 from epochfence.torch.extra_state import compute_value_digest
 from epochfence.torch.item_copies import StreamItemCopier, copy_index
 
@@ -22,15 +26,15 @@ MIN_WINDOW_PARTS = 64
 WINDOW_STEPS = 16
 """A failed group's batches are issued again within a few steps."""
 MAX_STEP_PARTS = 4096
-_GeneratorStates = tuple[torch.Tensor, Any, Any]
+_GeneratorStates = tuple[list[torch.Tensor], Any, Any]
 
 
 def _get_generator_states() -> _GeneratorStates:
-    return torch.get_rng_state(), random.getstate(), np.random.get_state()
+    return get_torch_generator_states(), random.getstate(), np.random.get_state()
 
 
 def _set_generator_states(states: _GeneratorStates) -> None:
-    torch.set_rng_state(states[0])
+    set_torch_generator_states(states[0])
     random.setstate(states[1])
     np.random.set_state(states[2])
 

@@ -8,6 +8,7 @@ from torch.optim import Optimizer
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from epochfence.torch.determinism import derive_seed
+from epochfence.torch.device.generators import fork_torch_generators, seed_torch_generators
 from epochfence.torch.tensors import count_shards
 from epochfence.torch.unsaved_state import list_storages
 
@@ -49,6 +50,6 @@ class ShardGenerators(TorchDispatchMode):  # type: ignore[no-untyped-call]
         if not (is_random and args and (shard := self._find_shard(args[0]))):
             return func(*args, **kwargs or {})
         self._draw_count += 1
-        with torch.random.fork_rng(devices=[]):
-            torch.default_generator.manual_seed(derive_seed(self._seed, self._draw_count, shard))
+        with fork_torch_generators():
+            seed_torch_generators(derive_seed(self._seed, self._draw_count, shard))
             return func(*args, **kwargs or {})

@@ -9,7 +9,7 @@ from xxhash import xxh3_64_intdigest
 
 from epochfence.state.memory import Array
 from epochfence.torch.gradients import redistribute_gradient
-from epochfence.torch.tensors import view_as_array
+from epochfence.torch.tensors import read_array
 
 if TYPE_CHECKING:
     from torch.distributed.device_mesh import DeviceMesh
@@ -20,10 +20,10 @@ def _describe_weight(parameter: Tensor) -> object:
     gradient = redistribute_gradient(parameter)
     if gradient is None:
         return None
-    arrays = [view_as_array(gradient.to_dense() if gradient.is_sparse else gradient)]
+    arrays = [read_array(gradient.to_dense() if gradient.is_sparse else gradient)]
     if not arrays[0].any():
         return None
-    arrays.append(view_as_array(parameter))
+    arrays.append(read_array(parameter))
     return tuple(xxh3_64_intdigest(array.ravel().view(np.uint8).data) for array in arrays)
 
 

@@ -15,7 +15,7 @@ import xxhash
 from torch import Tensor
 
 from epochfence.system.program_sources import is_program_module
-from epochfence.torch.tensors import view_as_array
+from epochfence.torch.tensors import read_array
 
 _SEEDED_GENERATOR_IDS = {id(vars(random)["_inst"]), id(np.random.mtrand._rand)}
 """The loader sets their states for each pass and batch."""
@@ -68,7 +68,7 @@ class _SourcePickler(pickle.Pickler):
         elif isinstance(value, np.memmap):  # A worker maps the same file, which may be large.
             state = value.filename, value.ctypes.data, value.shape, value.strides, value.dtype
         elif isinstance(value, Tensor):
-            state = view_as_array(value)
+            state = read_array(value)
         else:
             return NotImplemented
         return object, (), state

@@ -33,12 +33,18 @@ class SparseSupport:
     ) -> None:
         self._optimizer = optimizer
         self._requires_sparse = isinstance(optimizer, optim.SparseAdam)
+        if self._requires_sparse and not all(p.is_cpu for p in parameters.values()):
+            raise ConfigurationError(
+                "SparseAdam needs sparse gradients, but those of a device are made dense; use "
+                "Adam, or keep the model on the CPU"
+            )
         embedding_ids = _find_sparse_embeddings(model)
         sparse = {
             name: parameter
             for name, parameter in parameters.items()
             if (self._requires_sparse or id(parameter) in embedding_ids)
             and parameter.ndim
+            and parameter.is_cpu  # A device's gradient is made dense.
             and not is_distributed(parameter)
         }
         self.names = frozenset(sparse)

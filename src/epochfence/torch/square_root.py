@@ -27,6 +27,7 @@ def _compute_root(tensor: Tensor, out: Tensor | None = None) -> Tensor:
     if (
         tensor.dtype not in (torch.float32, torch.float64)
         or tensor.layout != torch.strided
+        or not tensor.is_cpu
         # The local values of a partial DTensor are only summands.
         or any(placement.is_partial() for placement in getattr(tensor, "placements", ()))
     ):

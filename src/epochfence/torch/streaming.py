@@ -4,20 +4,14 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
 
-import numpy as np
 import torch
 from torch import Tensor, nn
-from xxhash import xxh3_64_intdigest
 
 from epochfence.errors import ConfigurationError
 from epochfence.member.replica import Replica as CoreReplica
 from epochfence.state.memory import Array, map_parallel
 from epochfence.torch.gradients import Bucket, GradientBuckets
 from epochfence.torch.tensors import get_local_tensor
-
-
-def _compute_checksum(array: Array) -> int:
-    return xxh3_64_intdigest(array.view(np.uint8).data)
 
 
 def _get_versions(gradient: Tensor | None) -> tuple[int, int] | None:
@@ -41,17 +35,19 @@ class GradientStream:
             for bucket in gradients.buckets
             if len(bucket.parameters) == 1 and not is_wrapped
         }
-        self._checksums: dict[str, int] = {}
+        self._checksums: dict[Bucket, int] = {}
         self._final_gradients: dict[str, tuple[Tensor | None, tuple[int, int] | None]] = {}
 
     def begin_step(self) -> None:
         self._checksums, self._final_gradients = {}, {}
 
-    def _submit_array(self, key: str, array: Array) -> None:
+    def _submit_array(self, bucket: Bucket, array: Array) -> None:
+        if not bucket.wait_for_array():
+            return
         # The checksum comes first, so that it also reveals a change during the copy.
-        checksum = _compute_checksum(array)
-        self._core.submit_partial_gradients({key: array})
-        self._checksums[key] = checksum
+        checksum = bucket.compute_checksum(array)
+        self._core.submit_partial_gradients({bucket.key: array})
+        self._checksums[bucket] = checksum
 
     def run_backward(self, loss: Tensor) -> None:
         if self._final_gradients:
@@ -68,7 +64,7 @@ class GradientStream:
             if bucket.key in copies:
                 self._buckets.pop(bucket.key, None)
             elif (array := bucket.pack_if_local()) is not None:
-                copies[bucket.key] = copier.submit(self._submit_array, bucket.key, array)
+                copies[bucket.key] = copier.submit(self._submit_array, bucket, array)
 
         with ThreadPoolExecutor(1, "epochfence-gradients") as copier, ExitStack() as hooks:
             for bucket in self._buckets.values():
@@ -100,11 +96,12 @@ class GradientStream:
     def select_remainder(self, contribution: dict[str, Array]) -> dict[str, Array]:
         """Return the part of `contribution` that the core does not have."""
         sent, self._checksums = self._checksums, {}
-        arrays = [contribution[key] for key in sent]
-        checksums = map_parallel(_compute_checksum, arrays, sum(array.nbytes for array in arrays))
-        changed = [key for key, value in zip(sent, checksums, strict=True) if sent[key] != value]
+        arrays = {bucket.key: contribution[bucket.key] for bucket in sent}
+        byte_count = sum(array.nbytes for array in arrays.values())
+        checksums = map_parallel(lambda b: b.compute_checksum(arrays[b.key]), [*sent], byte_count)
+        changed = [b.key for b, value in zip(sent, checksums, strict=True) if sent[b] != value]
         if not changed:
-            return {key: array for key, array in contribution.items() if key not in sent}
+            return {key: array for key, array in contribution.items() if key not in arrays}
         for key in changed:
             self._buckets.pop(key, None)
         self._core.withdraw_partial_gradients()

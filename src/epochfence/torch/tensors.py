@@ -130,7 +130,7 @@ def allocate_zeros(template: Tensor, dtype: torch.dtype) -> Tensor:
     A forked data loader worker retains every resident page that its parent overwrites later.
     """
     byte_count = template.numel() * dtype.itemsize
-    if byte_count < MIN_MAPPED_BYTES or is_distributed(template):
+    if byte_count < MIN_MAPPED_BYTES or is_distributed(template) or not template.is_cpu:
         return torch.zeros_like(template, dtype=dtype)
     # Unlike the core's buffers, this keeps its content in a forked child, which may save it.
     mapping = mmap.mmap(-1, byte_count, flags=mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
@@ -145,12 +145,21 @@ def get_dense_strides(tensor: Tensor) -> tuple[int, ...]:
     return tensor.stride() if tensor.is_contiguous() else torch.empty_like(tensor).stride()
 
 
+def _is_current_accelerator(device: torch.device) -> bool:
+    accelerator = torch.accelerator.current_accelerator()
+    is_accelerator = accelerator is not None and accelerator.type == device.type
+    return is_accelerator and device.index == torch.accelerator.current_device_index()
+
+
 def validate_tensor(name: str, tensor: Tensor) -> None:
     local = get_local_tensor(tensor)
     if torch.nn.parameter.is_lazy(tensor):
         problem = "is uninitialized; run one forward pass before creating the Replica"
-    elif not local.is_cpu:
-        problem = f"is on device {local.device}; epochfence.torch supports CPU tensors only"
+    elif not (local.is_cpu or _is_current_accelerator(local.device)):
+        problem = (
+            f"is on device {local.device}, expected the CPU or the current device of "
+            "torch.accelerator, which epochfence.torch.select_device() sets and returns"
+        )
     elif local.layout != torch.strided or local.is_quantized:
         problem = f"has layout {local.layout} and dtype {local.dtype}, expected a dense tensor"
     else:
@@ -175,6 +184,19 @@ def view_as_array(tensor: Tensor) -> Array:
         return local.numpy()
     array: Array = local.view(_INTEGER_DTYPES[local.element_size()]).numpy().view(dtype)
     return array
+
+
+def read_array(tensor: Tensor) -> Array:
+    """Like `view_as_array`, but return a copy of a tensor that is on a device."""
+    return view_as_array(get_local_tensor(tensor).detach().cpu())
+
+
+def write_array(tensor: Tensor, array: Array) -> None:
+    """Copy a result of `read_array` back. As with a write to a view, the version stays."""
+    local = get_local_tensor(tensor).data
+    if _find_extension_dtype(local.dtype) is not None:
+        local, array = local.view(_INTEGER_DTYPES[array.itemsize]), array.view(f"i{array.itemsize}")
+    local.copy_(torch.from_numpy(array))
 
 
 def view_as_tensor(array: Array) -> Tensor:

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager, nullcontext
 from typing import Any
 
 import numpy as np
@@ -26,6 +26,8 @@ from epochfence.torch.determinism import (
     keeps_gradients_unmodified,
     limit_threads,
 )
+from epochfence.torch.device.buckets import DeviceGradientBuckets
+from epochfence.torch.device.mirror import create_state_arrays
 from epochfence.torch.extra_state import ExtraState, compute_value_digest
 from epochfence.torch.gradients import FORMAT_KEY, GradientBuckets
 from epochfence.torch.hyperparameters import Hyperparameters
@@ -80,15 +82,18 @@ class TrainingState:
             else self._steps[self.optimizers.members.index(each)]
             for index, each in enumerate(self.optimizers.outermost)
         ]
-        self.gradients = GradientBuckets(
+        self._is_on_device = self.parameters.device.type != "cpu"
+        self.gradients = (DeviceGradientBuckets if self._is_on_device else GradientBuckets)(
             trainable,
             group_size,
             frozenset(name for step in self._steps for name in step.sparse.names),
             {name for step in self._steps for name in step.sparse.masked_names},
         )
+        tensors = {k: v for step in self._steps for k, v in step.state.tensors.items()}
+        tensor_arrays, self.mirror = create_state_arrays(self.parameters.tensors | tensors)
         optimizer_arrays = {k: v for step in self._steps for k, v in step.state.arrays.items()}
         self.arrays: dict[str, Array] = {
-            **self.parameters.arrays,
+            **tensor_arrays,
             **self.buffers.arrays,
             **optimizer_arrays,
             **self.hyperparameters.arrays,
@@ -323,7 +328,9 @@ class TrainingState:
         has_user_code = self.optimizers.containers or any(s.runs_user_code() for s in self._steps)
         self.is_updating = True
         try:
-            with offer_sums(None) if has_user_code else nullcontext():
+            with offer_sums(None) if has_user_code else nullcontext(), ExitStack() as slots:
+                for member in self._steps if self._is_on_device else ():
+                    slots.enter_context(member.state.release_unused_slots())
                 for step in self._outermost_steps:
                     step.run_step(update, step_index)
             self.on_optimizers_stepped(step_index)

@@ -1,0 +1,1 @@
+"""Training state and gradients on an accelerator, through the generic interfaces of torch."""

@@ -1,0 +1,3 @@
+from epochfence.state.memory import Array
+
+def hash_rows(data: Array, keys: Array, sums: Array, copy: Array = ..., /) -> None: ...
