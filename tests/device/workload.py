@@ -33,6 +33,7 @@ def open_device():
     """Return the accelerator, with deterministic kernels."""
     if not torch.accelerator.is_available():
         register_device()
+    torch.set_num_threads(1)  # The emulated device runs the CPU's kernels.
     os.environ.setdefault("CUBLAS_WORKSPACE_CONFIG", ":4096:8")
     torch._C._set_deterministic_algorithms(True)  # The public function imports the compiler.
     torch.utils.deterministic.fill_uninitialized_memory = False

@@ -114,10 +114,8 @@ class DropoutMaskGuard(TorchFunctionMode):
             return func(*args, **kwargs)
         digests = _compute_generator_digests()
         result = func(*args, **kwargs)
-        for digest in [
-            a for a, b in zip(digests, _compute_generator_digests(), strict=False) if a != b
-        ]:
-            if digest not in self._summaries:
+        for digest, later_digest in zip(digests, _compute_generator_digests(), strict=False):
+            if later_digest != digest and digest not in self._summaries:
                 self._summaries[digest] = _summarize_result(result)
         return result
 
