@@ -47,7 +47,7 @@ def check_plain_loop(workspace, launcher, group_size, job_id):
     steps = [batches[index] for index in range(1, len(batches) + 1)]
     variables = {"PYTHONPATH": PYTHON_PATH, "WORLD_SIZE": group_size, "MASTER_ADDR": "127.0.0.1"}
     variables |= {"MASTER_PORT": next(iter_free_ports()), "GLOO_SOCKET_IFNAME": "lo"}
-    export_path = max((workspace.directory / "exports").glob("step-*"))
+    export_path = f"exports/final-step-{len(steps)}"
     commands = [
         workspace.start_program(
             *WORKER, json.dumps(steps), export_path, environment={**variables, "RANK": rank}
