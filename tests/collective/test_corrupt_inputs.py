@@ -1,6 +1,7 @@
 """An input that changes in memory reaches no group's result."""
 
-from contextlib import closing
+from concurrent.futures import FIRST_EXCEPTION, wait
+from contextlib import closing, suppress
 
 import numpy as np
 import pytest
@@ -8,10 +9,13 @@ from collective.cluster import Cluster
 from jobs.support import TIMEOUT_SECONDS, wait_for_result
 
 from epochfence.collective import CollectiveError, Topology, Tuning
+from epochfence.collective.connection import MIN_UNHASHED_BYTES, PeerConnection
+from epochfence.collective.frames import Kind, decode_header
 from epochfence.collective.operation import Operation
 from epochfence.collective.reduction import InputProgress, Segment
-from epochfence.state.encodings import FLOAT64_ENCODING
+from epochfence.state.encodings import FLOAT64_ENCODING, Encoding
 from epochfence.state.memory import ArrayChecksum
+from epochfence.state.sparse_buffer import BITMAP_ENCODING
 
 SIZE, RANGE_LENGTH = 3000, 1000
 
@@ -63,3 +67,64 @@ def test_received_part_that_changes_while_it_waits_for_a_slower_group(monkeypatc
         start_reduce(2)
         with pytest.raises(CollectiveError, match="changed in memory"):
             futures[1].result(TIMEOUT_SECONDS)
+
+
+def reduce_with_a_changed_frame(monkeypatch, topology, encoding, kind):
+    """Change the first large frame of `kind` after its hash, and before its encryption.
+
+    Return the errors, and the number of groups whose outputs differ from their checksums.
+    """
+    start_frame, unused_faults = PeerConnection.start_frame, [kind]
+
+    def start_changed_frame(connection, header, payload):
+        if decode_header(memoryview(header)).kind == kind and len(payload) >= MIN_UNHASHED_BYTES:
+            with suppress(IndexError):
+                unused_faults.pop()
+                payload = memoryview(bytes([payload[0] ^ 1]) + payload[1:])
+        start_frame(connection, header, payload)
+
+    monkeypatch.setattr(PeerConnection, "start_frame", start_changed_frame)
+    groups, length = range(4), 4 * MIN_UNHASHED_BYTES // encoding.output_dtype.itemsize
+    outputs = [np.empty(length, encoding.output_dtype) for _ in groups]
+    with closing(Cluster(groups, Tuning(topology, 1))) as cluster:
+        cluster.set_epoch(1)
+        futures = [
+            member.start_reduce(
+                1, 0, [Segment(encoding, np.ones_like(output), output)], frozenset(groups), ""
+            )
+            for member, output in zip(cluster.members.values(), outputs, strict=True)
+        ]
+        done, pending = wait(futures, TIMEOUT_SECONDS, FIRST_EXCEPTION)
+        errors = " ".join(str(future.exception() or "") for future in done).strip()
+        assert not unused_faults and (errors or not pending)
+        return errors, sum(
+            not all(span.is_intact([output]) for span in member.finished_spans)
+            for member, output in zip(cluster.members.values(), outputs, strict=True)
+        )
+
+
+FLOAT32_ENCODING = Encoding(*[np.dtype(np.float32)] * 3)
+
+
+@pytest.mark.parametrize(
+    ("encryption", "topology", "encoding", "kind", "expected_error"),
+    [
+        ("on", Topology.DIRECT, FLOAT32_ENCODING, Kind.CONTRIBUTION, "changed in memory"),
+        ("on", Topology.TWO_LEVEL, FLOAT32_ENCODING, Kind.CONTRIBUTION, "changed in memory"),
+        ("on", Topology.TWO_LEVEL, FLOAT32_ENCODING, Kind.RESULT, "incorrect checksum"),
+        ("on", Topology.DIRECT, BITMAP_ENCODING, Kind.RESULT, "incorrect checksum"),
+        ("off", Topology.DIRECT, FLOAT32_ENCODING, Kind.CONTRIBUTION, "incorrect checksum"),
+        ("off", Topology.DIRECT, FLOAT32_ENCODING, Kind.RESULT, "incorrect checksum"),
+    ],
+)
+def test_changed_large_frame_fails_the_operation(
+    monkeypatch, encryption, topology, encoding, kind, expected_error
+):
+    monkeypatch.setenv("EPOCHFENCE_ENCRYPTION", encryption)
+    errors, _ = reduce_with_a_changed_frame(monkeypatch, topology, encoding, kind)
+    assert expected_error in errors
+
+
+def test_changed_large_result_that_is_not_forwarded_fails_the_seal_of_its_receiver(monkeypatch):
+    arguments = (Topology.DIRECT, FLOAT32_ENCODING, Kind.RESULT)
+    assert reduce_with_a_changed_frame(monkeypatch, *arguments) == ("", 1)

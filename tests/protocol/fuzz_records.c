@@ -88,7 +88,7 @@ static size_t transfer_parts(Stream *stream, uint8_t *bytes, size_t byte_count, 
         advanced[k] = parts[k] = (struct iovec){memcpy(malloc(length), bytes + offset, length), length};
         offset += length;
     }
-    Socket socket = {0};
+    Socket socket = {.bypasses_cache = draw_below(2)};
     Cursor cursor = {advanced, count};
     size_t result = is_send ? send_records(stream, socket, cursor, draw_below(2) * 1e18, error)
                             : receive_records(stream, socket, cursor, error);

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from xxhash import xxh3_64_intdigest
 
 from epochfence.state.encodings import Encoding
 
@@ -44,3 +45,17 @@ def test_mean_and_partial_sum_equal_numpy(name, operand_count):
 def test_operand_of_another_length_is_refused():
     with pytest.raises(ValueError, match="length"):
         create_encoding("float32").sum_operands([np.ones(3, "f4")], np.empty(4, "f4"), 1)
+
+
+@pytest.mark.parametrize("name", ["float32", "bfloat16", "float16", "float64"])
+@pytest.mark.parametrize("length", [1, 240, 241, 256, 257, 512, 1024, 1025, 2048, 40_001])
+@pytest.mark.parametrize("divisor", [None, 3])
+def test_fused_checksums_equal_those_of_the_library(name, length, divisor):
+    encoding, generator = create_encoding(name), np.random.default_rng(length)
+    dtypes = (encoding.input_dtype, encoding.partial_dtype, encoding.input_dtype)
+    operands = [generator.standard_normal(length).astype(dtype) for dtype in dtypes]
+    output, expected = np.empty((2, length), name if divisor else encoding.partial_dtype)
+    encoding.sum_operands(operands, expected, divisor)
+    checksums = encoding.sum_and_hash(operands, output, divisor)
+    assert output.tobytes() == expected.tobytes()
+    assert checksums == [xxh3_64_intdigest(array.tobytes()) for array in (*operands, expected)]

@@ -25,6 +25,8 @@ from epochfence.transport.stream import receive_buffers, send_buffers
 from epochfence.transport.tcp_progress import read_tcp_progress
 
 DISCARD_BYTES = 256 << 10
+MIN_UNHASHED_BYTES = 256 << 10
+"""A smaller payload is always verified on receipt, which costs little and fails sooner."""
 UNLIMITED = FlowLimits(window_bytes=1 << 30, fragment_bytes=0)
 TCP_RTO_MIN_US = 45
 MIN_RETRANSMISSION_TIMEOUT_US = 20_000
@@ -36,7 +38,6 @@ _CONTINUE = bytes([Marker.CONTINUE])
 class PayloadState(Enum):
     PARTIAL = auto()
     COMPLETE = auto()
-    """And verified, unless it was discarded."""
     ABANDONED = auto()
 
 
@@ -66,6 +67,7 @@ class PeerConnection:
         self.is_keepalive_due = False
         self.destination: memoryview | None = None
         """The memory for the payload of `header`. If None, the payload is discarded."""
+        self._is_payload_hashed = True
         self._header_buffer = memoryview(bytearray(HEADER_BYTES))
         self._header_fill = 0
         self._payload_fill = 0
@@ -101,6 +103,16 @@ class PeerConnection:
         self._header_fill = 0
         return decode_header(self._header_buffer)
 
+    def set_destination(
+        self, destination: memoryview, *, is_verified_later: bool, exceeds_cache: bool
+    ) -> None:
+        """The cipher's tags cover the wire, so an encrypted payload need not be hashed twice."""
+        self.destination = destination
+        if self.decryptor:
+            is_small = len(destination) < MIN_UNHASHED_BYTES
+            self._is_payload_hashed = is_small or not is_verified_later
+            self.decryptor.set_cache_bypass(exceeds_cache and not self._is_payload_hashed)
+
     def read_payload(self, header: Header) -> PayloadState:
         """Read a part of the payload, at most to the end of a fragment."""
         fragment_end = (self._fragment_index + 1) * header.fragment_bytes
@@ -135,7 +147,7 @@ class PeerConnection:
             # BBR takes a delayed acknowledgement for a slow link, and then paces frames for over
             # 100 ms. See journal/all-reduce.md.
             self.socket.setsockopt(socket.IPPROTO_TCP, _TCP_QUICKACK, 1)
-        destination = self.destination
+        destination = self.destination if self._is_payload_hashed else None
         if destination is not None and xxh3_64_intdigest(destination) != header.payload_checksum:
             raise ProtocolError(f"a frame of {len(destination)} bytes has an incorrect checksum")
         return PayloadState.COMPLETE

@@ -275,7 +275,11 @@ class Lane:
             is_rejected = True
         elif header.payload_bytes and operation is not None:
             link.is_connection_used = True
-            connection.destination = operation.get_destination(header)
+            connection.set_destination(
+                operation.get_destination(header),
+                is_verified_later=operation.is_verified_later(header),
+                exceeds_cache=operation.exceeds_cache,
+            )
         if is_rejected and header.payload_bytes:
             self.rejected_count += 1
         if header.kind == Kind.PING:

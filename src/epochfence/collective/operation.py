@@ -6,8 +6,6 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Iterator
 from functools import cached_property
 
-from xxhash import xxh3_64_intdigest
-
 from epochfence.collective.frames import Header, Kind
 from epochfence.collective.operands import PARTIAL_SUM_SENDER, Operand, OperandKey, OperandStore
 from epochfence.collective.pacing import count_active_flows
@@ -20,6 +18,8 @@ from epochfence.state.memory import Array, ArrayChecksum
 _INVENTORY_ENTRY = struct.Struct("<IIQ")
 """The block, the first element and the checksum. One byte of padding precedes the entries."""
 _PADDING = b"\0"
+MAX_CACHED_BYTES = 16 << 20
+"""More operands than this, in one lane, leave the CPU's cache before they are summed."""
 
 
 def _get_key(block: Block, sender: int, span: range, source: Source) -> OperandKey:
@@ -86,13 +86,12 @@ class Operation:
         self._finished: set[int] = set()
         self._progress: dict[int, _BlockProgress] = {}
         self._outputs: list[Array] | None = None
-        self._newest_operand: Operand | None = None
-        """It was verified just now, so its sum need not hash it again."""
         self._inventory_buffers: dict[int, memoryview] = {}
         self._missing_inventories = set(self._control_peers)
         self._held_operands: dict[tuple[int, int, int], int] = {}
         """The checksums of this member's operands that its peers hold, by peer, block and start."""
         byte_count = sum(block.plan.scratch_bytes for block in blocks)
+        self.exceeds_cache = byte_count > MAX_CACHED_BYTES
         keys = (key for _, _, key in self._iter_operands())
         self._is_repeated = store.begin_operation(reduction.step, byte_count, keys)
         self._send_inventories()
@@ -201,8 +200,19 @@ class Operation:
         operand.checksum = None
         return operand.data.data
 
+    def is_verified_later(self, header: Header) -> bool:
+        """Return whether a sum or the update's seal compares this accepted frame's checksum.
+
+        A forwarded result gets a new checksum, so it must be verified on receipt.
+        """
+        if header.kind != Kind.RESULT:
+            return header.kind == Kind.CONTRIBUTION
+        plan = self._blocks[header.block].plan
+        stage_index, _ = plan.receives[header.sender, header.kind, header.start]
+        return plan.encoding.is_in_update and stage_index == len(plan.stages) - 1
+
     def complete_receive(self, header: Header) -> None:
-        """Run the stages that waited for this frame, whose payload is verified."""
+        """Run the stages that waited for this frame."""
         if header.kind == Kind.READY:
             self._queue.unready_peers.remove(header.sender)
         elif header.kind == Kind.INVENTORY:
@@ -221,12 +231,10 @@ class Operation:
         if header.kind == Kind.RESULT:
             self._record_result(progress.block, hop.span, header.payload_checksum)
         elif header.kind == Kind.CONTRIBUTION:
-            self._newest_operand = self._get_operand(progress.block, hop)
-            self._newest_operand.checksum = header.payload_checksum
+            self._get_operand(progress.block, hop).checksum = header.payload_checksum
         progress.missing_counts[stage_index] -= 1
         if header.block in self._started and not progress.missing_counts[stage_index]:
             self._run_stages(header.block)
-        self._newest_operand = None
 
     def _record_result(self, block: Block, span: range, checksum: int) -> None:
         result = ResultSpan(block.output_index, block.start + span.start, len(span), checksum)
@@ -305,26 +313,27 @@ class Operation:
     def _sum_operands(self, progress: _BlockProgress, stage: Stage, span: range) -> int | None:
         """Return the checksum of the sum if it is final."""
         block, plan = progress.block, progress.block.plan
-        operands, is_intact = [], True
-        for hop in stage.receives:
-            operand = self._get_operand(block, hop)
-            if operand is not self._newest_operand:
-                is_intact &= xxh3_64_intdigest(operand.data.data) == operand.checksum
-            operands.append(operand.data.view(plan.dtypes[hop.source]))
+        received = [(self._get_operand(block, hop), hop.source) for hop in stage.receives]
+        operands = [operand.data.view(plan.dtypes[source]) for operand, source in received]
         if stage.local_operand is not None:
             local = Hop(PARTIAL_SUM_SENDER, Kind.CONTRIBUTION, span, stage.local_operand)
             operands.insert(stage.local_index, self._get_elements(progress, local))
+        if stage.is_final_sum:
+            output = self._get_elements(progress, Hop(PARTIAL_SUM_SENDER, Kind.RESULT, span))
+        else:
+            key = _get_key(block, PARTIAL_SUM_SENDER, span, Source.PARTIAL)
+            output = self._store.ensure_operand(key).data.view(plan.encoding.partial_dtype)
+        divisor = self.reduction.divisor if stage.is_final_sum else None
+        *checksums, sum_checksum = plan.encoding.sum_and_hash(operands, output, divisor)
+        if stage.local_operand is not None:
+            del checksums[stage.local_index]
+        is_intact = checksums == [operand.checksum for operand, _ in received]
         if stage.local_operand is Source.PARTIAL:
             is_intact &= progress.find_partial_sum(span)[2].is_intact()
         if not is_intact:
             self.has_corrupt_input = True
             self._store.discard_operands()
         if stage.is_final_sum:
-            output = self._get_elements(progress, Hop(PARTIAL_SUM_SENDER, Kind.RESULT, span))
-            plan.encoding.sum_operands(operands, output, self.reduction.divisor)
-            return xxh3_64_intdigest(get_bytes(output))
-        key = _get_key(block, PARTIAL_SUM_SENDER, span, Source.PARTIAL)
-        values = self._store.ensure_operand(key).data.view(plan.encoding.partial_dtype)
-        plan.encoding.sum_operands(operands, values, None)
-        progress.partial_sums.append((span, values, ArrayChecksum(values)))
+            return sum_checksum
+        progress.partial_sums.append((span, output, ArrayChecksum(output, sum_checksum)))
         return None

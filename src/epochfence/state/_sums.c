@@ -1,6 +1,7 @@
 /* Sums the operands of an all-reduce in one pass, with one release of the GIL. */
 
 #include "native.h"
+#include "xxh3.h"
 
 #define TILE_LENGTH 1024
 
@@ -15,8 +16,29 @@
 #define STORE(type, convert) \
     for (int i = 0; i < count; i++) ((type *)output)[start + i] = convert(total[i])
 
+/* Computes XXH3-64 of `bytes`, as far as a sum has brought them into the cache. */
+typedef struct {
+    Lanes accumulators;
+    const uint8_t *bytes;
+    Py_ssize_t offset, byte_count, item_bytes;
+} Hasher;
+
+static inline void hash_elements(Hasher *hasher, Py_ssize_t stop, SumBlock *sum_block) {
+    Py_ssize_t end = Py_MIN(stop * hasher->item_bytes, hasher->byte_count - 1);
+    for (Lanes sum; hasher->offset + BLOCK_BYTES <= end; hasher->offset += BLOCK_BYTES) {
+        sum_block(hasher->bytes + hasher->offset, &sum, NULL);
+        accumulate_block(&hasher->accumulators, &sum);
+    }
+    if (stop * hasher->item_bytes == hasher->byte_count)
+        accumulate_last_block(&hasher->accumulators, hasher->bytes + hasher->offset,
+                              hasher->byte_count - hasher->offset);
+}
+
+/* `hashers` is NULL, or has one entry for each operand and one for `output`. */
 VECTORIZED static void sum_in_float32(const Operands *operands, void *output, int output_format,
-                                      Py_ssize_t length, int divisor, float factor) {
+                                      Py_ssize_t length, int divisor, float factor,
+                                      Hasher *hashers) {
+    SumBlock *sum_block = select_sum_block();
     for (Py_ssize_t start = 0; start < length; start += TILE_LENGTH) {
         float total[TILE_LENGTH];
         int count = (int)Py_MIN(TILE_LENGTH, length - start);
@@ -24,12 +46,14 @@ VECTORIZED static void sum_in_float32(const Operands *operands, void *output, in
             if (operands->formats[k] == FLOAT32) ACCUMULATE(float, );
             else if (operands->formats[k] == BFLOAT16) ACCUMULATE(uint16_t, widen_bfloat16);
             else ACCUMULATE(uint16_t, widen_float16);
+            if (hashers) hash_elements(&hashers[k], start + count, sum_block);
         }
         if (divisor > 1) for (int i = 0; i < count; i++) total[i] /= (float)divisor;
         if (factor != 1.0f) for (int i = 0; i < count; i++) total[i] *= factor;
         if (output_format == FLOAT32) STORE(float, );
         else if (output_format == BFLOAT16) STORE(uint16_t, round_to_bfloat16);
         else STORE(uint16_t, round_to_float16);
+        if (hashers) hash_elements(&hashers[operands->count], start + count, sum_block);
     }
 }
 
@@ -43,14 +67,39 @@ static void sum_in_float64(const Operands *operands, double *output, Py_ssize_t 
     }
 }
 
+static PyObject *sum_and_hash(const Operands *operands, const Py_buffer *output, int format,
+                              int divisor, float factor) {
+    Py_ssize_t count = operands->count + 1, length = output->len / ITEM_BYTES[format];
+    if (format == FLOAT64 || length < MIN_LONG_BYTES || output->len % ITEM_BYTES[format])
+        return PyErr_Format(PyExc_ValueError, "cannot hash %zd elements of format %d", length, format);
+    Hasher *hashers = PyMem_New(Hasher, count);
+    if (!hashers) return PyErr_NoMemory();
+    for (Py_ssize_t k = 0; k < count; k++) {
+        const Py_buffer *view = k < operands->count ? &operands->views[k] : output;
+        hashers[k] = (Hasher){INITIAL_ACCUMULATORS, view->buf, 0, view->len, view->len / length};
+    }
+    PyThreadState *thread = release_gil(output->len * operands->count);
+    sum_in_float32(operands, output->buf, format, length, divisor, factor, hashers);
+    restore_gil(thread);
+    PyObject *checksums = PyList_New(count);
+    for (Py_ssize_t k = 0; checksums && k < count; k++) {
+        uint64_t checksum = compute_low_word(&hashers[k].accumulators, hashers[k].byte_count);
+        PyObject *item = PyLong_FromUnsignedLongLong(checksum);
+        if (item) PyList_SET_ITEM(checksums, k, item);
+        else Py_CLEAR(checksums);
+    }
+    PyMem_Free(hashers);
+    return checksums;
+}
+
 static PyObject *sum_operands(PyObject *module, PyObject *arguments) {
-    PyObject *list;
+    PyObject *list, *result = NULL;
     Py_buffer output;
     Operands operands;
-    int format, divisor;
+    int format, divisor, is_hashed = false;
     float factor = 1.0f;
-    if (!PyArg_ParseTuple(arguments, "O!w*ii|f", &PyList_Type, &list, &output, &format, &divisor,
-                          &factor))
+    if (!PyArg_ParseTuple(arguments, "O!w*ii|fp", &PyList_Type, &list, &output, &format, &divisor,
+                          &factor, &is_hashed))
         return NULL;
     if (acquire_operands(list, &operands)) {
         bool is_valid = operands.count > 0 && (unsigned)format < FORMAT_COUNT;
@@ -61,18 +110,21 @@ static PyObject *sum_operands(PyObject *module, PyObject *arguments) {
                         (other == FLOAT64) == (format == FLOAT64) &&
                         operands.views[k].len == length * ITEM_BYTES[other];
         }
-        if (is_valid) {
+        if (!is_valid) {
+            PyErr_SetString(PyExc_ValueError, "operands and output differ in length or format");
+        } else if (is_hashed) {
+            result = sum_and_hash(&operands, &output, format, divisor, factor);
+        } else {
             PyThreadState *thread = release_gil(output.len * operands.count);
             if (format == FLOAT64) sum_in_float64(&operands, output.buf, length, divisor);
-            else sum_in_float32(&operands, output.buf, format, length, divisor, factor);
+            else sum_in_float32(&operands, output.buf, format, length, divisor, factor, NULL);
             restore_gil(thread);
-        } else {
-            PyErr_SetString(PyExc_ValueError, "operands and output differ in length or format");
+            result = PyList_New(0);
         }
     }
     release_operands(&operands);
     PyBuffer_Release(&output);
-    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+    return result;
 }
 
 static PyMethodDef METHODS[] = {{"sum_operands", sum_operands, METH_VARARGS, NULL}, {NULL}};

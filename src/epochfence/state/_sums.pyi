@@ -6,5 +6,7 @@ def sum_operands(
     output_format: int,
     divisor: int,
     float32_factor: float = 1.0,
+    is_hashed: bool = False,
     /,
-) -> None: ...
+) -> list[int]:
+    """With `is_hashed`, return the XXH3-64 of each operand and then of `output`."""

@@ -3,10 +3,11 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cache
-from typing import Any
+from typing import Any, ClassVar
 
 import ml_dtypes  # noqa: F401  Registers the names of its dtypes with numpy.
 import numpy as np
+from xxhash import xxh3_64_intdigest
 
 from epochfence.protocol.records import MAX_GROUP_COUNT
 from epochfence.state import _hashes, _sums
@@ -22,6 +23,14 @@ MIN_FUSED_BYTES = 241
 """XXH3 has other algorithms for shorter inputs."""
 
 
+def _sum_natively(
+    operands: Sequence[Array], output: Array, divisor: int | None, *, is_hashed: bool
+) -> list[int]:
+    pairs = [(operand.view(np.uint8), NATIVE_FORMATS[operand.dtype]) for operand in operands]
+    target = (output.view(np.uint8), NATIVE_FORMATS[output.dtype])
+    return _sums.sum_operands(pairs, *target, divisor or 1, 1.0, is_hashed)
+
+
 @dataclass(frozen=True)
 class Encoding:
     """The element types of a contribution, of a partial sum and of the mean."""
@@ -29,6 +38,8 @@ class Encoding:
     input_dtype: Dtype
     partial_dtype: Dtype
     output_dtype: Dtype
+    is_in_update: ClassVar[bool] = True
+    """The mean is a part of the update, whose seal verifies the checksums of its results."""
 
     @property
     def decoded_item_bytes(self) -> int:
@@ -36,8 +47,16 @@ class Encoding:
 
     def sum_operands(self, operands: Sequence[Array], output: Array, divisor: int | None) -> None:
         """Add in the given order. With `divisor`, write the mean, which is rounded once."""
-        pairs = [(operand.view(np.uint8), NATIVE_FORMATS[operand.dtype]) for operand in operands]
-        _sums.sum_operands(pairs, output.view(np.uint8), NATIVE_FORMATS[output.dtype], divisor or 1)
+        _sum_natively(operands, output, divisor, is_hashed=False)
+
+    def sum_and_hash(
+        self, operands: Sequence[Array], output: Array, divisor: int | None
+    ) -> list[int]:
+        """Like `sum_operands`, and return the XXH3-64 of each operand and then of `output`."""
+        if type(self) is Encoding and output.itemsize <= 4 and len(output) >= MIN_FUSED_BYTES:
+            return _sum_natively(operands, output, divisor, is_hashed=True)
+        self.sum_operands(operands, output, divisor)
+        return [xxh3_64_intdigest(array.view(np.uint8).data) for array in (*operands, output)]
 
 
 @dataclass(frozen=True)

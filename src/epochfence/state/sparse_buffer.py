@@ -19,6 +19,8 @@ from epochfence.state.sparse import INDEX_DTYPE, SparseGradient, Specs, iter_spe
 
 @dataclass(frozen=True)
 class _BitmapEncoding(Encoding):
+    is_in_update = False
+
     def sum_operands(self, operands: Sequence[Array], output: Array, divisor: int | None) -> None:
         """Write the union of `operands`."""
         output[:] = operands[0]

@@ -2,6 +2,7 @@
 
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
+#include <structmember.h>
 
 #include "records.h"
 
@@ -12,6 +13,7 @@ typedef struct {
     Stream stream;
     /* A thread uses `stream` without the GIL. */
     bool is_busy;
+    char bypasses_cache;
 } RecordStream;
 
 static PyObject *protocol_error;
@@ -56,7 +58,7 @@ static void destroy_stream(RecordStream *self) {
 }
 
 static PyObject *transfer_buffers(RecordStream *self, PyObject *arguments, bool is_send) {
-    Socket socket;
+    Socket socket = {.bypasses_cache = self->bypasses_cache};
     PyObject *list;
     double deadline = 0;
     if (!PyArg_ParseTuple(arguments, "iidO!|d", &socket.descriptor, &socket.flags,
@@ -148,6 +150,10 @@ static PyGetSetDef PROPERTIES[] = {
     {"has_unread_bytes", (getter)get_has_unread_bytes},
     {NULL},
 };
+static PyMemberDef MEMBERS[] = {
+    {"bypasses_cache", T_BOOL, offsetof(RecordStream, bypasses_cache)},
+    {NULL},
+};
 static PyTypeObject RECORD_STREAM_TYPE = {
     PyVarObject_HEAD_INIT(NULL, 0)
     .tp_name = "epochfence.transport._records.RecordStream",
@@ -156,6 +162,7 @@ static PyTypeObject RECORD_STREAM_TYPE = {
     .tp_new = create_stream,
     .tp_dealloc = (destructor)destroy_stream,
     .tp_methods = METHODS,
+    .tp_members = MEMBERS,
     .tp_getset = PROPERTIES,
 };
 static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, "_records", NULL, -1};

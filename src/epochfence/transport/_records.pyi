@@ -7,6 +7,7 @@ TAG_BYTES: int
 class RecordStream:
     """One direction of a connection. records.h documents the methods."""
 
+    bypasses_cache: bool
     def __new__(cls, key: bytes, encrypt_address: int, decrypt_address: int, /) -> RecordStream: ...
     @property
     def received_bytes(self) -> int: ...

@@ -61,6 +61,10 @@ class FrameDecryptor:
     def has_incomplete_frame(self) -> bool:
         return bool(self._incomplete)
 
+    def set_cache_bypass(self, is_enabled: bool) -> None:
+        """Enable this for bytes that would leave the CPU's cache before they are read."""
+        self._stream.bypasses_cache = is_enabled
+
     def decrypt_bytes(self, data: bytes) -> bytes:
         """Return the plaintext of the records that `data` completes. For an event loop's reads."""
         plaintext, self._incomplete = self._stream.decrypt_bytes(self._incomplete + data)

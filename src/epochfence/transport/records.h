@@ -15,6 +15,9 @@
 #include <sys/socket.h>
 #include <sys/uio.h>
 #include <time.h>
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
 
 #ifndef MAX_PLAINTEXT_BYTES
 /* A record stays in the L2 cache between the cipher and the kernel. See journal/native-lanes.md. */
@@ -51,7 +54,7 @@ typedef struct {
     uint8_t *buffer;
     /* The buffer's bytes in this range are not sent yet, or not decrypted yet. */
     size_t start, end;
-    /* The buffer's bytes in this range are decrypted, but did not fit into the caller's memory. */
+    /* The buffer's bytes in this range are decrypted, but not copied to the caller's memory yet. */
     size_t plaintext_start, plaintext_end;
     /* This counts the bytes that the socket has delivered. */
     uint64_t received_bytes;
@@ -69,6 +72,8 @@ typedef struct {
     int descriptor, flags;
     /* If positive, this limits each wait on the descriptor, which is then non-blocking. */
     double timeout_seconds;
+    /* The received bytes would leave the cache before they are read, so they do not enter it. */
+    bool bypasses_cache;
 } Socket;
 
 static double get_monotonic_time(void) {
@@ -199,6 +204,19 @@ static size_t send_records(Stream *stream, Socket socket, Cursor source, double 
     return byte_count;
 }
 
+/* An ordinary store first reads its cache line, which doubles the traffic to memory. */
+static void copy_past_cache(uint8_t *target, const uint8_t *source, size_t byte_count) {
+    size_t offset = 0;
+#ifdef __SSE2__
+    offset = get_minimum(-(uintptr_t)target % sizeof(__m128i), byte_count);
+    memcpy(target, source, offset);
+    for (; byte_count - offset >= sizeof(__m128i); offset += sizeof(__m128i))
+        _mm_stream_si128((void *)(target + offset), _mm_loadu_si128((const void *)(source + offset)));
+    _mm_sfence();
+#endif
+    memcpy(target + offset, source + offset, byte_count - offset);
+}
+
 /* Reads once, until at most `record_bytes` and the read-ahead are buffered. Returns the error. */
 static int read_socket(Stream *stream, int descriptor, int flags, size_t record_bytes) {
     size_t buffered_bytes = stream->end - stream->start;
@@ -225,7 +243,9 @@ static size_t receive_records(Stream *stream, Socket socket, Cursor target, int 
         size_t length = stream->plaintext_end - stream->plaintext_start;
         if (length) {
             length = get_minimum(length, target.parts->iov_len);
-            memcpy(plaintext, stream->buffer + stream->plaintext_start, length);
+            const uint8_t *decrypted = stream->buffer + stream->plaintext_start;
+            if (socket.bypasses_cache) copy_past_cache(plaintext, decrypted, length);
+            else memcpy(plaintext, decrypted, length);
             stream->plaintext_start += length;
         } else {
             size_t record_bytes = parse_record_bytes(stream, record, stream->end - stream->start);
@@ -240,10 +260,10 @@ static size_t receive_records(Stream *stream, Socket socket, Cursor target, int 
                 continue;
             }
             length = record_bytes - OVERHEAD_BYTES;
-            bool is_too_long = length > target.parts->iov_len;
-            if (!decrypt_record(stream, is_too_long ? record + HEADER_BYTES : plaintext, record, length))
+            bool is_copied = socket.bypasses_cache || length > target.parts->iov_len;
+            if (!decrypt_record(stream, is_copied ? record + HEADER_BYTES : plaintext, record, length))
                 break;
-            if (is_too_long) {
+            if (is_copied) {
                 stream->plaintext_start = stream->start + HEADER_BYTES;
                 stream->plaintext_end = stream->plaintext_start + length;
                 length = 0;
