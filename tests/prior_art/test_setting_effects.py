@@ -25,6 +25,7 @@ SETTING_TEST_FILES = (
     __file__,
     "member/test_compression.py",
     "member/test_inputs.py",
+    "member/test_reproducible.py",
     "member/test_initial_state.py",
     "member/test_warmup_check.py",
     "launcher/test_interfaces.py",

@@ -99,3 +99,12 @@ def test_stored_batch_size_is_kept_unless_the_option_is_given(recorded):
         assert (
             create_quorum_settings(3, options).inherit_values(job, 0).batches_per_step == expected
         )
+
+
+def test_reproducible_job_keeps_a_batch_in_its_step_until_it_succeeds():
+    runner, job = start_job(options="reproducible=true")
+    runner.run_script("bad-batches 65 non_finite\nwait A stall_kind=bad_batches saved_step=5\n")
+    assert "batch 65 failed" in job.get_active_service().machine.get_status().stall_reason
+    job.bad_batches.clear()
+    wait_for_steps(job, GROUPS, 4)
+    check_consecutive_batches(job)

@@ -23,6 +23,7 @@ class Model(nn.Sequential):
         super().__init__(nn.Linear(4, 6), nn.BatchNorm1d(6), nn.Dropout(0.2), nn.Linear(6, 1))
         self.register_buffer("batch_count", torch.tensor(0))
         self.register_buffer("temperature", torch.tensor(1.0))
+        self.register_buffer("sample_digits", torch.zeros(3, dtype=torch.int64))
         self.double()
 
     def forward(self, samples):
@@ -50,6 +51,7 @@ def run_member(directory, words):
     accumulate, has_streams = "lists" in words, "streams" in words
     group, rank = (int(os.environ[f"EPOCHFENCE_{name}"]) for name in ("GROUP", "RANK"))
     model, marker = Model(), directory / f"started-{group}-{rank}"
+    model.to(dtype := torch.float32 if "float32" in words else torch.float64)
     is_first_run = not marker.exists()
     marker.touch()
     if os.environ["EPOCHFENCE_GROUP_SIZE"] == "2":
@@ -58,7 +60,10 @@ def run_member(directory, words):
         fully_shard(model, mesh=dist.device_mesh.init_device_mesh("cpu", (2,)))
     optimizer = torch.optim.SGD(model.parameters(), lr=0.05, momentum=0.9)
     scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
-    options = {"max_grad_norm": 1.0, "buffer_reductions": {"batch_count": "sum"}}
+    options = {
+        "max_grad_norm": 1.0,
+        "buffer_reductions": {"batch_count": "sum", "sample_digits": "first"},
+    }
     with Replica(model, optimizer, scheduler, **options) as replica:
         source = (
             {"dataset": SampleStream, "stream_count": 2} if has_streams else {"dataset": SAMPLES}
@@ -70,7 +75,9 @@ def run_member(directory, words):
             for batch, index in zip(batches, step.batch_indexes, strict=True):
                 if group == 1 and is_first_run and step.index == FATAL_STEP:
                     os.kill(os.getpid(), signal.SIGKILL)
-                loss = model(batch)
+                if "float32" in words:  # Only a reproducible job has one winner.
+                    model.sample_digits.copy_(batch[0, :3] * 1e6)
+                loss = model(batch.to(dtype))
                 metrics = {"loss": loss.item()}
                 replica.backward(
                     loss, weight=1 + index % 3, metrics=metrics if accumulate else None

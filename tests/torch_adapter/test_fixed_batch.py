@@ -13,7 +13,7 @@ from epochfence.testing.cluster import Cluster
 from epochfence.torch import Replica
 
 
-def train_model(directory, group_count, group_size, *words):
+def train_model(directory, group_count, group_size, *words, **options):
     """Group 1, if there is one, is killed and stays down."""
     with Cluster(
         directory,
@@ -21,7 +21,7 @@ def train_model(directory, group_count, group_size, *words):
         group_size=group_size,
         command=[sys.executable, worker.__file__, str(directory), *words],
         environment=ENVIRONMENT,
-        service_options={"batches_per_step": "4,4:7", "heartbeat_timeout": 30},
+        service_options={"batches_per_step": "4,4:7", "heartbeat_timeout": 30, **options},
     ) as cluster:
         cluster.start_all()
         assert_exit_code(cluster, cluster.get_members(0), 0)
@@ -34,6 +34,33 @@ def test_result_is_independent_of_the_groups_and_of_the_loop(tmp_path, group_siz
     assert expected["batch_count"] == 3 * 4 + 9 * 7
     actual = train_model(tmp_path / "three", 3, group_size, source, "lists")
     torch.testing.assert_close(actual, expected, rtol=1e-12, atol=1e-12)
+
+
+@pytest.mark.parametrize(("group_size", "source"), [(2, "table"), (1, "streams")])
+def test_reproducible_result_is_identical(tmp_path, group_size, source):
+    words = group_size, source, "float32"
+    expected = train_model(tmp_path / "one", 1, *words, reproducible=True)
+    actual = train_model(tmp_path / "three", 3, *words, "lists", reproducible=True)
+    torch.testing.assert_close(actual, expected, rtol=0, atol=0)
+
+
+def test_reproducible_job_refuses_small_state_that_depends_on_a_list(tmp_path):
+    options = {"batches_per_step": 1, "reproducible": True}
+    with Cluster(tmp_path, group_count=1, command=["true"], service_options=options) as cluster:
+        cluster.start(cluster.services[0])
+        model, counts = worker.Model(), {"tokens": 0}
+        settings = {
+            "quorum": str(cluster.addresses[0]),
+            "group": 0,
+            "data_dir": tmp_path / "member",
+        }
+        optimizer = torch.optim.SGD(model.parameters())
+        with Replica(model, optimizer, state={"counts": counts}, **settings) as replica:
+            for _ in next(replica.iter_steps(1, accumulate=True)).batch_indexes:
+                counts["tokens"] += 1
+                replica.backward(model(worker.SAMPLES))
+            with pytest.raises(ConfigurationError, match="depend on this group's list"):
+                replica.submit_gradients()
 
 
 @pytest.mark.parametrize("subject", ["buffer 'temperature'", "a parameter's grad"])

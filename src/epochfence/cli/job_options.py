@@ -17,6 +17,7 @@ _DESCRIPTIONS = {
     "min_replicas": "The fewest groups that may save a step. Default: a majority of --groups.",
     "batches_per_step": "A fixed global batch, such as 512 or the ramp 512,1000:1024. "
     "With 0, each group that is up has one batch.",
+    "reproducible": "Save the same bits whichever groups fail. It needs --batches-per-step.",
     "heartbeat_timeout": "Silence after which a group that blocks a step is removed.",
     "progress_timeout": "How long most groups wait for a group that still heartbeats.",
     "link_timeout": "How long two groups may report each other as unreachable.",
@@ -42,6 +43,8 @@ def _format_option_name(field_name: str) -> str:
 
 
 def _format_option(field_name: str, value: object) -> str:
+    if value is False:
+        return _format_option_name(f"no_{field_name}")
     return _format_option_name(field_name) + ("" if value is True else f"={value}")
 
 
@@ -50,7 +53,7 @@ def _create_parameter(field: dataclasses.Field[Any]) -> inspect.Parameter:
     has_default = field.default is not dataclasses.MISSING and not is_inherited
     value_type: Any = field.type
     option = typer.Option(
-        *([_format_option_name(field.name)] if value_type is bool else []),
+        *([_format_option_name(field.name)] if value_type is bool and not is_inherited else []),
         *_OPTION_NAMES.get(field.name, ()),
         metavar={float: "SECONDS", str: "COUNTS"}.get(value_type),
         help=_DESCRIPTIONS[field.name]

@@ -62,6 +62,7 @@ class Gradient:
     """The service knows the only batch that this computation adds."""
     earlier_seconds: float = 0.0
     """The duration of the computations that this one continues."""
+    is_reproducible: bool = False
     is_outlier: bool = False
     computed_at: float = math.inf
     reduced_at: float = 0.0
@@ -146,6 +147,8 @@ class StepDriver:
         layouts = directive.gradient_layouts
         self.epoch, self._is_layout_served = epoch, bool(layouts)
         self._schedule = epoch.schedule
+        if self._gradient and self._gradient.is_reproducible != epoch.schedule.is_reproducible:
+            self._gradient = None
         self._offers = directive.offers
         known = self._directory | additions
         self._directory = {group: known[group] for group in epoch.groups}
@@ -262,6 +265,7 @@ class StepDriver:
             contributor_count=count_contributors(schedule, step),
             consumed_batch_count=count_batches_before(schedule, step),
             fixed_batch_count=get_batch_count(schedule.batch_counts, step),
+            is_reproducible=schedule.is_reproducible,
             further_batch_indexes=tuple(further),
             keeps_sum=keeps_sum,
             continues_sum=continued is not None,
@@ -270,7 +274,8 @@ class StepDriver:
         self._last_compute_id = computed.request_id
         indexes = tuple(sorted((*summed, *(failed or missing))))
         seconds = max(continued.list_durations()) if continued else 0.0
-        return Gradient(step, indexes, computed, verified, keeps_sum, bool(failed), seconds)
+        details = keeps_sum, bool(failed), seconds, schedule.is_reproducible
+        return Gradient(step, indexes, computed, verified, *details)
 
     def _complete_gradient(self, batch_list: tuple[int, ...]) -> bool:
         """Return whether the last computation that `batch_list` needs has been requested."""

@@ -49,6 +49,7 @@ def create_warmup_command(
         consumed_batch_count=warmup.consumed_batch_count,
         is_calibration=is_calibration,
         fixed_batch_count=warmup.fixed_batch_count,
+        is_reproducible=warmup.is_reproducible,
     )
 
 

@@ -2,9 +2,9 @@
 
 from typing import Any
 
-from epochfence.errors import ConfigurationError
+from epochfence.errors import ConfigurationError, ProgramRefusedError
 from epochfence.protocol.rank_messages import Compute
-from epochfence.state.batch_sum import BatchSum, widen_gradients
+from epochfence.state.batch_sum import BatchSum, BinnedSum, widen_gradients
 from epochfence.state.gradients import Gradients
 from epochfence.state.sparse import copy_gradient
 
@@ -12,7 +12,8 @@ from epochfence.state.sparse import copy_gradient
 class BatchList:
     """A program that does not accumulate gets the step once per batch of the list."""
 
-    def __init__(self) -> None:
+    def __init__(self, rounded_means: frozenset[str], compression: str | None) -> None:
+        self._rounded_means, self._compression = rounded_means, compression
         self.is_accumulating = False
         """The program's loop takes a whole list at once."""
         self.is_summed = False
@@ -35,12 +36,19 @@ class BatchList:
         self._summed, self.total_weight, self.is_empty = (), 0.0, True
 
     def begin_computation(self, command: Compute) -> None:
+        if command.is_reproducible and self._compression:
+            raise ProgramRefusedError(
+                f"gradient_compression={self._compression!r} rounds each group's sum, which "
+                "--reproducible does not allow; omit one of them"
+            )
+        if command.is_reproducible != isinstance(self._sum, BinnedSum):
+            self._sum = BinnedSum(self._rounded_means) if command.is_reproducible else BatchSum()
         if command.continues_sum:
             assert self._summed, "the leader continues a sum that this rank does not have"
         else:
             self._clear_sum()
         self.remaining, self.yielded = command.batch_list, ()
-        self.is_summed = command.keeps_sum
+        self.is_summed = command.keeps_sum or command.is_reproducible
 
     def restart_list(self) -> None:
         """Discard the sum, whose batches must be computed again."""

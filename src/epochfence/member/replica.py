@@ -137,7 +137,8 @@ class Replica:
         self._metric_names: dict[str, None] | None = None
         """None until this process submits a metric or a weight."""
         self._has_parts = False
-        self._batches = BatchList()
+        rounded_means = frozenset(rounded_means)
+        self._batches = BatchList(rounded_means, compression)
         self._applied_metrics = StepMetrics({})
         self._callbacks = Callbacks(
             self._call_apply_update,
@@ -146,7 +147,7 @@ class Replica:
             update_only,
             partial(
                 describe_gradients,
-                rounded_means=frozenset(rounded_means),
+                rounded_means=rounded_means,
                 compression=compression,
                 compressible=None if compressible is None else frozenset(compressible),
             ),

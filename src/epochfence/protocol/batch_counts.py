@@ -10,6 +10,8 @@ from epochfence.protocol.records import MAX_GROUP_COUNT, BatchCounts
 
 MAX_BATCHES_PER_STEP = MAX_GROUP_COUNT
 """The all-reduce's sums have headroom for this many operands."""
+MAX_REPRODUCIBLE_BATCH_COUNT = (1 << 14) - 1
+"""The sum of this many digits of a binned gradient fits in 32 bits."""
 MAX_RAMP_LENGTH = 256
 
 

@@ -1,7 +1,7 @@
 """Derives the next schedule of a job with a fixed global batch.
 
 A step is the next unconsumed batches, whichever groups compute them. Only a batch that has hung,
-or has failed twice, moves to a later step.
+or has failed twice, moves to a later step. In a reproducible job, none does.
 """
 
 from collections.abc import Collection, Mapping, Sequence
@@ -141,6 +141,7 @@ def plan_fixed_schedule(
     rejected: Collection[int] = (),
     failed: Collection[int] = (),
     requeued: Collection[int] = (),
+    is_reproducible: bool = False,
 ) -> Schedule:
     """Return the schedule of an epoch of `groups` whose first unsaved step is `first_step`.
 
@@ -170,11 +171,13 @@ def plan_fixed_schedule(
     failures = [*suspects.values(), *quarantined]
     has_hung = any(batch.step == first_step and batch.fault == "hung" for batch in failures)
     distance = find_replacement_distance(failures, previous, first_step)
+    distance = None if is_reproducible else distance
     deferred = []
     for index in sorted(unassigned.intersection(suspects)):
         suspect = suspects[index]
         is_due = index in old_batches or suspect.is_blocking
-        if is_due and row.free_count and _is_retried_at_once(suspect, first_step, has_hung):
+        is_due &= is_reproducible or _is_retried_at_once(suspect, first_step, has_hung)
+        if is_due and row.free_count:
             candidates = row.list_candidates(suspect)
             row.lists[min(candidates, key=rejected.__contains__)].append(index)
         else:
@@ -203,5 +206,6 @@ def plan_fixed_schedule(
         batch_lists=(row.freeze_lists(), *retry_rows),
         batch_counts=batch_counts,
         shares=tuple(shares.values()),
+        is_reproducible=is_reproducible,
         isolated=tuple(sorted(isolated.intersection(chain(*row.lists.values(), pool.returned)))),
     )

@@ -79,6 +79,7 @@ class Compute(Message, frozen=True):
     """This warm-up repeats step 1 on the initial state, and is answered with WarmupCompared."""
     fixed_batch_count: int = 0
     """The batches of all groups in this step, or 0 without a fixed global batch."""
+    is_reproducible: bool = False
     further_batch_indexes: tuple[int, ...] = ()
     keeps_sum: bool = False
     """The group has several batches in this step, and a further Compute may add others."""

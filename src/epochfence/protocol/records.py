@@ -16,7 +16,7 @@ BatchLists = dict[int, tuple[int, ...]]
 """The ascending batch indexes of each contributor to one step."""
 BatchCounts = tuple[tuple[int, int], ...]
 """The first step and the batches per step of each part of a ramp."""
-SettingValue = int | float | str | None
+SettingValue = bool | int | float | str | None
 LAST_CHECKPOINT_TIMEOUT_SECONDS = 1800.0
 """How long a leaving group waits for a checkpoint whose writes neither end nor fail."""
 NO_STEP = -1
@@ -292,6 +292,8 @@ class Schedule(Record, frozen=True):
     """With `batch_counts`, the relative speeds of `contributors`."""
     isolated: tuple[int, ...] = ()
     """These batches were in a list that has failed, so each is a computation of its own."""
+    is_reproducible: bool = False
+    """No batch leaves its step, and no sum depends on the lists."""
 
 
 class RestorePoint(Record, frozen=True):

@@ -460,6 +460,7 @@ class Warmup(Message, frozen=True):
     reference: tuple[int, int] | None = None
     """The warm-up check compares the learner with this contributor, on this batch of it."""
     fixed_batch_count: int = 0
+    is_reproducible: bool = False
 
 
 class OpenTransfer(Message, frozen=True):

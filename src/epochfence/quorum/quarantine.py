@@ -80,6 +80,9 @@ def apply_faults(state: JobState, schedule: Schedule, step: int, group_count: in
     quarantined = list(schedule.quarantined)
     capacity = MAX_FAILED_SHARE * schedule.next_index - len(suspects)
     capacity = min(max(MIN_CAPACITY, capacity), MAX_CAPACITY)
+    step_attempt_count = ATTEMPTS_PER_STEP if schedule.batch_counts else 1
+    if schedule.is_reproducible:  # Faults could otherwise decide which batches a step has.
+        capacity, step_attempt_count = 0, 2 * ATTEMPT_COUNT
     required_group_count = min(ATTEMPT_COUNT, group_count, max_batch_count or group_count)
     faults = state.change.batch_faults
     if list(faults.values()).count("exited") > MAX_CONCURRENT_EXITS:
@@ -87,13 +90,12 @@ def apply_faults(state: JobState, schedule: Schedule, step: int, group_count: in
     for group, fault in faults.items():
         if (index := find_computed_batch(state, schedule, step, group)) is None:
             # Isolation finds no outlier, and would repeat a hang within this step.
-            if fault in ("outlier", "hung"):
+            if fault == "outlier" or (fault == "hung" and not schedule.is_reproducible):
                 for each in get_batch_list(schedule, step, group):
                     suspects[each] = FailedBatch(each, (group,), step, fault)
             continue
         previous = suspects.get(index)
         # An attempt is evidence against its batch only if other batches complete that step.
-        step_attempt_count = ATTEMPTS_PER_STEP if schedule.batch_counts else 1
         if previous and previous.step >= step and len(previous.groups) >= step_attempt_count:
             if fault == "hung":  # The next first row must still avoid the adjacent batches.
                 suspects[index] = replace(previous, fault=fault)
@@ -136,6 +138,11 @@ def announce_quarantine(state: JobState, schedule: Schedule) -> None:
 def describe_blocking_batch(schedule: Schedule, step: int) -> str | None:
     for batch in schedule.suspects:
         if batch.is_blocking and step <= batch.step:
+            if schedule.is_reproducible:
+                return (
+                    f"{describe_batch(batch)}, and a reproducible job leaves none out; fix it, "
+                    "skip it with `epochfence rollback --skip-batches`, or pass --no-reproducible"
+                )
             share = f"{len(schedule.quarantined)} of {schedule.next_index} batches"
             return f"{share} are quarantined, and {describe_batch(batch)}"
     return None

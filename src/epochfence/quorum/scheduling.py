@@ -80,6 +80,7 @@ def _plan_fixed_batch(
         shares=find_better_shares(state) or _get_shares(previous),
         admitted=admitted,
         rejected=state.attempt.rejected_groups,
+        is_reproducible=state.settings.reproducible,
         failed={*state.change.batch_faults, *late},
         requeued=state.change.requeued_batches,
     )

@@ -6,7 +6,11 @@ from functools import cached_property
 from typing import Any
 
 from epochfence.errors import ConfigurationError
-from epochfence.protocol.batch_counts import parse_batch_counts
+from epochfence.protocol.batch_counts import (
+    MAX_REPRODUCIBLE_BATCH_COUNT,
+    get_max_batch_count,
+    parse_batch_counts,
+)
 from epochfence.protocol.records import (
     LAST_CHECKPOINT_TIMEOUT_SECONDS,
     MAX_GROUP_COUNT,
@@ -18,7 +22,12 @@ from epochfence.protocol.uploads import normalize_store_url
 
 MAX_RETAINED_CHECKPOINTS = 64
 NO_CHECKPOINT_URL = "none"
-INHERITED_SETTINGS = ("retained_checkpoints", "retention_interval", "batches_per_step")
+INHERITED_SETTINGS = (
+    "retained_checkpoints",
+    "retention_interval",
+    "batches_per_step",
+    "reproducible",
+)
 """A service without these options has the stored job's, since a default could delete checkpoints
 or change the experiment."""
 RECORDED_SETTINGS = (
@@ -40,7 +49,7 @@ def get_majority(group_count: int) -> int:
 
 def read_recorded_values(job: JobRecord) -> dict[str, SettingValue]:
     """Version 0.5.0 has recorded a fixed global batch as `contributors`."""
-    values = dict(job.settings)
+    values = {"reproducible": False, **job.settings} if job.settings else {}
     if "contributors" in values:
         values["batches_per_step"] = str(values.pop("contributors") or 0)
     return values
@@ -52,6 +61,9 @@ class QuorumSettings:
     min_replicas: int
     batches_per_step: str = "0"
     """The fixed global batch as `COUNT,STEP:COUNT,...`. With 0, each group has one batch."""
+    reproducible: bool = False
+    """The saved steps do not depend on faults or on the groups. It is off since a gradient then
+    takes 8 bytes per value; turn it on to compare runs (journal/reproducible-sums.md)."""
     heartbeat_timeout: float = 1.0
     """Seconds of silence after which a group that blocks a step is removed."""
     progress_timeout: float = 30.0
@@ -83,7 +95,12 @@ class QuorumSettings:
     """The names of the fields that yield to a stored job's record."""
 
     def __post_init__(self) -> None:
-        parse_batch_counts(self.batches_per_step)
+        batch_count = get_max_batch_count(self.batch_counts, 1)
+        if self.reproducible and not 0 < batch_count <= MAX_REPRODUCIBLE_BATCH_COUNT:
+            raise ConfigurationError(
+                f"--reproducible needs --batches-per-step in 1..{MAX_REPRODUCIBLE_BATCH_COUNT}, "
+                f"but it is {self.batches_per_step}; pass that option, or --no-reproducible"
+            )
         upload_count = 1 if self.retained_uploads is None else self.retained_uploads
         integer_ranges = {
             "groups": (self.group_count, 1, MAX_GROUP_COUNT),
@@ -139,6 +156,8 @@ class QuorumSettings:
             "min_replicas": job.min_replicas,
         }
         values = {name: recorded[name] for name in self.inherited_settings if name in recorded}
+        if "batches_per_step" not in values and not self.batch_counts:
+            values.pop("reproducible", None)  # It ends with the fixed global batch.
         if "min_replicas" in values:
             values["group_count"] = max(self.group_count, job.group_count)
         return replace(self, **values)

@@ -33,6 +33,7 @@ def plan_warmup(state: JobState) -> Warmup | None:
         select_warmup_batch(schedule, step),
         next((entry for entry in batches if not find_suspect(schedule, entry[1])), None),
         get_batch_count(schedule.batch_counts, step),
+        schedule.is_reproducible,
     )
 
 

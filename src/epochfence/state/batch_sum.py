@@ -1,12 +1,14 @@
 """The sum of the gradients of several batches, which one group contributes as one."""
 
-from collections.abc import Mapping
-from functools import cache
+import operator
+from collections.abc import Callable, Mapping
+from functools import cache, partial
 from typing import Any
 
 import numpy as np
 
-from epochfence.errors import ConfigurationError
+from epochfence.errors import ConfigurationError, ProgramRefusedError
+from epochfence.state import bins
 from epochfence.state.encodings import Dtype
 from epochfence.state.gradients import Gradients
 from epochfence.state.memory import Array, map_parallel
@@ -50,8 +52,7 @@ def describe_layout(name: str, gradient: Any) -> str:
     return f"{'sparse ' * is_sparse}{dtype}{list(gradient.shape)}"
 
 
-def _add_values(task: tuple[Array, Array, bool]) -> None:
-    total, values, is_first = task
+def _add_values(total: Array, values: Array, is_first: bool) -> None:
     with np.errstate(all="ignore"):  # The submission rejects a sum that is not finite.
         if is_first:
             total[...] = values
@@ -91,7 +92,7 @@ class BatchSum:
     def add_gradients(self, gradients: dict[str, Any], multiplicity: int = 1) -> None:
         """Add a result of `widen_gradients`, which stands for `multiplicity` batches."""
         self.check_gradients(gradients)
-        tasks = []
+        tasks: list[Callable[[], None]] = []
         for name, gradient in gradients.items():
             is_first = name not in self._names
             if isinstance(gradient, SparseGradient):
@@ -104,25 +105,76 @@ class BatchSum:
                 previous = gradient if is_first else self._totals[name]
                 self._totals[name] = np.where(gradient > previous, gradient, previous)
                 continue
-            if name not in self._totals:
-                self._totals[name] = np.empty(gradient.shape, np.promote_types(dtype, np.float32))
-            total = self._totals[name].reshape(-1)
-            values = gradient.reshape(-1)
-            values = values if multiplicity == 1 else values.astype(total.dtype) * multiplicity
-            for start in range(0, len(total), TASK_ELEMENT_COUNT):
-                elements = slice(start, start + TASK_ELEMENT_COUNT)
-                tasks.append((total[elements], values[elements], is_first))
-        map_parallel(_add_values, tasks, sum(task[0].nbytes for task in tasks))
+            tasks += self._plan_addition(name, gradient, is_first, multiplicity)
+        byte_count = sum(self._totals[n].nbytes for n in gradients if n in self._totals)
+        map_parallel(operator.call, tasks, byte_count)
         self._names.update(gradients)
+
+    def _plan_addition(
+        self, name: str, gradient: Array, is_first: bool, multiplicity: int
+    ) -> list[Callable[[], None]]:
+        if name not in self._totals:
+            dtype = np.promote_types(gradient.dtype, np.float32)
+            self._totals[name] = np.empty(gradient.shape, dtype)
+        total, values = self._totals[name].reshape(-1), gradient.reshape(-1)
+        values = values if multiplicity == 1 else values.astype(total.dtype) * multiplicity
+        pieces = (
+            slice(i, i + TASK_ELEMENT_COUNT) for i in range(0, len(total), TASK_ELEMENT_COUNT)
+        )
+        return [partial(_add_values, total[each], values[each], is_first) for each in pieces]
+
+    def _get_total(self, name: str) -> tuple[str, Array]:
+        return name, self._totals[name].astype(self._dtypes[name], copy=False)
 
     def get_gradients(self) -> dict[str, Any]:
         """The result is valid until the next `add_gradients`."""
-        gradients: dict[str, Any] = {}
         with np.errstate(all="ignore"):
-            for name in sorted(self._names.difference(self._rows)):
-                gradients[name] = self._totals[name].astype(self._dtypes[name], copy=False)
+            names = sorted(self._names.difference(self._rows))
+            gradients: dict[str, Any] = dict(map(self._get_total, names))
         for name, parts in self._rows.items():
             indexes = np.concatenate([part.indexes for part in parts])
             values = np.concatenate([part.values for part in parts])
             gradients[name] = SparseGradient(indexes, values, parts[0].shape)
         return gradients
+
+
+class BinnedSum(BatchSum):
+    """Its result and that of the all-reduce do not depend on the order of the batches."""
+
+    def __init__(self, rounded_means: frozenset[str]) -> None:
+        super().__init__()
+        self._rounded_means = rounded_means
+        self._keys: dict[str, str] = {}
+
+    def check_gradients(self, gradients: dict[str, Any]) -> None:
+        for name, gradient in gradients.items():
+            if isinstance(gradient, SparseGradient):
+                raise ProgramRefusedError(
+                    f"gradient {name!r} is sparse, which --reproducible does not support; submit "
+                    "a dense one"
+                )
+        super().check_gradients(gradients)
+
+    def _plan_addition(
+        self, name: str, gradient: Array, is_first: bool, multiplicity: int
+    ) -> list[Callable[[], None]]:
+        dtype = gradient.dtype
+        mean_dtype = dtype if name in self._rounded_means else np.promote_types(dtype, np.float32)
+        key = self._keys[name] = bins.format_key(name, mean_dtype, gradient.shape)
+        encoding, values = bins.parse_key(key)[3], bins.flatten_values(gradient)
+        length = encoding.unit_length
+        if name not in self._totals:
+            self._totals[name] = np.empty(-(-len(values) // length), encoding.input_dtype)
+        return [
+            partial(
+                bins.add_values,
+                self._totals[name][start // length :][: TASK_ELEMENT_COUNT // length],
+                values[start:][:TASK_ELEMENT_COUNT],
+                is_first,
+                multiplicity,
+            )
+            for start in range(0, len(values), TASK_ELEMENT_COUNT)
+        ]
+
+    def _get_total(self, name: str) -> tuple[str, Array]:
+        return self._keys.get(name, name), self._totals[name]

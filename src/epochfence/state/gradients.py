@@ -12,6 +12,7 @@ import numpy as np
 
 from epochfence.errors import ConfigurationError
 from epochfence.state import _small_tensors
+from epochfence.state.bins import BINNED_ENCODINGS, BINNED_PREFIX, BinnedEncoding, parse_key
 from epochfence.state.encodings import Dtype, Encoding, MaximumEncoding, copy_floats
 from epochfence.state.layout import copy_elements, group_small_items
 from epochfence.state.manifest import ChunkSet, Manifest, TensorSpec, choose_chunk_bytes
@@ -79,6 +80,8 @@ def _get_encoding(submitted_dtype: str, mean_dtype: str) -> Encoding:
     """A complex value is two elements."""
     if quantized := parse_mean_dtype(mean_dtype)[0]:
         return quantized
+    if mean_dtype in BINNED_ENCODINGS:
+        return BINNED_ENCODINGS[mean_dtype]
     if np.dtype(mean_dtype).kind == "S":
         return MaximumEncoding(*[np.dtype(mean_dtype)] * 3)
     sum_dtype = np.empty(0, _describe_dtype(np.dtype(submitted_dtype))[1]).real.dtype
@@ -109,6 +112,8 @@ def describe_gradients(
         )
         array = sparse.values if sparse else np.asarray(value)
         dtype, mean_dtype = _describe_dtype(array.dtype)
+        if name.startswith(BINNED_PREFIX):
+            mean_dtype = str(parse_key(name)[3].output_dtype)
         if mean_dtype is None:
             raise ConfigurationError(
                 f"gradient {name!r} has dtype {dtype}, expected a number of at most 64 bits"
@@ -145,6 +150,8 @@ def _get_packing_order(specs: tuple[TensorSpec, TensorSpec]) -> tuple[int, str, 
     name = _DIGITS.sub(lambda match: match[0].zfill(12), submitted.name)
     encoding = _get_encoding(submitted.dtype, mean.dtype)
     alignment = 0 if isinstance(encoding, QuantizedEncoding) else encoding.output_dtype.alignment
+    if isinstance(encoding, BinnedEncoding):
+        alignment = encoding.value_dtype.alignment
     return -alignment, half_dtype, name
 
 
@@ -396,12 +403,14 @@ class GradientBuffer:
             if isinstance(encoding := self.encodings[block.elements.segment], QuantizedEncoding):
                 largest = max(run.encode_arrays(values, encoding, step) for run in block.runs)
                 return largest, ArrayChecksum(target)
-            is_numeric = not isinstance(encoding, MaximumEncoding)
+            is_numeric = not isinstance(encoding, MaximumEncoding | BinnedEncoding)
             if is_numeric and (source := block.find_source(values, target)) is not None:
                 return copy_floats(target, source)
             with np.errstate(all="ignore"):
                 for run in block.runs:
                     run.store_arrays(values)
+            if isinstance(encoding, BinnedEncoding):
+                return encoding.find_magnitude(target), ArrayChecksum(target)
             return copy_floats(target, target) if is_numeric else (0.0, ArrayChecksum(target))
 
         piece_count = sum(len(block.pieces) for block in blocks)

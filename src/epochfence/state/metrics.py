@@ -8,6 +8,7 @@ from typing import Any, SupportsFloat
 import numpy as np
 
 from epochfence.errors import ConfigurationError
+from epochfence.state.bins import restore_means
 from epochfence.state.encodings import scale_values
 from epochfence.state.gradients import Gradients
 from epochfence.state.memory import Array
@@ -109,6 +110,7 @@ class StepMetrics:
 
 def separate_metrics(gradients: dict[str, Any]) -> tuple[dict[str, Any], StepMetrics]:
     """Return the means that the program's callbacks get. Modifies `gradients`."""
+    gradients = restore_means(gradients)
     metrics, names = StepMetrics(gradients), None
     if metrics.is_present:
         for key in [key for key in gradients if key.startswith(WEIGHTED_NAMES_PREFIX)]:

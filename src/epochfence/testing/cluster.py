@@ -76,6 +76,11 @@ class Node:
         return self.log_path.read_text(errors="replace")
 
 
+def _format_option(name: str, value: object) -> str:
+    name = name.replace("_", "-")
+    return f"--{'no-' * (not value)}{name}" if isinstance(value, bool) else f"--{name}={value}"
+
+
 class Cluster:
     """Thread-safe. Its processes end with it, even if this process is killed.
 
@@ -182,7 +187,7 @@ class Cluster:
             "history_dir": self.history_directory,
             **options,
         }
-        arguments = [f"--{k.replace('_', '-')}={v}" for k, v in options.items() if v is not None]
+        arguments = [_format_option(name, v) for name, v in options.items() if v is not None]
         log_path = self.directory / "logs" / f"{name}.log"
         node = Node(name, "service", [*command, *arguments], {}, data_directory, log_path, address)
         self.nodes.append(node)

@@ -1,6 +1,6 @@
 """Gives each batch of a list the same buffers, so that no result depends on the assignment."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from epochfence.errors import create_unsaved_change_error
@@ -10,16 +10,29 @@ from epochfence.torch.training_state import GRADIENT_DESCRIPTION, TrainingState
 class Accumulation(Sequence[int]):
     """The `batch_indexes` of a step. What precedes the first read of an entry is its prologue."""
 
-    def __init__(self, state: TrainingState, batch_indexes: Sequence[int]) -> None:
+    def __init__(
+        self,
+        state: TrainingState,
+        batch_indexes: Sequence[int],
+        is_reproducible: bool,
+        seed_batch: Callable[[], None],
+    ) -> None:
+        self._is_reproducible, self._seed_batch = is_reproducible, seed_batch
         self._state, self._batch_indexes = state, tuple(batch_indexes)
         self._finished_count = 0
         self._buffers = state.buffers.copy_buffers()
+        self._small_state = self._describe_small_state()
         self._is_in_prologue = True
         self._expected_digests: dict[str, int] = {}
+
+    def _describe_small_state(self) -> object:
+        return self._state.describe_small_state() if self._is_reproducible else None
 
     def _end_prologue(self) -> None:
         if self._is_in_prologue:
             self._is_in_prologue, self._buffers = False, self._state.buffers.copy_buffers()
+            self._small_state = self._describe_small_state()
+            self._seed_batch()  # The prologue may have drawn random numbers.
 
     def __len__(self) -> int:
         return len(self._batch_indexes)
@@ -49,6 +62,12 @@ class Accumulation(Sequence[int]):
 
     def check_end(self) -> None:
         """Raise if the program has changed after the last batch what only a batch contributes."""
+        if self._describe_small_state() != self._small_state:
+            raise create_unsaved_change_error(
+                "param_groups, a scheduler, state= or requires_grad changed after the step began "
+                "its batches, so with --reproducible the result could depend on this group's list; "
+                "change it before the first batch, where replica.metrics has the last step's means"
+            )
         digests = self._state.buffers.compute_digests()
         changed = [name for name, value in digests.items() if self._expected_digests[name] != value]
         if changed or self._state.has_gradients():

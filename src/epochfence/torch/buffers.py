@@ -136,7 +136,8 @@ class ModelBuffers:
     def __init__(
         self, model: nn.Module, group: int = 0, reductions: BufferReductions | None = None
     ) -> None:
-        self._priority = (MAX_GROUP_COUNT - group).to_bytes(PRIORITY_BYTES, "big")
+        self.tie_index = group
+        """Of the contributions that change an integer buffer, the lowest index wins."""
         self._model, self._group = model, group
         self._names = self._list_names()
         by_id: dict[int, _Buffer] = {}
@@ -263,7 +264,8 @@ class ModelBuffers:
                 changes[key] = _pack_floats(buffers)
         for key, buffers in self._integer_entries.items():
             if key == INTEGER_BUFFERS_KEY or buffers[0].name in self._sent_large_names:
-                changes[key] = _pack_integers(buffers, self._priority)
+                priority = (MAX_GROUP_COUNT - self.tie_index).to_bytes(PRIORITY_BYTES, "big")
+                changes[key] = _pack_integers(buffers, priority)
         return changes
 
     def _check_digests(self, packed: Array) -> None:

@@ -23,7 +23,8 @@ class Proposals:
     """A proposal is compressed against the saved text, from which it differs little."""
 
     def __init__(self, group: int) -> None:
-        self._group = group
+        self.tie_index = group
+        """In a reproducible job, it is the batch's offset in its step instead."""
         self._submitted: dict[str, bytes] = {}
         self.assigned_options: list[tuple[int, str, Any]] = []
         """The last step assigned these entries of `param_groups`, by group index and key."""
@@ -36,7 +37,7 @@ class Proposals:
         text = self._submitted[subject] = format_json(value).encode()
         compressor = zlib.compressobj(zdict=saved)
         payload = compressor.compress(text) + compressor.flush()
-        header = _HEADER.pack(change_count, MAX_GROUP_COUNT - self._group, len(payload))
+        header = _HEADER.pack(change_count, MAX_GROUP_COUNT - self.tie_index, len(payload))
         if len(data := header + payload) > capacity:
             raise ConfigurationError(
                 f"one step's changes of {subject} need {len(data)} compressed bytes, more than "

@@ -21,6 +21,7 @@ from epochfence.checkpoint.loaded import add_destinations
 from epochfence.errors import ConfigurationError, StepRefusedError, create_unsaved_change_error
 from epochfence.member.replica import Replica as CoreReplica
 from epochfence.member.settings import SettingKeywords, load_settings
+from epochfence.protocol.records import MAX_GROUP_COUNT
 from epochfence.protocol.steps import JobRollback, SavedStep, Step
 from epochfence.state.memory import Array
 from epochfence.state.metrics import Metrics, validate_weight
@@ -213,6 +214,7 @@ class Replica:
         self._contribution: dict[str, Array] | None = None
         self._batch_index = 0
         """That of the batch in progress."""
+        self._is_reproducible = False
         self._accumulation: Accumulation | None = None
         self._optimizer_guard = StepCallGuard(optimizers, lambda: training.is_updating)
         self._resources = ExitStack()
@@ -285,8 +287,10 @@ class Replica:
         with self._wrap_update(step_index):
             result = self._state.apply_update(arrays, update, step_index, self._core.update_metrics)
         self._scheduler_guard.check_schedulers()
+        winner = "that of the step's batch {}" if self._is_reproducible else "group {}'s"
         differences = (
-            f"{s} differs from group {g}'s, which is used" for s, g in proposals.overruled.items()
+            f"{subject} differs from {winner.format(index)}, which is used"
+            for subject, index in proposals.overruled.items()
         )
         self._core.set_status_warning("; ".join(differences))
         return result
@@ -413,13 +417,15 @@ class Replica:
             self._loaders.begin_step(step, is_discarded=is_discarded, is_batch_fixed=is_batch_fixed)
             is_inside_loop = self._ended_final_step + 1 < step.index and not is_continued
             record = self._find_saved_batch_record() if step.index <= final_step else ""
-            self._verifier.begin_step(step.batch_index, record, is_inside_loop)
+            self._verifier.begin_step(step.batch_indexes[-1], record, is_inside_loop)
             self._step_index = 0 if is_discarded else step.index
-            self._batch_index = step.batch_index
-            self._seed_batch()
+            self._begin_batch(step.batch_index)
+            self._state.hyperparameters.proposals.tie_index = self._state.buffers.tie_index
             self._dropout_guard.begin_observation()
             if accumulate:
-                self._accumulation = Accumulation(self._state, step.batch_indexes)
+                self._accumulation = Accumulation(
+                    self._state, step.batch_indexes, self._is_reproducible, self._seed_batch
+                )
                 step = replace(step, batch_indexes=self._accumulation)
         return step
 
@@ -428,6 +434,13 @@ class Replica:
         if self._has_contributed or "sample_order" in self.settings.override_inputs:
             return ""
         return str(self._state.hyperparameters.program_values.get(BATCH_DIGESTS_KEY, ""))
+
+    def _begin_batch(self, batch_index: int) -> None:
+        command, self._batch_index = self._core._get_unsubmitted_step(), batch_index
+        self._is_reproducible = command.is_reproducible
+        offset = (batch_index - command.consumed_batch_count) % MAX_GROUP_COUNT
+        self._state.buffers.tie_index = offset if command.is_reproducible else self.settings.group
+        self._seed_batch()
 
     def _seed_batch(self) -> None:
         seed_generators(derive_seed("step", self._seed, self._batch_index, self._seed_key))
@@ -622,8 +635,7 @@ class Replica:
                 contribution, metrics=metrics, weight=weight, is_empty=is_empty
             )
         self._state.gradients.release_submitted()
-        self._batch_index = self._accumulation.end_batch()
-        self._seed_batch()
+        self._begin_batch(self._accumulation.end_batch())
 
     def _check_batch(self, metrics: Metrics | None, weight: SupportsFloat | None) -> None:
         self._dropout_guard.check_masks()

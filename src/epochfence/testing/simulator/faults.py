@@ -34,7 +34,8 @@ class FaultInjector:
         self.fault_count = 0
         self.is_active = True
         self._world.exit_loss_probability = self._random.choice((0.0, 0.5))
-        if self._world.seed % 11 in (5, 10):  # This fault outlasts `stop_faults`.
+        # This fault outlasts `stop_faults`, and must stall a reproducible job.
+        if self._world.seed % 11 in (5, 10) and not job.settings.reproducible:
             is_fatal = self._world.seed % 11 == 5
             job.bad_batches[self._world.seed % 23] = "exited" if is_fatal else "non_finite"
             job.on_bad_batch = self._schedule_restart if is_fatal else None

@@ -417,6 +417,9 @@ class Invariants:
             is_skipped = batch_index in branch.skipped_batches
             require(not is_skipped, "P8", f"batch {batch_index} is used, but a rollback skips it")
             branch.used_batches.add(batch_index)
+        if self._settings.reproducible:
+            missing = set(range(max(indexes))) - branch.used_batches - branch.skipped_batches
+            require(not missing, "P8", f"step {step} passes over the batches {sorted(missing)}")
 
     def _count_copies(self, commit: CommitRecord, rank: int) -> list[int]:
         """Return the copy counts of the checkpoint of `commit` and of each later update."""

@@ -58,6 +58,8 @@ class Job:
                 upload_interval=random.choice((1.0, 5.0, 600.0)),
                 retained_uploads=random.randint(1, 3),
             )
+        if self.settings.batch_counts and world.seed % 3 == 1:
+            self.settings = dataclasses.replace(self.settings, reproducible=True)
         self.group_size = random.choice((1, 1, 1, 2, 2, 3))
         self.compute_seconds = random.choice((0.03, 0.1, 0.1, 0.3, 1.2))
         self.slowdowns: dict[int, float] = {}

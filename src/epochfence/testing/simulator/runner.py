@@ -205,7 +205,9 @@ def check_liveness(job: Job, groups: list[int], injector: FaultInjector | None =
             groups = operation_checks.check_operation(job, groups)
             _check_convergence(job, groups)
         operation_checks.check_restore_points(job, groups)
-    if injector and job.world.random.random() < BAD_BATCH_PROBABILITY:
+    if injector and job.world.random.random() < BAD_BATCH_PROBABILITY * (
+        not job.settings.reproducible
+    ):
         _check_bad_batches(job, groups, injector)
         _check_convergence(job, groups)
     if injector and job.has_store and job.world.random.random() < STORE_CHECK_PROBABILITY:

@@ -1,0 +1,82 @@
+"""Measures the step time of a fixed global batch: without a group, reproducible and audited.
+
+python benchmarks/fixed_batch.py --groups 4 --list-length 8 --megabytes 64
+"""
+
+import argparse
+import os
+import statistics
+import sys
+import tempfile
+import time
+from itertools import pairwise
+from pathlib import Path
+
+import numpy as np
+
+from epochfence import Replica
+from epochfence.testing.cluster import Cluster
+
+STEP_COUNT = 12
+VARIANTS: dict[str, dict[str, object]] = {
+    "plain": {},
+    "absent": {},
+    "reproducible": {"reproducible": True},
+}
+
+
+def run_member(arguments: argparse.Namespace) -> None:
+    gradient = np.random.default_rng(0).normal(size=arguments.megabytes << 18).astype(np.float32)
+    state, times = {"weights": np.zeros_like(gradient)}, []
+    if arguments.member == "absent" and os.environ["EPOCHFENCE_GROUP"] == "1":
+        final_step = 1
+    else:
+        final_step = STEP_COUNT
+
+    def apply_update(state: dict, gradients: dict, _: int) -> None:
+        state["weights"] -= gradients["weights"]
+
+    with Replica(state, apply_update, on_saved=lambda _: times.append(time.monotonic())) as replica:
+        for step in replica.iter_steps(STEP_COUNT, accumulate=True):
+            if step.index > final_step:
+                os._exit(1)
+            for _ in step.batch_indexes:
+                time.sleep(arguments.batch_seconds)
+                replica.accumulate_gradients({"weights": gradient})
+            replica.submit_gradients()
+    print("seconds", statistics.median(b - a for a, b in pairwise(times[4:-1])))
+
+
+def measure_variant(arguments: argparse.Namespace, variant: str) -> float:
+    options = {
+        "batches_per_step": arguments.groups * arguments.list_length,
+        "heartbeat_timeout": 10,
+    }
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        Cluster(
+            Path(directory),
+            group_count=arguments.groups,
+            command=[sys.executable, *sys.argv, f"--member={variant}"],
+            service_options=options | VARIANTS[variant],
+        ) as cluster,
+    ):
+        cluster.start_all()
+        cluster.wait_for_exit(node := cluster.get_members(0)[0], timeout=600)
+        return float(node.read_log().rpartition("seconds ")[2].split()[0])
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--groups", type=int, default=4)
+    parser.add_argument("--list-length", type=int, default=8)
+    parser.add_argument("--megabytes", type=int, default=64)
+    parser.add_argument("--batch-seconds", type=float, default=0.1)
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--member", help=argparse.SUPPRESS)
+    arguments = parser.parse_args()
+    if arguments.member:
+        run_member(arguments)
+    for _ in range(0 if arguments.member else arguments.repeats):
+        results = (f"{name} {measure_variant(arguments, name):.3f} s" for name in VARIANTS)
+        print(", ".join(results), flush=True)
