@@ -2,6 +2,8 @@
 
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from itertools import chain, zip_longest
 from threading import Event
 
 from epochfence.objectstore.client import StoreError, open_store
@@ -12,13 +14,17 @@ from epochfence.state.manifest import Manifest, decode_manifest
 REQUEST_TIMEOUT_SECONDS = 60.0
 """It suffices for four concurrent chunks of 8 MiB on a link of 5 Mbit/s."""
 STREAM_COUNT = 4
+POLL_SECONDS = 0.1
 
 
 def transfer_chunks(
-    transfer_chunk: Callable[[int], None], indexes: Sequence[int], cancelled: Event
+    transfer_chunk: Callable[[int], None],
+    indexes: Sequence[int],
+    cancelled: Event,
+    failed: Event | None = None,
 ) -> None:
-    """Call `transfer_chunk` on STREAM_COUNT threads, until the first error or `cancelled`."""
-    failed = Event()
+    """Call `transfer_chunk` on STREAM_COUNT threads until `cancelled`. An error sets `failed`."""
+    failed = failed or Event()
 
     def run_transfer(index: int) -> None:
         try:
@@ -61,7 +67,47 @@ class UploadedShard:
         self._store.write_object(f"{self._prefix}/manifest", manifest.encoding)
         self.read_manifest()
 
-    def write_chunk(self, manifest: Manifest, index: int, data: bytes) -> None:
-        """Read the chunk back, since the upload may become its only copy."""
-        self._store.write_object(f"{self._prefix}/chunk-{index}", data)
-        self.read_chunk(manifest, index)
+    def write_chunks(
+        self,
+        manifest: Manifest,
+        indexes: Sequence[int],
+        load_chunk: Callable[[int], bytes],
+        wait_for_link: Callable[[], None],
+        cancelled: Event,
+    ) -> None:
+        """Read each chunk back, since the upload may become its only copy.
+
+        Reads alternate with the writes of later chunks, so that both directions of the link are
+        busy at the same time, and delay the all-reduce only once.
+        """
+        write_ended = {index: Event() for index in indexes}
+        written: set[int] = set()
+        failed = Event()
+
+        def write_chunk(index: int) -> None:
+            try:
+                data = load_chunk(index)
+                wait_for_link()
+                self._store.write_object(f"{self._prefix}/chunk-{index}", data)
+                written.add(index)
+            finally:
+                write_ended[index].set()
+
+        def verify_chunk(index: int) -> None:
+            wait_for_link()
+            # A write is skipped after a cancellation or an error, and then sets no event.
+            while not (
+                write_ended[index].wait(POLL_SECONDS) or failed.is_set() or cancelled.is_set()
+            ):
+                continue
+            if index in written:
+                self.read_chunk(manifest, index)
+
+        writes = [partial(write_chunk, index) for index in indexes]
+        reads = [partial(verify_chunk, index) for index in indexes]
+        lead = STREAM_COUNT
+        pairs = chain.from_iterable(zip_longest(writes[lead:], reads))
+        requests = [*writes[:lead], *filter(None, pairs)]
+        transfer_chunks(
+            lambda position: requests[position](), range(len(requests)), cancelled, failed
+        )

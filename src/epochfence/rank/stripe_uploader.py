@@ -11,7 +11,7 @@ from epochfence.errors import EpochfenceError, StorageError
 from epochfence.objectstore.chunks import UploadedShard, transfer_chunks
 from epochfence.protocol.rank_messages import RankReply
 from epochfence.protocol.uploads import StripeUploaded, UploadLocation, UploadStripe
-from epochfence.state.manifest import Manifest, get_first_copy_chunks
+from epochfence.state.manifest import get_first_copy_chunks
 from epochfence.storage import CheckpointStore, files
 from epochfence.storage.export_file import ExportFile, get_rank_path
 
@@ -70,7 +70,8 @@ class StripeUploader:
         entries = self._store.find_stripe_files(checksum)
         offsets = [(entry.path, entry.get_chunk_offsets(manifest)) for entry in entries]
 
-        def read_chunk(manifest: Manifest, index: int) -> bytes:
+        def load_chunk(index: int) -> bytes:
+            self._store.background_gate.wait_until_open()
             for path, by_index in offsets:
                 if index in by_index:
                     with files.open_descriptor(path) as descriptor:
@@ -81,26 +82,25 @@ class StripeUploader:
                         return data
             raise StorageError(f"{self._store.directory} lacks chunk {index} of step {step}")
 
-        def send_chunk(write_chunk: Callable[[int, bytes], None], index: int) -> None:
-            self._store.background_gate.wait_until_open()
-            data = read_chunk(manifest, index)
-            self._wait_for_link(cancelled)
-            write_chunk(index, data)
-
-        location = command.location
+        location, wait_for_link = command.location, partial(self._wait_for_link, cancelled)
         indexes = get_first_copy_chunks(manifest.chunk_count, command.stripe)
         if isinstance(location, UploadLocation):
             shard = UploadedShard(location, self._rank, checksum)
-            write_chunk = partial(shard.write_chunk, manifest)
-            transfer_chunks(partial(send_chunk, write_chunk), indexes, cancelled)
+            shard.write_chunks(manifest, indexes, load_chunk, wait_for_link, cancelled)
             if command.stripe.index == 0 and not cancelled.is_set():
                 shard.write_manifest(manifest)
             return
         file = ExportFile(get_rank_path(Path(location.directory), self._rank), manifest)
 
+        def write_chunk(index: int) -> None:
+            data = load_chunk(index)
+            wait_for_link()
+            file.write_chunk(index, data)
+
         def verify_chunk(index: int) -> None:
-            self._wait_for_link(cancelled)
+            wait_for_link()
             file.verify_chunk(index)
 
-        action = verify_chunk if location.is_verification else partial(send_chunk, file.write_chunk)
-        transfer_chunks(action, indexes, cancelled)
+        transfer_chunks(
+            verify_chunk if location.is_verification else write_chunk, indexes, cancelled
+        )
