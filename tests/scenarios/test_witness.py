@@ -210,3 +210,11 @@ def test_replaced_originals_do_not_use_the_witness_after_a_proof_without_a_major
     """)
     require_stall(runner, "A", "only 2 groups that remember the job synced it")
     assert store.witnessed_epoch_count == 0
+
+
+def test_uploads_continue_after_a_full_disk_that_the_job_does_not_need():
+    runner, store = start_job(5, 3, "upload_interval=20 compute_seconds=1.0")
+    state = runner.job.services[0].machine.state
+    state.checkpoints.record_full_disk(0, step := state.saved_step, state.epoch_number)
+    runner.run_script("sleep 15")
+    assert store.index.uploads[-1].step > step

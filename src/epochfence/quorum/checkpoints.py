@@ -83,7 +83,7 @@ def _has_failed_holder(state: JobState) -> bool:
     )
 
 
-def _needs_space(state: JobState) -> bool:
+def is_short_of_space(state: JobState) -> bool:
     """Return whether too few members can store stripes without a full disk."""
     if (shortage := state.checkpoints.shortage) is None or state.epoch is None:
         return False
@@ -104,7 +104,7 @@ def _is_truncation_pending(state: JobState) -> bool:
 def is_freeing_space(state: JobState) -> bool:
     """Return whether steps must wait, since they would use the reserve before it frees the log."""
     is_requested = bool(state.checkpoints.write or state.checkpoints.needs_repair)
-    return is_requested and _needs_space(state) and not _is_truncation_pending(state)
+    return is_requested and is_short_of_space(state) and not _is_truncation_pending(state)
 
 
 def lacks_base_checkpoint(state: JobState) -> bool:
@@ -128,7 +128,7 @@ def handle_full_disk(state: JobState, group: Group, failure: StorageFailed) -> N
     if commit is None or epoch is None or group.id not in epoch.holders or state.history.rollback:
         return
     shortage = table.record_full_disk(group.id, state.saved_step, epoch.number)
-    if not _needs_space(state):
+    if not is_short_of_space(state):
         return
     evictable_steps = set(_list_retained_steps(state, group.id)) - _list_used_steps(state)
     points = state.restore_points.points
@@ -222,7 +222,7 @@ def end_write(state: JobState, group: Group, *, is_written: bool) -> None:
         if write.is_intact:
             state.count_events(Counter.CHECKPOINTS)
             restore_points.add_candidate(state)
-            if _needs_space(state):
+            if is_short_of_space(state):
                 _send_shortage(state)
         state.request_advance()
 
@@ -301,7 +301,7 @@ def advance_checkpoints(state: JobState) -> None:
         and state.commit
         and not state.change.causes
         and not state.checkpoints.write
-        and (lacks_base or not (_is_truncation_pending(state) and _needs_space(state)))
+        and (lacks_base or not (_is_truncation_pending(state) and is_short_of_space(state)))
     ):
         log_length = state.saved_step - state.checkpoints.complete.step
         # A repair's writes would delay the syncs of the step that the epoch change has held up.
@@ -378,7 +378,7 @@ def _list_retained_steps(state: JobState, full_group: int | None = None) -> tupl
 def update_retention(state: JobState, members: list[Group], synced: Snapshot) -> None:
     """Permit deletions. Every member has synced a commit record that names `synced`."""
     state.checkpoints.record_synced_checkpoint(synced)
-    needs_space = _needs_space(state)
+    needs_space = is_short_of_space(state)
     if state.now - state.recovery.completed_at < RETENTION_DELAY_SECONDS and not needs_space:
         return  # Learners of an earlier term may not have reported their snapshots yet.
     heals = [group.heal.snapshot for group in state.groups if group.heal.snapshot]

@@ -197,7 +197,7 @@ class Readers:
         self.leases.setdefault(connection, None)
 
     def grant_lease(
-        self, connection: int, grant: SnapshotGrant, write: CheckpointWrite | None
+        self, connection: int, grant: SnapshotGrant, write: CheckpointWrite | None = None
     ) -> None:
         self.leases[connection] = grant
         if write and write.snapshot == grant.snapshot:

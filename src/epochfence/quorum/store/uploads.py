@@ -51,7 +51,11 @@ def _is_upload_due(state: JobState, settings: StoreSettings) -> bool:
         return False
     if state.store.final_snapshot:
         return True
-    if state.now < state.store.retry_at or state.checkpoints.shortage or state.change.causes:
+    if (
+        state.now < state.store.retry_at
+        or checkpoints.is_short_of_space(state)
+        or state.change.causes
+    ):
         return False
     newest = find_own_upload(state)
     assert state.epoch is not None
@@ -102,7 +106,9 @@ def cancel_obsolete_upload(state: JobState) -> None:
     assert state.job is not None
     is_abandoned = state.history.rollback or running.upload.epoch.job.full_id != state.job.full_id
     is_final = store.final_snapshot == running.upload.snapshot
-    is_blocking = bool(store.final_snapshot or state.checkpoints.shortage) and not is_final
+    is_blocking = (
+        bool(store.final_snapshot or checkpoints.is_short_of_space(state)) and not is_final
+    )
     if is_abandoned or is_blocking:
         store.cancel_upload()
 
