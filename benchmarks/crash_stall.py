@@ -85,7 +85,7 @@ class Job(ExitStack):
     def start_job(self, arguments):
         self.directory = Path(self.enter_context(tempfile.TemporaryDirectory()))
         self.callback(time.sleep, 1)  # Killed members must have exited before the deletion.
-        os.environ["EPOCHFENCE_TOKEN"] = os.urandom(32).hex()
+        os.environ.update(EPOCHFENCE_TOKEN=os.urandom(32).hex(), EPOCHFENCE_RUN_ID="benchmark")
         command, quorum = (
             [arguments.python, "-m", "epochfence"],
             f"{limited_links.BRIDGE_HOST}:7000",

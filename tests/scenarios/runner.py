@@ -166,6 +166,7 @@ class ScenarioRunner:
         job.compute_seconds = values.pop("compute_seconds", 0.1)
         job.copy_speed = values.pop("copy_speed", 10)
         job.update_seconds = values.pop("update_seconds", 0.0)
+        job.has_large_updates = bool(values.pop("has_large_updates", 0))
         job.final_step = values.pop("final_step", ENDLESS_STEP)
         job.has_distinct_states = values.pop("has_distinct_states", job.has_distinct_states)
         job.lists_standbys = values.pop("lists_standbys", job.lists_standbys)

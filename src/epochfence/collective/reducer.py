@@ -1,13 +1,14 @@
 """What a rank needs of an all-reduce. `Collective` documents the methods."""
 
 import socket
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from concurrent.futures import Future
 from typing import Protocol
 
 from epochfence.collective.reduction import InputProgress, ResultSpan, Segment
 from epochfence.protocol.failure_domains import Sites
-from epochfence.protocol.records import Address
+from epochfence.protocol.records import Address, InheritedSlices
+from epochfence.state.memory import Array
 
 
 class Reducer(Protocol):
@@ -19,10 +20,19 @@ class Reducer(Protocol):
     @property
     def finished_spans(self) -> Sequence[ResultSpan]: ...
 
+    @property
+    def has_own_results(self) -> bool: ...
+
     def accept(self, accepted: socket.socket) -> None: ...
 
     def set_epoch(
-        self, job_id: str, epoch: int, peers: dict[int, Address], *, sites: Sites = ()
+        self,
+        job_id: str,
+        epoch: int,
+        peers: dict[int, Address],
+        inherited: InheritedSlices | None = None,
+        *,
+        sites: Sites = (),
     ) -> None: ...
 
     def start_reduce(
@@ -36,6 +46,12 @@ class Reducer(Protocol):
         phase: int = 0,
         divisor: int | None = None,
     ) -> Future[None]: ...
+
+    def set_outputs(self, outputs: list[Array]) -> None: ...
+
+    def find_result_holders(self, lost_groups: Set[int]) -> set[int]: ...
+
+    def release_memory(self) -> None: ...
 
     def abort(self) -> None: ...
 

@@ -63,6 +63,8 @@ class Gradient:
     earlier_seconds: float = 0.0
     """The duration of the computations that this one continues."""
     is_reproducible: bool = False
+    scatter_attempt: tuple[int, int] | None = None
+    """The epoch and the attempt of the last StartScatter for this gradient."""
     is_outlier: bool = False
     computed_at: float = math.inf
     reduced_at: float = 0.0
@@ -100,6 +102,10 @@ class StepDriver:
         self._last_compute_id = 0
         """The ranks keep only the sum of this request."""
         self._reduced: Gather[ranks.Reduced] | None = None
+        self._repair: Gather[ranks.Reduced] | None = None
+        """The only RepairReduce of this attempt."""
+        self._is_resumable = True
+        """The last update was large enough to start early or to repair, or there was none."""
         self._applied: Gather[ranks.Applied] | None = None
         self._is_applied = False
         self._value: StepValue | None = None
@@ -122,6 +128,10 @@ class StepDriver:
     @property
     def is_reducing(self) -> bool:
         return self._phase is AttemptPhase.REDUCING
+
+    @property
+    def _is_repairing(self) -> bool:
+        return self.is_reducing and self._reduced is self._repair
 
     def is_waiting(self, are_ranks_blocked: bool) -> bool:
         """Return whether only other groups or the service keep this group from progressing."""
@@ -167,6 +177,7 @@ class StepDriver:
                 layout,
                 epoch.job.fork,
                 epoch.job.id_number,
+                inherited_slices=epoch.inherited_slices,
                 sites=sites,
             )
             self._context.send_command(rank, command)
@@ -192,15 +203,18 @@ class StepDriver:
         if self.is_reducing:
             self._context.broadcast_command(ranks.CancelReduce())
         self._phase = AttemptPhase.COMPUTING
-        self._reduced = self._outcome = None
+        self._reduced = self._repair = self._outcome = None
 
     def _set_hold(self, directive: Directive) -> None:
         self._is_held = directive.is_held or directive.is_closing
         self._is_closing = self._is_answer_due = directive.is_closing
 
     def handle_directive(self, directive: Directive, epoch: EpochRecord) -> None:
+        was_closing = self._is_closing
         self._set_hold(directive)
         if (epoch.number, directive.attempt) == (self.epoch.number, self.attempt):
+            if directive.lost_groups and not was_closing and self._may_repair():
+                self._start_repair(directive.lost_groups)
             return
         previous_attempt, self.attempt = self.attempt, directive.attempt
         if epoch.number != self.epoch.number and isinstance(self._outcome, GradientRejected):
@@ -213,6 +227,44 @@ class StepDriver:
             self._enter_epoch(epoch, directive.addresses or {}, directive)
         elif directive.revision and directive.revision.attempt > previous_attempt:
             self._revise_schedule(directive.revision)
+
+    def _may_repair(self) -> bool:
+        """Return whether the other members of this attempt may hold all results between them."""
+        if self._repair or not self._is_resumable or self._get_adopted_value():
+            return False
+        if self._get_batch_list(self.step) and not (
+            self._gradient and self._gradient.verified.is_complete
+        ):
+            return False
+        return self.is_reducing or (
+            isinstance(self._outcome, ReduceFailed) and self._outcome.is_link_fault
+        )
+
+    def _start_repair(self, lost_groups: tuple[int, ...]) -> None:
+        self._phase, self._outcome = AttemptPhase.REDUCING, None
+        self._reduced = self._repair = self._context.create_gather()
+        command = ranks.RepairReduce(self._reduced.request_id, self.step, self.attempt, lost_groups)
+        self._context.broadcast_command(command)
+
+    def _may_be_outlier(self, batch_list: tuple[int, ...]) -> bool:
+        return any(
+            batch.fault == "outlier"
+            and batch.batch_index in batch_list
+            and batch.groups[-1] != self._context.group
+            for batch in self._schedule.suspects
+        )
+
+    def _start_scatter(self, gradient: Gradient) -> None:
+        """Let the operands of the next step use the links while this one is stored and saved."""
+        attempt = (self.epoch.number, self.attempt)
+        if gradient.scatter_attempt == attempt or self._is_closing:
+            return
+        if gradient.batch_indexes == self._get_batch_list(gradient.step):
+            gradient.scatter_attempt = attempt
+            request = (gradient.computed.request_id, self._may_be_outlier(gradient.batch_indexes))
+            self._context.broadcast_command(
+                ranks.StartScatter(gradient.step, self.attempt, *request)
+            )
 
     def _revise_schedule(self, revision: ScheduleRevision) -> None:
         context, self._schedule = self._context, revision.schedule
@@ -311,6 +363,8 @@ class StepDriver:
 
     def advance(self) -> None:
         self._advance_attempt()
+        if self._is_resumable and self._next_gradient:
+            self._start_scatter(self._next_gradient)
         if self._is_answer_due and not self._will_acknowledge():
             self._is_answer_due = False
             self._context.send_message(UpdateAbsent(*self.attempt_order))
@@ -318,7 +372,7 @@ class StepDriver:
     def _will_acknowledge(self) -> bool:
         if self._phase is AttemptPhase.REPORTED:
             return isinstance(self._outcome, Acknowledge)
-        return self._is_applied or self._phase is AttemptPhase.APPLYING
+        return self._is_applied or self._phase is AttemptPhase.APPLYING or self._is_repairing
 
     def _is_gradient_rejected(self) -> bool:
         gradient = self._gradient
@@ -330,7 +384,8 @@ class StepDriver:
 
     def _advance_attempt(self) -> None:
         context, step = self._context, self.step
-        if self.is_reducing and self._reduced and self._reduced.is_complete and not self._is_held:
+        may_apply = self._is_repairing if self._is_held else self.is_reducing
+        if may_apply and self._reduced and self._reduced.is_complete:
             self._start_apply(self._reduced.get_replies())
         if self.is_reducing and self._is_gradient_rejected():
             context.broadcast_command(ranks.CancelReduce())
@@ -368,12 +423,7 @@ class StepDriver:
                     self.attempt,
                     is_contributor=bool(batch_list),
                     compute_request_id=contributed.computed.request_id if contributed else None,
-                    may_be_outlier=any(
-                        batch.fault == "outlier"
-                        and batch.batch_index in batch_list
-                        and batch.groups[-1] != context.group
-                        for batch in self._schedule.suspects
-                    ),
+                    may_be_outlier=self._may_be_outlier(batch_list),
                 )
             )
 
@@ -446,7 +496,7 @@ class StepDriver:
         context, step = self._context, self.step
         summands = [reply.summand for reply in replies if reply.summand is not None]
         self._phase, self._applied = AttemptPhase.APPLYING, context.create_gather()
-        self._is_applied = True
+        self._is_applied, self._is_resumable = True, any(reply.is_resumable for reply in replies)
         stripe = find_stripe(self.epoch.holders, context.group)
         group_sum = _add_summands(summands) if summands else None
         may_fail = self._is_step_of_later_stage

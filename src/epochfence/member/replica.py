@@ -655,12 +655,13 @@ class Replica:
         compute_seconds = time.monotonic() - self._step_started_at
         # `on_saved` runs during the wait, and a later verification must detect its writes.
         verification = None if self._on_saved else executor.start_early_verification(command)
-        if self._on_saved and executor.trainer.queue.has_unsaved_step:
-            # `on_saved` may reuse the program's arrays.
+        # `on_saved` may reuse the program's arrays, and a large gradient's operands leave early.
+        is_stored_now = self._on_saved or executor.may_store_early(command)
+        if is_stored_now and executor.trainer.queue.has_unsaved_step:
             executor.submit_partial_gradients(gradients, command)
             gradients = {}
         try:
-            # The one gradient buffer holds the previous step's gradient until that is saved.
+            # The gradient is verified and released only once the previous step is saved.
             self._wait_for_outcome()
         except StepRefusedError:
             # Yielding the step again would give this rank one more step than its siblings.

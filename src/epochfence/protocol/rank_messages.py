@@ -10,6 +10,7 @@ from epochfence.protocol.records import (
     Address,
     Fork,
     HealProgress,
+    InheritedSlices,
     Message,
     Record,
     Schedule,
@@ -63,6 +64,7 @@ class EnterEpoch(Message, frozen=True):
     id_number: int = 0
     sites: tuple[tuple[int, ...], ...] = ()
     """The all-reduce first sums within each of these sets of groups."""
+    inherited_slices: InheritedSlices | None = None
 
 
 class Compute(Message, frozen=True):
@@ -105,6 +107,27 @@ class Reduce(Message, frozen=True):
     """An earlier attempt has shown that this batch has a very large gradient."""
 
 
+class StartScatter(Message, frozen=True):
+    """Lets a speculative computation overwrite the retained gradient, and send its operands.
+
+    A Reduce of the same attempt continues that all-reduce. Until then, no rank sums anything.
+    """
+
+    step: int
+    attempt: int
+    compute_request_id: int
+    may_be_outlier: bool = False
+
+
+class RepairReduce(Message, frozen=True):
+    """Ends the attempt's all-reduce by copying results. Answered with Reduced or ReduceError."""
+
+    request_id: int
+    step: int
+    attempt: int
+    lost_groups: tuple[int, ...]
+
+
 class FetchUpdate(Message, frozen=True):
     """Obtains the update of an adopted step from `sources`. Answered with Reduced."""
 
@@ -114,7 +137,7 @@ class FetchUpdate(Message, frozen=True):
 
 
 class CancelReduce(Message, frozen=True):
-    """Aborts a running Reduce or FetchUpdate."""
+    """Aborts a running Reduce, StartScatter, RepairReduce or FetchUpdate."""
 
 
 class Apply(Message, frozen=True):
@@ -323,6 +346,8 @@ class Reduced(Message, frozen=True):
     request_id: int
     summand: float | None = None
     """This rank's part of `Apply.group_sum`."""
+    is_resumable: bool = False
+    """The update is large enough for StartScatter and RepairReduce."""
     send_seconds: float = 0.0
     """This rank's own link was busy for this long; see `collective.send_meter`."""
 
@@ -387,6 +412,7 @@ RankCommand = (
     | PlanCalibration | CompareWarmup | RecordRefusal
     | LogStack | PrepareSource | Release | Refusal | Ping | ReplacementNotice
     | UploadStripe
+    | StartScatter | RepairReduce
 )  # fmt: skip
 RankReply = (
     Join | RankHeartbeat | KeepAlive | SetFinalStep | Computed | Reduced | ReduceError | Applied

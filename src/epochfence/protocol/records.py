@@ -403,6 +403,7 @@ class EpochRecord(Message, frozen=True):
     """Of the last epochs that a group has left, which may have missed their last commit."""
     failure_domains: dict[str, tuple[int, ...]] = msgspec.field(default_factory=dict)
     """This has the groups by the domain of their rank 0, if they have declared one."""
+    inherited_slices: InheritedSlices | None = None
 
     @property
     def order(self) -> tuple[int, Term, int]:

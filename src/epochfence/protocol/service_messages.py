@@ -426,7 +426,10 @@ class Directive(Message, frozen=True):
     is_held: bool = False
     """No all-reduce may start, and no update may be applied, until another directive arrives."""
     is_closing: bool = False
-    """The epoch is held until its end. Answered with Acknowledge or UpdateAbsent."""
+    """The epoch is held until its end. Answered with Acknowledge or UpdateAbsent.
+
+    Until its answer, a group may repair the attempt's all-reduce and apply the update.
+    """
     addresses: Directory | None = None
     """Entries that the group does not have yet."""
     gradient_layouts: tuple[str, ...] = ()
@@ -435,6 +438,8 @@ class Directive(Message, frozen=True):
     """The epoch's newest one, until its first step is saved."""
     offers: tuple[StripeOffer, ...] = ()
     """At the start of an epoch, these disks may also hold its adopted update."""
+    lost_groups: tuple[int, ...] = ()
+    """While the epoch closes: its removed groups, whose results the others may still hold."""
 
 
 class Exclude(Message, frozen=True):

@@ -3,7 +3,9 @@
 Every gradient in a finished update is verified, so one group that holds it is enough.
 """
 
-from epochfence.protocol.records import AdoptedStep
+from collections.abc import Collection
+
+from epochfence.protocol.records import MIN_RESUMABLE_BYTES, AdoptedStep, InheritedSlices
 from epochfence.quorum.state import Group, JobState
 
 FETCH_TIMEOUT_SECONDS = 5.0
@@ -30,13 +32,31 @@ def choose_adopted_step(state: JobState, members: list[Group]) -> bool:
         return True
     survivors = {group.id for group in members}
     held = next((value for value, groups in tally.results.items() if groups & survivors), None)
+    # A repair that receives data ends sooner than a fetch or a repetition in the next epoch.
+    unanswered = (state.groups[g] for g in survivors - tally.acknowledgers - tally.absentees)
+    if any(g.session.heartbeat.is_receiving and state.is_responsive(g) for g in unanswered):
+        adoption.record_repair(state.now)
+        return False
     # A member may hang in `apply_update`, which only the next epoch detects.
-    deadline = state.change.closing_since + state.settings.progress_timeout
+    deadline = (
+        max(state.change.closing_since, adoption.repaired_at) + state.settings.progress_timeout
+    )
     if not (held or survivors <= tally.absentees or state.has_reached(deadline)):
         return False
     adoption.offer_step(AdoptedStep(held) if held else None)
     state.history.adopt_step(adoption.offered)
     return True
+
+
+def plan_inherited_slices(state: JobState, groups: Collection[int]) -> InheritedSlices | None:
+    """Keep the slices of an interrupted all-reduce for the next one that `groups` run."""
+    if state.epoch is None or state.checkpoints.update_bytes < MIN_RESUMABLE_BYTES:
+        return None
+    step, previous = state.saved_step + 1, state.epoch.inherited_slices
+    owners = previous.groups if previous and step <= previous.last_step else state.epoch.groups
+    if not (set(groups) < set(owners) and 2 * len(groups) > len(owners)):
+        return None
+    return InheritedSlices(owners, step + (state.adopted is not None))
 
 
 def _get_fetching_members(state: JobState) -> list[Group]:

@@ -35,6 +35,8 @@ class ReduceGradient(Struct, frozen=True):
     gradient: Any
     """None on a rank with weight zero."""
     may_be_outlier: bool = False
+    is_scattered: bool = False
+    """It continues the all-reduce of a ScatterGradient."""
 
     def find_contributors(self) -> frozenset[int]:
         return frozenset(list_contributors(self.schedule, self.step))
@@ -43,6 +45,19 @@ class ReduceGradient(Struct, frozen=True):
     def batch_count(self) -> int:
         """The divisor of the mean, since each contributor submits the sum of its batches."""
         return count_batches(self.schedule, self.step)
+
+
+class ScatterGradient(Struct, frozen=True):
+    """Send the operands of `reduction`. A ReduceGradient that continues it reports any failure."""
+
+    reduction: ReduceGradient
+
+
+class RepairUpdate(Struct, frozen=True):
+    """Finishes the last ReduceGradient. Completed by UpdateObtained or ReductionFailed."""
+
+    request_id: int
+    lost_groups: tuple[int, ...]
 
 
 class ReduceRows(Struct, frozen=True):
@@ -128,7 +143,7 @@ class RestoreState(Struct, frozen=True):
 RankEffect = (
     SendReply | FetchLayout | ReduceGradient | DownloadUpdate | ComputeSummand | ApplyUpdate
     | StoreUpdate | StoreCheckpoint | SaveState | RestoreState | ReleaseGradient | ReduceRows
-    | RankCommand
+    | ScatterGradient | RepairUpdate | RankCommand
 )  # fmt: skip
 """A command that needs no decision is its own effect."""
 
@@ -168,6 +183,7 @@ class RowsSelected(Completion, frozen=True):
 
 class UpdateObtained(Completion, frozen=True):
     update: Any
+    is_resumable: bool = False
 
 
 class ReductionFailed(Completion, frozen=True):
@@ -175,6 +191,8 @@ class ReductionFailed(Completion, frozen=True):
     reason: str
     is_outlier: bool = False
     is_corrupt: bool = False
+    """The stored gradient has changed or was overwritten, and must be computed again."""
+    is_link_fault: bool = True
 
 
 class SummandComputed(Completion, frozen=True):

@@ -152,6 +152,7 @@ class RankExecutor:
                 self.threads,
                 self._complete,
                 callbacks.describe_layout,
+                credentials,
             )
             resources.callback(self._updates.close)
             self.close = resources.pop_all().close
@@ -190,7 +191,7 @@ class RankExecutor:
             max(self._min_extension_seconds, self.extended_until - time.monotonic()),
             self._collective.get_unreachable(),
             self._healer.get_progress(),
-            self._collective.is_receiving(),
+            self._updates.is_receiving(),
             warning=self.status_warning,
         )
 
@@ -203,6 +204,8 @@ class RankExecutor:
     def accept_socket(self, client: socket.socket, channel: int) -> None:
         if channel == Channel.COLLECTIVE:
             self._collective.accept(client)
+        elif channel == Channel.RESULTS:
+            self._updates.result_server.accept(client)
         elif channel == Channel.CHUNKS:
             self._server.accept(client)
         elif channel == Channel.SAMPLES:
@@ -221,6 +224,12 @@ class RankExecutor:
                 self.trainer.put_item(effect)
             case work.ReduceGradient():
                 self._updates.start_reduce(effect)
+            case ranks.StartScatter():
+                self._updates.permit_overwrite(effect.compute_request_id)
+            case work.ScatterGradient():
+                self._updates.start_scatter(effect.reduction)
+            case work.RepairUpdate():
+                self._updates.start_repair(effect)
             case work.ReduceRows():
                 self._updates.reduce_rows(effect.rows)
             case work.ReleaseGradient():
@@ -253,6 +262,7 @@ class RankExecutor:
                 on_written = partial(self._complete, work.CheckpointStored(effect.request_id))
                 self._writer.start_checkpoint(effect.snapshot, effect.stripe, on_written)
             case work.RestoreState():
+                self._updates.permit_overwrite(None)
                 self._healer.stop_heal()
                 self.trainer.put_item(effect)
             case ranks.Heal():
@@ -326,6 +336,9 @@ class RankExecutor:
             self._states.finish_early_verification(verification, command.request_id)
         if not command.is_warmup:  # This overlaps the all-reduce.
             self.warmup_check.finish_sample(gradients, command)
+
+    def may_store_early(self, command: ranks.Compute) -> bool:
+        return self._updates.may_overwrite(command)
 
     def submit_partial_gradients(self, gradients: Gradients, command: ranks.Compute) -> None:
         may_store = self.trainer.is_base_saved(command)

@@ -25,6 +25,7 @@ _UPDATE_COMPLETIONS = (
     work.SummandComputed,
 )
 _BACKGROUND_COMPLETIONS = frozenset((work.UpdateStored, work.SummandComputed))
+_WITHDRAWAL_REASON = "the program withdrew its partial gradients"
 _APPLY_COMPLETIONS = (work.StateHashed, work.UpdateStored)
 
 
@@ -63,6 +64,16 @@ class RankMachine:
         self._reduce: ranks.Reduce | None = None
         self._deferred_reduce: ranks.Reduce | None = None
         self._gradient: work.GradientStarted | None = None
+        self._previous_gradient: work.GradientStarted | None = None
+        """A retry may still ask for it. The worker knows whether it was overwritten."""
+        self._pending_scatter: ranks.StartScatter | None = None
+        """It waits for the first part of its gradient."""
+        self._last_operation: tuple[int, int, int] | None = None
+        """The epoch, attempt and step of the last all-reduce, which cannot start twice."""
+        self._reduced_operation: tuple[int, int, int] | None = None
+        """The last one that had outputs."""
+        self._scattered: work.GradientStarted | None = None
+        """The input of the last all-reduce while it only exchanges operands."""
         self._update: Any = None
         self._applied: _AppliedStep | None = None
         self._background: set[tuple[type[Completion], int]] = set()
@@ -109,8 +120,15 @@ class RankMachine:
                 self.epoch = self.epoch and replace(self.epoch, schedule=command.schedule)
             case ranks.FetchUpdate():
                 self._start_download(command)
+            case ranks.StartScatter():
+                self._pending_scatter = command
+                self._effects.append(command)
+                self._start_scatter()
+            case ranks.RepairReduce():
+                self._start_repair(command)
             case ranks.CancelReduce():
                 self._forget_update()
+                self._pending_scatter = self._scattered = None
                 self._effects.append(command)
             case ranks.StoreStep():
                 self._store_step(command)
@@ -142,6 +160,7 @@ class RankMachine:
 
     def _enter_epoch(self, command: ranks.EnterEpoch) -> None:
         self.epoch, self.head = command, command.value
+        self._pending_scatter = self._scattered = None
         self._effects.append(command)
         self._supersede_requests(work.LayoutObtained, work.RowsSelected)
         if command.gradient_layout and not self._has_layout:
@@ -158,10 +177,12 @@ class RankMachine:
         self._await_completion(work.GradientStarted, started.request_id, self._hold_gradient)
         if (reduce := self._reduce) and reduce.compute_request_id == started.request_id:
             self._forget_update()
-            reason = "the program withdrew its partial gradients"
-            self._send_reply(ranks.ReduceError(reduce.request_id, (), reason, False))
+            self._send_reply(ranks.ReduceError(reduce.request_id, (), _WITHDRAWAL_REASON, False))
+        if self._gradient and self._gradient.request_id != started.request_id:
+            self._previous_gradient = self._gradient
         self._gradient = started
         self._adopt_layout(started)
+        self._start_scatter()
 
     def _start_computation(self, command: ranks.Compute) -> None:
         self._can_calibrate = False
@@ -202,26 +223,38 @@ class RankMachine:
         self._update = self._reduce = self._deferred_reduce = None
         self._supersede_requests(*_UPDATE_COMPLETIONS)
 
+    def _start_scatter(self) -> None:
+        command, gradient = self._pending_scatter, self._gradient
+        if not (command and gradient and gradient.request_id == command.compute_request_id):
+            return
+        assert self.epoch is not None
+        self._pending_scatter, operation = None, (self.epoch.epoch, command.attempt, command.step)
+        if operation != self._last_operation:
+            self._last_operation, self._scattered = operation, gradient
+            arguments = (self.epoch.schedule, gradient.gradient, command.may_be_outlier)
+            reduction = work.ReduceGradient(
+                gradient.request_id, command.step, command.attempt, *arguments
+            )
+            self._effects.append(work.ScatterGradient(reduction))
+
     def _start_reduce(self, command: ranks.Reduce) -> None:
         assert self.epoch is not None
         self._forget_update()
-        gradient = self._gradient if command.is_contributor else None
+        self._pending_scatter, gradient = None, self._gradient
+        if gradient is None or gradient.request_id != command.compute_request_id:
+            gradient = self._previous_gradient
+        gradient = gradient if command.is_contributor else None
         started_id = gradient.request_id if gradient else None
         if not self._has_layout or started_id != command.compute_request_id:
             self._deferred_reduce = command
             return
-
-        def report_failure(failure: work.ReductionFailed) -> None:
-            self._send_reply(
-                ranks.ReduceError(
-                    failure.request_id,
-                    failure.peers,
-                    failure.reason,
-                    is_outlier=failure.is_outlier,
-                    is_corrupt=failure.is_corrupt,
-                )
-            )
-
+        operation = (self.epoch.epoch, command.attempt, command.step)
+        is_scattered = operation == self._last_operation
+        scattered, self._scattered, self._last_operation = self._scattered, None, operation
+        if is_scattered and (scattered is None or scattered is not gradient):
+            # The peers already have operands of another gradient for this attempt.
+            self._send_reply(ranks.ReduceError(command.request_id, (), _WITHDRAWAL_REASON, False))
+            return
         self._reduce = command
         self._effects.append(
             work.ReduceGradient(
@@ -231,18 +264,43 @@ class RankMachine:
                 self.epoch.schedule,
                 gradient.gradient if gradient else None,
                 command.may_be_outlier,
+                is_scattered,
             )
         )
-        handler = self._start_summand if self._has_summand else self._hold_update
-        self._await_completion(work.UpdateObtained, command.request_id, handler)
-        self._await_completion(work.ReductionFailed, command.request_id, report_failure)
+        self._await_update(command.request_id)
         self._await_completion(work.RowsSelected, command.request_id, self._reduce_rows)
+        self._reduced_operation = operation
+
+    def _start_repair(self, command: ranks.RepairReduce) -> None:
+        self._forget_update()
+        if self.epoch and self._reduced_operation == (
+            self.epoch.epoch,
+            command.attempt,
+            command.step,
+        ):
+            self._effects.append(work.RepairUpdate(command.request_id, command.lost_groups))
+            self._await_update(command.request_id)
+        else:
+            reason = "its all-reduce had not started"
+            self._send_reply(ranks.ReduceError(command.request_id, (), reason, False))
+
+    def _await_update(self, request_id: int) -> None:
+        handler = self._start_summand if self._has_summand else self._hold_update
+        self._await_completion(work.UpdateObtained, request_id, handler)
+        self._await_completion(work.ReductionFailed, request_id, self._report_failure)
+
+    def _report_failure(self, failure: work.ReductionFailed) -> None:
+        flags = (failure.is_link_fault, failure.is_outlier, failure.is_corrupt)
+        self._send_reply(
+            ranks.ReduceError(failure.request_id, failure.peers, failure.reason, *flags)
+        )
 
     def _reduce_rows(self, selected: work.RowsSelected) -> None:
         self._effects.append(work.ReduceRows(selected.rows))
 
     def _start_download(self, command: ranks.FetchUpdate) -> None:
         self._forget_update()
+        self._pending_scatter = self._scattered = None
         checksum = command.value.update_checksums[self._rank]
         self._effects.append(work.DownloadUpdate(command.request_id, checksum, command.sources))
         self._await_completion(work.UpdateObtained, command.request_id, self._hold_update)
@@ -257,7 +315,7 @@ class RankMachine:
 
     def _hold_update(self, obtained: work.UpdateObtained, summand: float | None = None) -> None:
         self._update = obtained.update
-        self._send_reply(ranks.Reduced(obtained.request_id, summand))
+        self._send_reply(ranks.Reduced(obtained.request_id, summand, obtained.is_resumable))
 
     # Applying and storing it.
 
@@ -357,6 +415,9 @@ class RankMachine:
             else:
                 self._send_reply(position)
 
+        if self._scattered:
+            self._effects.append(ranks.CancelReduce())
+        self._pending_scatter = self._scattered = None
         applied, self._applied, self._withheld_position = self._applied, None, None
         self._supersede_requests(*_APPLY_COMPLETIONS)
         if applied:  # The training thread discards that gradient, so no completion follows.

@@ -27,6 +27,8 @@ class GradientProgress(InputProgress):
     unweighted_magnitude: float = 0.0
     """Of the tensors that the weight has not scaled."""
     may_be_outlier: bool = False
+    is_overwritten: bool = False
+    """A later computation has taken the buffer."""
 
     def update_moments(self) -> None:
         magnitude = max(self.magnitude * self.magnitude_factor, self.unweighted_magnitude)

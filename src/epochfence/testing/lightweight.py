@@ -183,6 +183,10 @@ class LightweightMember:
         match effect:
             case work.DownloadUpdate():
                 self._complete(work.UpdateObtained(effect.request_id, update=()))
+            case work.RepairUpdate():
+                self._complete(
+                    work.ReductionFailed(effect.request_id, (), "no data", is_link_fault=False)
+                )
             case work.StoreUpdate():
                 self._store_update(effect.request_id, effect.step)
             case work.FetchLayout():

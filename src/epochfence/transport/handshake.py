@@ -64,6 +64,7 @@ class Channel(IntEnum):
     RENDEZVOUS = 5
     PROBE = 6
     SAMPLES = 7
+    RESULTS = 8
 
 
 class ClientRefusedError(RefusedError):

@@ -142,6 +142,11 @@ class Adoption:
         self.fetched_at = -math.inf
         """When the members' fetch of the adopted update last made progress."""
         self._fetched_bytes = 0
+        self.repaired_at = -math.inf
+        """When a member's repair of the all-reduce last made progress."""
+
+    def record_repair(self, now: float) -> None:
+        self.repaired_at = now
 
     def offer_step(self, step: AdoptedStep | None) -> None:
         self.offered = step

@@ -334,6 +334,10 @@ class JobState:
             self.recovery.is_forced,
         )
 
+    def list_lost_groups(self) -> tuple[int, ...]:
+        groups = self.epoch.groups if self.epoch else ()
+        return tuple(group for group in groups if not self.groups[group].is_member)
+
     def create_directive(self) -> Directive:
         is_closing = self.change.closing_since is not None
         revision = self.history.revision
@@ -345,6 +349,7 @@ class JobState:
             self.change.hold is not None or self.run_end.has_ended,
             is_closing,
             revision=revision if is_pending else None,
+            lost_groups=self.list_lost_groups() if is_closing else (),
         )
 
     def append_record(self, record: LogRecord) -> None:

@@ -224,6 +224,11 @@ class Reduce(Request, frozen=True):
     is_contributor: bool
 
 
+class RepairReduce(Request, frozen=True):
+    step: int
+    attempt: int
+
+
 class FetchUpdate(Request, frozen=True):
     value: Value
 
@@ -399,6 +404,7 @@ _TAGGED_TYPES: dict[str, tuple[type[Record], ...]] = {
     "command": (
         EnterEpoch, Compute, Reduce, FetchUpdate, CancelReduce, Apply, StoreStep, CommitStep,
         Rollback, Heal, AbortTransfers, WriteStripe, Finish, Release, ScheduleRevision,
+        RepairReduce,
     ),
     "reply": (Computed, StateVerified, Reduced, Applied, RankPosition, CheckpointWritten),
 }  # fmt: skip

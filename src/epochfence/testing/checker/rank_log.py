@@ -1,5 +1,7 @@
 """Follows one rank's state through its commands and replies, and checks each transition."""
 
+from msgspec.structs import replace
+
 from epochfence.testing.checker import messages
 from epochfence.testing.checker.evidence import (
     Application,
@@ -29,6 +31,8 @@ class RankReader:
         self._current_gradients: dict[int, RecordedGradient] = {}
         """By step, the last computation, unless a rollback or a heal has replaced its state."""
         self._reduce: messages.Reduce | messages.FetchUpdate | None = None
+        self._repairable: messages.Reduce | None = None
+        """The last all-reduce, even if it was cancelled."""
         self._is_reduced = False
         self._contribution: RecordedGradient | None = None
         self._pending_applies: dict[int, Application] = {}
@@ -66,7 +70,10 @@ class RankReader:
                 self._start_compute(command)
             case messages.Reduce():
                 self._start_reduce(command)
+            case messages.RepairReduce():
+                self._start_repair(command)
             case messages.FetchUpdate():
+                self._repairable = None
                 self._reduce, self._is_reduced, self._contribution = command, False, None
             case messages.CancelReduce():
                 self._reduce = None
@@ -156,6 +163,7 @@ class RankReader:
         member, step = self._member, command.step
         gradient = self._current_gradients.get(step) if command.is_contributor else None
         self._reduce, self._is_reduced, self._contribution = command, False, gradient
+        self._repairable = command
         if command.epoch != member.epoch:
             text = f"reduced step {step} for epoch {command.epoch} in epoch {member.epoch}"
             self._add_violation("P3", text)
@@ -166,6 +174,13 @@ class RankReader:
             self._add_violation("P2", text)
         if gradient:
             member.contributions[step].append(gradient)
+
+    def _start_repair(self, command: messages.RepairReduce) -> None:
+        """A repair continues the attempt's all-reduce, and is checked like it."""
+        reduce, self._reduce, self._is_reduced = self._repairable, None, False
+        operation = (self._member.epoch, command.step, command.attempt)
+        if reduce and (reduce.epoch, reduce.step, reduce.attempt) == operation:
+            self._reduce = replace(reduce, request_id=command.request_id)
 
     def _finish_reduce(self) -> None:
         """The all-reduce may begin during the computation, but cannot end before it."""

@@ -49,6 +49,7 @@ class SimulatedGradient:
     """The Replica that computed it had this stage."""
     is_released: bool = False
     """No all-reduce of it can end before its release."""
+    is_overwritten: bool = False
 
 
 @dataclass(frozen=True)

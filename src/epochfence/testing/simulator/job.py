@@ -67,6 +67,8 @@ class Job:
         self.copy_speed = random.choice((1, 2, 10))
         self.update_seconds = random.choice((0.0, 0.0, 0.2, 0.6))
         """The time to send one update, in an all-reduce or a download."""
+        self.has_large_updates = world.seed % 7 < 4
+        """Their all-reduce starts before the previous commit, and is repaired after a crash."""
         self.partial_submission_count = random.choice((0, 0, 1, 2))
         """The calls of `submit_partial_gradients` in one computation."""
         self.final_step = random.choice((ENDLESS_STEP,) * 4 + (random.randint(1, 40),))

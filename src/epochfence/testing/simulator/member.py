@@ -54,6 +54,8 @@ class MemberProcess(Process):
         """Of the current computation, once it has stored a part."""
         self._sum: dict[int, str] = {}
         """The `states` of the last computation that keeps its sum."""
+        self._stored_gradient: data_model.SimulatedGradient | None = None
+        self._overwriting_request_id: int | None = None
         self.epoch: ranks.EnterEpoch | None = None
         self._followed_epoch = 0
         """That of the last EnterEpoch or Heal."""
@@ -185,6 +187,12 @@ class MemberProcess(Process):
                 self.revision_attempt, self._followed_epoch = 0, effect.epoch
             case work.ReduceGradient() | work.DownloadUpdate():
                 self._reducer.start(effect)
+            case ranks.StartScatter():
+                self._overwriting_request_id = effect.compute_request_id
+            case work.ScatterGradient():
+                self._reducer.check_order(effect.reduction)
+            case work.RepairUpdate():
+                self._reducer.start_repair(effect)
             case work.ReleaseGradient():
                 effect.gradient.is_released = True
                 self._reducer.send_gradient()
@@ -207,6 +215,7 @@ class MemberProcess(Process):
                 self.saved_state, self.saved_step = effect.checksum, effect.step
                 self._queue.put_item(effect)
             case work.RestoreState():
+                self._overwriting_request_id = None
                 self._healer.stop_heal()
                 self._queue.put_item(effect)
             case ranks.Heal():
@@ -289,7 +298,8 @@ class MemberProcess(Process):
         self._sum = states if command.keeps_sum else {}
 
         def submit_partial_gradient() -> None:
-            can_store = self._has_layout and self._queue.is_base_saved(command)
+            is_early = self._overwriting_request_id == command.request_id
+            can_store = self._has_layout and (is_early or self._queue.is_base_saved(command))
             if can_store and not (self.is_hung or command.keeps_sum):
                 self._store_gradient(command, states)
 
@@ -334,7 +344,9 @@ class MemberProcess(Process):
             self._gradient = None
         if self._gradient is None and not command.is_warmup:
             stage = self._program.stages[-1] if self._program.stages else ""
-            self._gradient = data_model.SimulatedGradient(states, stage)
+            if self._stored_gradient:
+                self._stored_gradient.is_overwritten = True
+            self._stored_gradient = self._gradient = data_model.SimulatedGradient(states, stage)
             self.complete(work.GradientStarted(command.request_id, self._gradient))
 
     def _finish_verification(self) -> None:

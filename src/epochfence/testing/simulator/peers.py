@@ -14,6 +14,7 @@ from epochfence.protocol.service_messages import (
 )
 from epochfence.rank import effects as work
 from epochfence.testing.simulator import data_model
+from epochfence.testing.simulator.invariants import require
 from epochfence.testing.simulator.world import Process, World
 
 if TYPE_CHECKING:
@@ -24,6 +25,8 @@ MISSING_SECONDS = 5.0
 REPLAY_SECONDS = 0.004
 COPY_TICK_COUNT = 10
 BYTES_PER_SECOND = 1000
+REPAIR_PROBABILITY = 0.8
+"""That the sources of one rank hold every result, once all gradients are released."""
 
 
 class StripeServer(Process):
@@ -69,6 +72,9 @@ class ReduceModel:
         self._participants: dict[int, tuple[ReduceModel, data_model.SimulatedGradient | None]] = {}
         self._started_at = 0.0
         self._receiving_since: float | None = None
+        self._last_operation = (0, 0, 0)
+        self._last_reduction: work.ReduceGradient | None = None
+        self._repair_id: int | None = None
 
     def _has_received_update(self) -> bool:
         """Start the update's transmission if necessary, and return whether it has ended."""
@@ -86,17 +92,59 @@ class ReduceModel:
         return HealProgress(verified_bytes=int(seconds * BYTES_PER_SECOND))
 
     def cancel(self) -> None:
-        self._command = None
+        self._command = self._repair_id = None
+
+    def check_order(self, command: work.ReduceGradient) -> None:
+        """The collective refuses an operation that does not follow the last one of its epoch."""
+        member, last = self._member, self._last_operation
+        assert member.epoch is not None
+        operation = self._last_operation = (member.epoch.epoch, command.attempt, command.step)
+        is_ordered = (
+            operation == last
+            if command.is_scattered
+            else operation[0] != last[0] or operation > last
+        )
+        require(is_ordered, "P3", f"{member.name} starts all-reduce {operation} after {last}")
+
+    def start_repair(self, effect: work.RepairUpdate) -> None:
+        member, world, reduction = self._member, self._member.world, self._last_reduction
+        self._command, self._repair_id = None, effect.request_id
+
+        def finish_repair() -> None:
+            if self._repair_id != effect.request_id or member.epoch is None:
+                return
+            is_released = len(self._participants) == len(member.epoch.peers)
+            if reduction and is_released and is_covered:
+                world.log_event("REPAIR", member.name)
+                self._finish(effect.request_id, self._compute_update(reduction.step))
+            else:
+                member.complete(
+                    work.ReductionFailed(effect.request_id, (), "incomplete", is_link_fault=False)
+                )
+
+        is_covered = member.job.has_large_updates and world.random.random() < REPAIR_PROBABILITY
+        seconds = member.job.update_seconds / 2 * world.random.random() if is_covered else 0.0
+        member.schedule_action(seconds, finish_repair)
 
     def start(self, command: work.ReduceGradient | work.DownloadUpdate) -> None:
         member, job = self._member, self._member.job
         self._command, self._started_at = command, member.world.now
-        self._receiving_since = None
+        self._receiving_since = self._repair_id = self._last_reduction = None
         if isinstance(command, work.DownloadUpdate):
             member.schedule_action(member.world.draw_delay(), self.advance)
             return
         assert member.epoch is not None
         member.check_contribution(command.step)
+        self.check_order(command)
+        if command.gradient and command.gradient.is_overwritten and not command.is_scattered:
+            member.world.log_event("OVERWRITTEN", member.name)
+            failure = work.ReductionFailed(
+                command.request_id, (), "overwritten", False, True, False
+            )
+            self._command = None
+            member.complete(failure)
+            return
+        self._last_reduction = command
         record = job.invariants.epochs.get(member.epoch.epoch)
         key = (
             record.term if record else None,
@@ -116,6 +164,8 @@ class ReduceModel:
             return
         if command.gradient and not command.gradient.is_released:
             return
+        is_overwritten = command.gradient and command.gradient.is_overwritten
+        require(not is_overwritten, "P1", f"{member.name} releases an overwritten gradient")
         self._participants[member.group] = (self, command.gradient)
         if member.epoch and len(self._participants) == len(member.epoch.peers):
             for model, _ in self._participants.values():
@@ -173,7 +223,9 @@ class ReduceModel:
 
     def _finish(self, request_id: int, update: str) -> None:
         self._command = None
-        self._member.complete(work.UpdateObtained(request_id, update))
+        self._member.complete(
+            work.UpdateObtained(request_id, update, self._member.job.has_large_updates)
+        )
 
 
 class PrefetchModel:

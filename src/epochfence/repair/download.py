@@ -1,0 +1,212 @@
+"""Copies the results that a member lacks from the other survivors of an attempt.
+
+Each member decides alone. Results of one attempt are equal wherever they are, and those of the
+withheld block exist only once every gradient is verified, so any complete set is the update.
+"""
+
+import logging
+import socket
+import threading
+import time
+from collections import Counter, deque
+from collections.abc import Iterator, Mapping
+
+import numpy as np
+from xxhash import xxh3_64_intdigest
+
+from epochfence.errors import ProtocolError, RefusedError
+from epochfence.protocol.records import Address
+from epochfence.repair.coverage import Coverage, Span
+from epochfence.repair.server import Inventory, ResultRequest, Results
+from epochfence.transport.blocking import receive_frame, send_frame, set_kernel_timeouts, shut_down
+from epochfence.transport.credentials import Token
+from epochfence.transport.handshake import Channel
+from epochfence.transport.sockets import connect_blocking
+from epochfence.transport.stream import receive_buffers
+
+logger = logging.getLogger(__name__)
+MAX_ROUND_COUNT = 3
+INVENTORY_TIMEOUT_SECONDS = 1.0
+LATE_INVENTORY_SECONDS = 0.05
+"""Once the answers cover the update, a source that may have failed too is awaited this long."""
+SILENCE_TIMEOUT_SECONDS = 2
+RECEIVING_SECONDS = 0.6
+MAX_INVENTORY_BYTES = 16 << 20
+MIN_REQUEST_BYTES = 96 << 10
+REQUESTS_PER_SOURCE = 32
+"""Small requests let fast sources do the work of slow ones, and keep the links' queues short."""
+MAX_OPEN_REQUEST_COUNT = 2
+
+
+class _Round:
+    """One inventory of each source, and the requests that follow from them."""
+
+    def __init__(self, lengths: list[int], held: list[Span], source_count: int) -> None:
+        self.claimed, self.offered = Coverage(lengths, held), Coverage(lengths, held)
+        self.holder_counts: Counter[Span] = Counter()
+        self.unanswered_count = self.running_count = source_count
+        self.is_started = self.is_ended = False
+
+
+class ResultDownload:
+    """Call `complete_results` in a thread of its own. The other methods are thread-safe."""
+
+    def __init__(self, results: Results, sources: Mapping[int, Address], token: Token) -> None:
+        """Nothing else may write `results.outputs` any more."""
+        self._results: Results | None = results
+        self._key, self._sources, self._token = results.key, dict(sources), token
+        self._lengths = [len(output) for output in results.outputs]
+        self._item_bytes = [output.itemsize for output in results.outputs]
+        self._held = list(results.spans)
+        self._condition = threading.Condition()
+        self._connections: set[socket.socket] = set()
+        self._received_at = time.monotonic()
+
+    def is_receiving(self) -> bool | None:
+        """Return whether data has recently arrived, or None once the download has ended."""
+        is_recent = time.monotonic() - self._received_at < RECEIVING_SECONDS
+        return None if self._results is None else is_recent
+
+    def cancel(self) -> None:
+        """On return, the outputs are neither written nor referenced."""
+        with self._condition:
+            self._results = None
+            for connection in self._connections:
+                shut_down(connection)
+            self._condition.notify_all()
+
+    def complete_results(self) -> list[Span] | None:
+        """Return spans that cover the outputs, or None if the sources lack some result."""
+        try:
+            for _ in range(MAX_ROUND_COUNT):
+                if Coverage(self._lengths, self._held).is_complete or not self._run_round():
+                    break
+        finally:
+            self.cancel()
+        return self._held if Coverage(self._lengths, self._held).is_complete else None
+
+    def _run_round(self) -> bool:
+        """Return False if the sources that answer do not cover the update."""
+        with self._condition:
+            current = _Round(self._lengths, self._held, len(self._sources))
+            for group in self._sources:
+                threading.Thread(
+                    target=self._use_source,
+                    args=(current, group),
+                    name="epochfence-repair",
+                    daemon=True,
+                ).start()
+
+            def has_all_answers() -> bool:
+                return self._results is None or not current.unanswered_count
+
+            wait_for = self._condition.wait_for
+            wait_for(
+                lambda: has_all_answers() or current.offered.is_complete, INVENTORY_TIMEOUT_SECONDS
+            )
+            if current.offered.is_complete:
+                wait_for(has_all_answers, LATE_INVENTORY_SECONDS)
+                current.is_started = True
+                self._condition.notify_all()
+                wait_for(
+                    lambda: (
+                        self._results is None or current.running_count == current.unanswered_count
+                    )
+                )
+            current.is_ended = True
+            self._condition.notify_all()
+            return current.is_started and self._results is not None
+
+    def _use_source(self, current: _Round, group: int) -> None:
+        has_answered, connection = False, None
+        try:
+            address = self._sources[group]
+            connection = connect_blocking(
+                address, Channel.RESULTS, self._token, SILENCE_TIMEOUT_SECONDS
+            )
+            with self._condition:
+                self._connections.add(connection)
+            set_kernel_timeouts(connection, SILENCE_TIMEOUT_SECONDS, SILENCE_TIMEOUT_SECONDS)
+            send_frame(connection, ResultRequest(self._key))
+            spans = receive_frame(connection, Inventory, MAX_INVENTORY_BYTES).spans
+            if not all(map(current.offered.is_valid, spans)):
+                raise ProtocolError("an inventory has a result outside the update")
+            has_answered = True
+            self._download_spans(
+                connection, self._iter_requests(current, self._offer_spans(current, spans))
+            )
+        except (OSError, RefusedError, KeyError) as error:
+            logger.debug("cannot copy results from group %d: %r", group, error)
+            with self._condition:
+                self._sources.pop(group, None)
+        finally:
+            with self._condition:
+                current.unanswered_count -= not has_answered
+                current.running_count -= 1
+                if connection is not None:
+                    self._connections.discard(connection)
+                    connection.close()
+                self._condition.notify_all()
+
+    def _offer_spans(self, current: _Round, spans: tuple[Span, ...]) -> list[tuple[int, Span]]:
+        """Wait for the round's start, and return the useful spans with their indexes."""
+        with self._condition:
+            useful = [entry for entry in enumerate(spans) if not current.claimed.has_span(entry[1])]
+            for _, span in useful:
+                current.offered.add_span(span)
+                current.holder_counts[span] += 1
+            current.unanswered_count -= 1
+            self._condition.notify_all()
+            self._condition.wait_for(lambda: current.is_started or current.is_ended)
+            # The rarest come first, since no other source can take them over at the end.
+            return sorted(useful, key=lambda entry: current.holder_counts[entry[1]])
+
+    def _count_bytes(self, span: Span) -> int:
+        return span[2] * self._item_bytes[span[0]]
+
+    def _iter_requests(
+        self, current: _Round, useful: list[tuple[int, Span]]
+    ) -> Iterator[dict[int, Span]]:
+        """Claim each request's spans just before it is sent."""
+        useful_bytes = sum(self._count_bytes(span) for _, span in useful)
+        min_bytes = max(MIN_REQUEST_BYTES, useful_bytes // REQUESTS_PER_SOURCE)
+        remaining = deque(useful)
+        while remaining and not current.is_ended and self._results is not None:
+            request, byte_count = {}, 0
+            with self._condition:
+                while remaining and byte_count < min_bytes:
+                    index, span = remaining.popleft()
+                    if not current.claimed.has_span(span):
+                        current.claimed.add_span(span)
+                        request[index] = span
+                        byte_count += self._count_bytes(span)
+            if request:
+                yield request
+
+    def _download_spans(
+        self, connection: socket.socket, requests: Iterator[dict[int, Span]]
+    ) -> None:
+        open_requests: deque[dict[int, Span]] = deque()
+        buffer = np.empty(0, np.uint8)
+        while True:
+            while len(open_requests) < MAX_OPEN_REQUEST_COUNT and (request := next(requests, None)):
+                send_frame(connection, ResultRequest(self._key, tuple(request)))
+                open_requests.append(request)
+            if not open_requests:
+                return
+            for span in open_requests.popleft().values():
+                byte_count = self._count_bytes(span)
+                buffer = buffer if len(buffer) >= byte_count else np.empty(byte_count, np.uint8)
+                unfilled = (data := buffer[:byte_count]).data
+                while unfilled:
+                    unfilled = unfilled[
+                        receive_buffers(connection, [unfilled], socket.MSG_WAITALL) :
+                    ]
+                    self._received_at = time.monotonic()
+                # A span may overlap verified elements, so it is verified before it is copied.
+                if xxh3_64_intdigest(data.data) != span[3]:
+                    raise ProtocolError(f"a result of {byte_count} bytes has an incorrect checksum")
+                with self._condition:
+                    if self._results is not None:
+                        self._results.get_bytes(span)[:] = data
+                        self._held.append(span)

@@ -1,0 +1,123 @@
+"""Copies of missing results between members in one process."""
+
+import asyncio
+import random
+import threading
+from contextlib import ExitStack
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
+
+from epochfence.protocol.records import Address
+from epochfence.repair.coverage import Coverage
+from epochfence.repair.download import ResultDownload
+from epochfence.repair.server import AttemptKey, Results, ResultServer
+from epochfence.transport.listener import accept_clients
+from epochfence.transport.sockets import create_listener
+
+TOKEN, KEY = "token", AttemptKey("job", 3, 1, 7)
+UPDATE = [np.arange(400_000, dtype=np.float32), np.arange(3.0)]
+WITHHELD = (1, 0, 3)
+QUARTERS = [(0, start, 100_000) for start in range(0, 400_000, 100_000)]
+
+
+def create_results(parts, key=KEY):
+    outputs, spans = [np.full_like(array, np.nan) for array in UPDATE], []
+    for segment, start, count in parts:
+        values = outputs[segment][start : start + count] = UPDATE[segment][start : start + count]
+        spans.append((segment, start, count, xxh3_64_intdigest(values.tobytes())))
+    return Results(key, outputs, spans)
+
+
+@pytest.fixture
+def serve_results():
+    loop = asyncio.new_event_loop()
+    (thread := threading.Thread(target=loop.run_forever)).start()
+
+    async def cancel_tasks():
+        tasks = asyncio.all_tasks() - {asyncio.current_task()}
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    def start_server(results):
+        server, listener = ResultServer(), create_listener("127.0.0.1", [0], TOKEN)
+        server.results = results
+        resources.callback(server.close)
+        resources.enter_context(listener)
+
+        async def pass_socket(accepted, _channel):
+            server.accept(accepted)
+
+        asyncio.run_coroutine_threadsafe(accept_clients(listener, TOKEN, pass_socket), loop)
+        return Address(*listener.getsockname())
+
+    with ExitStack() as resources:
+        yield start_server
+        asyncio.run_coroutine_threadsafe(cancel_tasks(), loop).result(60)
+    loop.call_soon_threadsafe(loop.stop)
+    thread.join()
+    loop.close()
+
+
+def download_results(own, addresses):
+    spans = ResultDownload(own, dict(enumerate(addresses)), TOKEN).complete_results()
+    if spans is not None:
+        assert all(map(np.array_equal, own.outputs, UPDATE))
+    return spans
+
+
+def test_results_of_several_sources_and_sizes_complete_the_update(serve_results):
+    sources = [[*QUARTERS[1:3], WITHHELD], [(0, 200_000, 200_000)], QUARTERS[:2]]
+    addresses = [serve_results(create_results(parts)) for parts in sources]
+    assert download_results(create_results([(0, 250_000, 10), QUARTERS[0]]), addresses)
+
+
+def test_update_is_incomplete_without_the_withheld_block(serve_results):
+    own = create_results(QUARTERS[:1])
+    assert download_results(own, [serve_results(create_results(QUARTERS))]) is None
+    assert np.isnan(own.outputs[0][-1])
+
+
+@pytest.mark.parametrize("change", [{"job_id": "other"}, {"epoch": 2}, {"attempt": 0}, {"step": 6}])
+def test_results_of_another_attempt_are_not_used(serve_results, change):
+    source = create_results([*QUARTERS, WITHHELD], replace(KEY, **change))
+    assert download_results(create_results(QUARTERS), [serve_results(source)]) is None
+
+
+@pytest.mark.parametrize("has_intact_copy", [False, True])
+def test_corrupt_result_is_taken_from_another_source_or_not_at_all(serve_results, has_intact_copy):
+    corrupt = create_results([*QUARTERS, WITHHELD])
+    corrupt.outputs[0][::1000] += 1
+    sources = [corrupt, create_results([*QUARTERS[not has_intact_copy :], WITHHELD])]
+    spans = download_results(create_results([]), list(map(serve_results, sources)))
+    assert (spans is not None) == has_intact_copy
+
+
+def test_silent_source_does_not_prevent_the_repair(serve_results):
+    with create_listener("127.0.0.1", [0], TOKEN) as silent:
+        source = serve_results(create_results([*QUARTERS, WITHHELD]))
+        assert download_results(create_results([]), [Address(*silent.getsockname()), source])
+
+
+def test_source_with_a_result_outside_the_update_is_ignored(serve_results):
+    source = create_results([*QUARTERS, WITHHELD])
+    source.spans.append((0, 399_999, 2, 0))
+    assert download_results(create_results([]), [serve_results(source)]) is None
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_coverage_equals_a_set_of_elements(seed):
+    generator, lengths, elements = random.Random(seed), [12, 5], set()
+    coverage = Coverage(lengths, [])
+    for _ in range(60):
+        segment = generator.randrange(2)
+        start = generator.randrange(lengths[segment])
+        count = generator.randint(1, min(3, lengths[segment] - start))
+        added = {(segment, index) for index in range(start, start + count)}
+        assert coverage.has_span((segment, start, count, 0)) == (added <= elements)
+        coverage.add_span((segment, start, count, 0))
+        elements |= added
+        assert coverage.is_complete == (len(elements) == sum(lengths))
