@@ -354,16 +354,25 @@ class HealSession:
     def _copy_state(
         self, manifest: Manifest, step: int, history: History, scope: FetchScope
     ) -> None:
+        start_time = time.monotonic()
         staging = self._shard.begin_staging(manifest, scope.cancelled.is_set)
         if staging is None:
             raise DownloadCancelledError
         self._staging, self._total_bytes = staging, manifest.byte_count
         self._fetcher.fetch_state(staging, step, scope)
         history.resolve_base(step, manifest.checksum, scope)
+        copied_time = time.monotonic()
         if not self._mutate_state(lambda: self._shard.install_staging(staging, step), scope):
             if not self._shard.position[1]:
                 self._report_position(self._shard.position)
             raise DownloadCancelledError
+        logger.info(
+            "copied %d bytes of step %d in %.3f s, and installed them in %.3f s",
+            manifest.byte_count,
+            step,
+            copied_time - start_time,
+            time.monotonic() - copied_time,
+        )
         self._staging, self._verified_bytes = None, manifest.byte_count
         self._report_position((step, manifest.checksum))
 
