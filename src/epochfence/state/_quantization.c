@@ -41,20 +41,38 @@ INLINE void create_signs(uint32_t seed, float *signs) {
     FOR_EACH_VALUE signs[i] = mix_bits(mix_bits(seed) + (uint32_t)i) >> 31 ? -1.0f : 1.0f;
 }
 
-/* The Hadamard transform. Applied twice, it multiplies by 64. */
+typedef float Vector __attribute__((vector_size(4 * LANE_COUNT), aligned(4), may_alias));
+
+/* Replaces each pair of lanes at distance `d` by their sum and their difference. */
+#define PAIR_SIGN(i, d) ((i) & (d) ? -1.0f : 1.0f)
+#define BUTTERFLY(v, d)                                                                           \
+    v = (Vector){v[0 ^ d], v[1 ^ d], v[2 ^ d], v[3 ^ d], v[4 ^ d], v[5 ^ d], v[6 ^ d], v[7 ^ d]}  \
+        + v * (Vector){PAIR_SIGN(0, d), PAIR_SIGN(1, d), PAIR_SIGN(2, d), PAIR_SIGN(3, d),        \
+                       PAIR_SIGN(4, d), PAIR_SIGN(5, d), PAIR_SIGN(6, d), PAIR_SIGN(7, d)}
+
+/* The Hadamard transform. Applied twice, it multiplies by 64. The distances must ascend, since
+ * another order rounds differently. */
 INLINE void transform_unit(float *restrict values) {
-    float other[UNIT_LENGTH];
+    Vector rows[UNIT_LENGTH / LANE_COUNT];
+#pragma GCC unroll 8
+    for (int i = 0; i < 8; i++) {
+        Vector row = ((const Vector *)values)[i];
+        BUTTERFLY(row, 1);
+        BUTTERFLY(row, 2);
+        BUTTERFLY(row, 4);
+        rows[i] = row;
+    }
 #pragma GCC unroll 3
-    for (int round = 0; round < 3; round++) {
-        for (int i = 0; i < 32; i++) {
-            other[i] = values[2 * i] + values[2 * i + 1];
-            other[i + 32] = values[2 * i] - values[2 * i + 1];
-        }
-        for (int i = 0; i < 32; i++) {
-            values[i] = other[2 * i] + other[2 * i + 1];
-            values[i + 32] = other[2 * i] - other[2 * i + 1];
+    for (int distance = 1; distance < 8; distance *= 2) {
+#pragma GCC unroll 8
+        for (int i = 0; i < 8; i++) {
+            if (i & distance) continue;
+            Vector first = rows[i], second = rows[i + distance];
+            rows[i] = first + second, rows[i + distance] = first - second;
         }
     }
+#pragma GCC unroll 8
+    for (int i = 0; i < 8; i++) ((Vector *)values)[i] = rows[i];
 }
 
 /* Integers order the magnitudes of floats, NaN last. */
