@@ -10,6 +10,7 @@ import json
 import math
 import mmap
 import os
+import re
 import shutil
 import signal
 import statistics
@@ -30,6 +31,9 @@ TIMEOUT_SECONDS = 300
 EXIT_SECONDS = 2
 """Killed members must have exited before their directories are deleted."""
 BETA1 = 0.9
+COPY_PATTERN = re.compile(
+    r"copied (\d+) bytes of step \d+ in (\S+) s, and installed them in (\S+) s"
+)
 Event = dict[str, Any]
 
 
@@ -130,7 +134,15 @@ def measure_fault(job: Job, index: int, step_seconds: float) -> dict[str, Any]:
     events = job.wait_for_steps(index, rejoined["index"] + 1)
     intervals = list_intervals(events)
     written_bytes = events[-1]["written_bytes"] - events[0]["written_bytes"]
+    copies = COPY_PATTERN.findall((job.directory / "log").read_text())
+    byte_count, copy_seconds, install_seconds = map(float, copies[-1] if copies else (0, 1, 0))
+    heal = {
+        "copy_seconds": copy_seconds,
+        "install_seconds": install_seconds,
+        "heal_gb_per_second": round(byte_count / (copy_seconds + install_seconds) / 1e9, 2),
+    }
     return {
+        **(heal if copies else {}),
         "fault_steps": intervals,
         "seconds_lost": round(sum(intervals) - len(intervals) * step_seconds, 2),
         "rejoin_seconds": round(rejoined["time"] - kill_time, 1),

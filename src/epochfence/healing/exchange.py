@@ -17,6 +17,7 @@ from epochfence.state.saved_copy import Staging
 from epochfence.storage.files import transfer_vector
 from epochfence.transport.blocking import receive_frame, send_frame, set_kernel_timeouts, shut_down
 from epochfence.transport.credentials import Token
+from epochfence.transport.encryption import get_decryptor
 from epochfence.transport.framing import MAX_FRAME_BYTES
 from epochfence.transport.handshake import Channel
 from epochfence.transport.sockets import connect_blocking
@@ -26,6 +27,8 @@ logger = logging.getLogger(__name__)
 SILENCE_TIMEOUT_SECONDS = 3
 MAX_TIMEOUT_DOUBLINGS = 2
 MAX_IDLE_CONNECTION_COUNT = 128
+MAX_CACHED_REQUEST_BYTES = 4 << 20
+"""The chunks of a larger request leave the CPU's cache before they are verified."""
 RECEIVING_TIMEOUT_MS = 300
 """Above TCP's smallest retransmission timeout."""
 
@@ -187,6 +190,8 @@ class Exchange:
         if self.is_duplicate:
             views = [allocate_buffer(len(view)).data for view in views]
         trailer = bytearray(len(INTACT_TRAILER))
+        if decryptor := get_decryptor(connection):
+            decryptor.set_cache_bypass(sum(map(len, views)) > MAX_CACHED_REQUEST_BYTES)
 
         def receive_part(part: list[memoryview]) -> int:
             byte_count = self._window.receive_buffers(connection, part)
@@ -194,7 +199,7 @@ class Exchange:
             return byte_count
 
         with ExitStack() as stack:
-            stack.enter_context(shorten_switch_interval())  # Every encrypted frame needs the GIL.
+            stack.enter_context(shorten_switch_interval())  # Each read needs the GIL.
             stack.enter_context(self._write_lock)
             stack.enter_context(staging.register_writer(self.cancel_request))
             if self.is_interrupted:

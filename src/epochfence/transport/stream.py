@@ -6,11 +6,22 @@ No other package reads or writes a network socket, so only this and `Connection`
 import math
 import os
 import socket
+import threading
 from collections.abc import Sequence
 
 from epochfence.transport.encryption import get_decryptor, get_encryptor
 
 FILE_PART_BYTES = 1 << 20
+
+
+class _FileBuffer(threading.local):
+    """Each thread reuses its buffer, which therefore stays in the cache."""
+
+    def __init__(self) -> None:
+        self.view = memoryview(bytearray(FILE_PART_BYTES))
+
+
+_file_buffer = _FileBuffer()
 
 
 def send_bytes(connection: socket.socket, data: bytes) -> None:
@@ -36,7 +47,7 @@ def send_buffers(
 def send_file_part(connection: socket.socket, descriptor: int, offset: int, byte_count: int) -> int:
     """Return the number of bytes that one system call sent, which is 0 at the end of the file."""
     if get_encryptor(connection):
-        buffer = memoryview(bytearray(min(byte_count, FILE_PART_BYTES)))
+        buffer = _file_buffer.view[:byte_count]
         byte_count = os.preadv(descriptor, [buffer], offset)
         unsent = buffer[:byte_count]
         while unsent:

@@ -11,7 +11,7 @@ from epochfence.healing.exchange import Exchange
 from epochfence.healing.server import ChunkServer
 from epochfence.testing.chaos.agent import Agent, replace_attribute
 from epochfence.testing.chaos.fault_schema import LimitChunkRate
-from epochfence.transport.encryption import get_encryptor
+from epochfence.transport.encryption import get_decryptor, get_encryptor
 from epochfence.transport.stream import receive_buffers, send_buffers
 
 SLICE_BYTES = 32 << 10
@@ -46,6 +46,7 @@ class _LimitedCiphers:
     def __init__(self, connection: socket.socket, link: _Link) -> None:
         self._connection, self._link = connection, link
         self.encrypt_bytes = getattr(get_encryptor(connection), "encrypt_bytes", None)
+        self.set_cache_bypass = getattr(get_decryptor(connection), "set_cache_bypass", None)
 
     def send_buffers(
         self, _: object, views: list[memoryview], flags: int, *_deadline: float
