@@ -218,3 +218,32 @@ def test_uploads_continue_after_a_full_disk_that_the_job_does_not_need():
     state.checkpoints.record_full_disk(0, step := state.saved_step, state.epoch_number)
     runner.run_script("sleep 15")
     assert store.index.uploads[-1].step > step
+
+
+@pytest.mark.parametrize("fault", ["outage", "deleted index"])
+def test_standbys_do_not_take_over_from_a_service_that_waits_for_the_store(fault):
+    runner, store = start_job(options="service_count=3 lists_standbys=true")
+    runner.run_script("start B,C\nsleep 3\npower-off A,0,1,2")
+    store.is_down, store.index = (True, store.index) if fault == "outage" else (False, None)
+    runner.run_script("start A,0,1,2")
+    require_stall(runner, "A", "recovering: the witness may have", "recover --force")
+    runner.run_script("expect A term=2\nforce A\nsave-steps A 0,1,2")
+
+
+def test_standbys_do_not_repeat_a_takeover_that_the_witness_has_refuted():
+    runner, _ = start_job(options="service_count=3 lists_standbys=true has_launchers=true")
+    runner.run_script("""
+        replace-machine 1
+        replace-machine 2
+        start 1,2
+        wait A epoch>1
+        save-steps A 0,1,2
+        power-off A,0
+        restore-machine 1
+        restore-machine 2
+        start B,C,1,2
+        sleep 30
+    """)
+    terms = [disks[0].membership.term for disks in runner.job.disks]
+    require_stall(runner, "B", "newer than epoch 2")
+    assert terms == [disks[0].membership.term for disks in runner.job.disks]

@@ -10,6 +10,18 @@ _LINK_ADVICE = (
     "Check the firewalls, routes and MTU of the named groups' machines. Training continues by "
     "itself once their links work."
 )
+_STORE_ADVICE = {
+    "waiting for the store": (
+        "Restore the service's access to the store, its credentials and its index. The job then "
+        "continues by itself, or names what else it needs. Only if the store is permanently lost, "
+        "run `epochfence recover`, which prints what --force would abandon."
+    ),
+    "has not stopped in order": (
+        "If that job still has its disks, start its machines. If they are lost, `epochfence "
+        "recover --force` continues from the upload and discards later steps. If this is another "
+        "job, give it its own --checkpoint-url."
+    ),
+}
 STALL_TITLES: dict[StallKind, str] = {
     "recovering": "The service waits for the groups' reports",
     "below_minimum": "Too few groups are available",
@@ -149,5 +161,7 @@ GROUP_STATE_TEXTS: dict[GroupState, str] = {
 
 
 def select_advice(kind: StallKind, reason: str) -> str:
+    if store_advice := next((text for part, text in _STORE_ADVICE.items() if part in reason), None):
+        return store_advice
     specific = (text for part, text in _REASON_ADVICE.get(kind, {}).items() if part in reason)
     return next(specific, STALL_ADVICE[kind])

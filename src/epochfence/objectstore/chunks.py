@@ -105,7 +105,7 @@ class UploadedShard:
 
         writes = [partial(write_chunk, index) for index in indexes]
         reads = [partial(verify_chunk, index) for index in indexes]
-        lead = STREAM_COUNT
+        lead = STREAM_COUNT // 2
         pairs = chain.from_iterable(zip_longest(writes[lead:], reads))
         requests = [*writes[:lead], *filter(None, pairs)]
         transfer_chunks(

@@ -232,7 +232,12 @@ class ServiceMachine:
         self._effects.append(Notice(f"continuing as a standby: {reason}"))
         log = machine.get_current_records()
         may_create_job = self._peers.own_address is None
-        self._role = Election(machine.state.options, log, may_create_job=may_create_job)
+        self._role = Election(
+            machine.state.options,
+            log,
+            may_create_job=may_create_job,
+            index_view=machine.state.store.view,
+        )
         self._eligible_at = self._now + FENCED_DELAY_SECONDS
         self._pool = PoolMachine()
 

@@ -22,6 +22,7 @@ from epochfence.quorum import recovery, sessions
 from epochfence.quorum.quorums import FORCE_COMMAND, find_missing_confirmation
 from epochfence.quorum.settings import STANDBY_SETTINGS, QuorumSettings
 from epochfence.quorum.state import JobState
+from epochfence.quorum.state.store import IndexView
 from epochfence.quorum.store.witness import can_replace_quorum
 
 VOTE_LIFETIME_SECONDS = 2.0
@@ -94,8 +95,15 @@ class _Vote:
 
 class Election:
     def __init__(
-        self, settings: QuorumSettings, log: Sequence[LogRecord], *, may_create_job: bool = False
+        self,
+        settings: QuorumSettings,
+        log: Sequence[LogRecord],
+        *,
+        may_create_job: bool = False,
+        index_view: IndexView | None = None,
     ) -> None:
+        self._index_view = index_view
+        """The store's index may show that votes which look sufficient are those of old disks."""
         self.log, self._may_create_job = log, may_create_job
         self._knows_settings = may_create_job
         """Whether `options` are those of a service that was not started as a standby."""
@@ -183,6 +191,8 @@ class Election:
         """Return why a service that reached only the groups of `votes` would not be working."""
         state = self.create_state(self.log, now)
         state.recovery.mark_rehearsal()
+        if self.is_automatic and self._index_view:
+            state.store.assume_index(self._index_view)
         if self.is_automatic:
             state.recovery.mark_automatic()
         # A report of a growth must precede the empty groups that it adds.

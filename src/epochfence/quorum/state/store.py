@@ -1,5 +1,6 @@
 """What the service knows of the job's object store, and its running upload."""
 
+import copy
 import math
 from typing import NamedTuple
 
@@ -107,7 +108,7 @@ class StoreState:
         self.required_term: Term | None = None
         """The service must repeat its recovery in a higher term than this."""
         self.is_awaited = False
-        """The recovery has its proof, and waits only for a request that is expected to succeed."""
+        """The recovery has its proof, and waits only for the store, as a standby would too."""
         self.may_be_sealed = False
         """No step is saved until this term has written an unsealed index."""
         self.resumed_upload: Upload | None = None
@@ -119,6 +120,10 @@ class StoreState:
     def select_url(self, url: str | None) -> None:
         if url != self.view.url:
             self.view, self.running, self.upload_error = IndexView(url), None, ""
+
+    def assume_index(self, view: IndexView) -> None:
+        """Let a rehearsal use what an earlier term of this process has read."""
+        self.view = copy.copy(view)
 
     def allocate_number(self) -> int:
         self._sequence_number += 1

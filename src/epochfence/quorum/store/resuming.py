@@ -50,11 +50,18 @@ def describe_obstacle(
     upload = find_replacing_upload(state, disks)
     if upload is None or not (missing_proof or _is_ahead(state, upload, disks)):
         view = state.store.view
-        if missing_proof and view.url and not view.is_known and state.recovery.reports:
+        if (
+            missing_proof
+            and not state.recovery.is_rehearsal
+            and view.url
+            and not view.is_known
+            and state.recovery.reports
+        ):
             waiting = store_index.describe_request(state)
             if _has_no_disk(state, disks) and waiting not in missing_proof:
                 return f"{missing_proof}; {waiting}"
         return missing_proof
+    state.store.set_awaited(missing_proof is None and not state.recovery.is_rehearsal)
     absent = set(range(resume.choose_size(state, upload, disks.epoch).group_count)) - groups
     is_sealed = resume.is_sealed_at(state, upload, disks.epoch, disks.commit)
     if not (is_sealed or state.options.allow_upload_rollback):

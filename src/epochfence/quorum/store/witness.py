@@ -78,11 +78,9 @@ def find_missing_claim(
         if claim_index(state, job):
             return None
         missing = store_index.describe_request(state)
-    is_failing = state.store.view.error or state.store.view.request is None
-    state.store.set_awaited(not is_failing)
-    return f"the witness may have an epoch after epoch {epoch.number}: {missing}" + (
-        f"; or for {FORCE_COMMAND}" if is_failing else ""
-    )
+    state.store.set_awaited(True)
+    subject = f"the witness may have an epoch after epoch {epoch.number}"
+    return f"{subject}: {missing}; or for {FORCE_COMMAND}"
 
 
 def has_term_taken_effect(state: JobState) -> bool:
