@@ -193,6 +193,18 @@ class OptimizerState:
                     state[key] = tensor
                 else:
                     local.zero_()
+    def create_zero_entries(self) -> None:
+        """For an optimizer whose entries all start as zeros, create those that its step would.
+
+        It would allocate them on the heap, whose pages later steps then touch again.
+        """
+        if self._kinds.all():
+            return
+        for _, parameter, slots in self._slots:
+            tensors = {key: slot.tensor for key, slot in slots.items() if slot.tensor is not None}
+            is_new = parameter.grad is not None and not self._optimizer.state.get(parameter)
+            if is_new and len(tensors) == len(slots):
+                self._optimizer.state[parameter] = {k: t.zero_() for k, t in tensors.items()}
 
     def isolate_values(self) -> None:
         """Copy each entry that is in another key's slot, before storing that key overwrites it."""

@@ -14,6 +14,7 @@ from epochfence.torch.determinism import (
     is_elementwise,
     is_thread_invariant,
     isolate_update,
+    keeps_gradients_unmodified,
     limit_threads,
     use_exact_square_roots,
 )
@@ -71,6 +72,8 @@ class OptimizerStep:
         seed, shards = derive_update_seed(update, step_index, self._index), {}
         if SEED_KEY in update:
             shards = find_shard_addresses(optimizer) if self.runs_user_code() else {}
+        if keeps_gradients_unmodified(optimizer):  # That is Adam, with no hook that sees the state.
+            self.state.create_zero_entries()
         with (
             limit_threads(is_single_threaded=self._is_single_threaded),
             isolate_update(seed, runs_user_code=self.runs_user_code()),
