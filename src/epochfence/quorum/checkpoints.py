@@ -103,7 +103,7 @@ def _is_truncation_pending(state: JobState) -> bool:
 
 def is_freeing_space(state: JobState) -> bool:
     """Return whether steps must wait, since they would use the reserve before it frees the log."""
-    is_requested = bool(state.checkpoints.write or state.checkpoints.needs_repair)
+    is_requested = bool(state.checkpoints.write or _is_repair_useful(state))
     return is_requested and is_short_of_space(state) and not _is_truncation_pending(state)
 
 
@@ -118,6 +118,25 @@ def lacks_base_checkpoint(state: JobState) -> bool:
     head_step = commit.value.step if commit.has_head_checkpoint else NO_STEP
     base_steps = (head_step, commit.stage_start_step, state.run_end.closed_step)
     return any(complete.step < step <= commit.value.step for step in base_steps)
+
+
+def plan_repair(state: JobState, holders: tuple[int, ...], admitted: set[int]) -> None:
+    """Decide whether the `holders` of the next epoch need a new checkpoint."""
+    assert state.epoch is not None
+    old, new = set(state.epoch.holders), set(holders)
+    state.checkpoints.distrust_holders(admitted)
+    if len(old) < min(STRIPE_COPY_COUNT, len(new)) or old - new or old & admitted:
+        state.checkpoints.request_repair()
+
+
+def _is_repair_useful(state: JobState) -> bool:
+    """A repair adds no copy if each holder has all chunks, but it also ends a resize."""
+    table, epoch = state.checkpoints, state.epoch
+    return table.needs_repair and (
+        epoch is None
+        or bool(epoch.job.resize_epoch)
+        or not table.full_holders.issuperset(epoch.holders)
+    )
 
 
 def handle_full_disk(state: JobState, group: Group, failure: StorageFailed) -> None:
@@ -210,6 +229,7 @@ def end_write(state: JobState, group: Group, *, is_written: bool) -> None:
     write = state.checkpoints.write
     if not is_written:
         state.restore_points.distrust_disk(group.id)
+        state.checkpoints.distrust_holders({group.id})
     if not is_written and state.epoch and group.id in state.epoch.holders:
         state.checkpoints.record_failure(state.now)  # The disk may have lost earlier stripes too.
     if write is None or group.id not in write.pending:
@@ -305,7 +325,7 @@ def advance_checkpoints(state: JobState) -> None:
     ):
         log_length = state.saved_step - state.checkpoints.complete.step
         # A repair's writes would delay the syncs of the step that the epoch change has held up.
-        is_repair_due = state.checkpoints.needs_repair and (
+        is_repair_due = _is_repair_useful(state) and (
             state.commit.epoch == state.epoch_number
             or _has_failed_holder(state)
             or state.has_reached(state.history.epoch_started_at + MAX_REPAIR_DELAY_SECONDS)

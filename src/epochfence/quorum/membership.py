@@ -268,13 +268,7 @@ def _start_epoch(state: JobState, record: EpochRecord) -> None:
     transfers.abort_unknown_transfers(state)
 
     if state.epoch:
-        old_holders = set(state.epoch.holders)
-        if (
-            len(old_holders) < min(STRIPE_COPY_COUNT, len(record.holders))
-            or not old_holders.issubset(record.holders)
-            or not old_holders.isdisjoint(group.id for group in admitted)
-        ):
-            state.checkpoints.request_repair()
+        checkpoints.plan_repair(state, record.holders, {group.id for group in admitted})
         state.count_events(Counter.ABORTED_ATTEMPTS, state.change.hold is None)
     quarantine.announce_quarantine(state, record.schedule)
     if state.operation and record.is_operation:

@@ -11,7 +11,7 @@ from epochfence.healing.fetcher import Fetcher, FetchScope, MissingDataError, Tr
 from epochfence.healing.messages import TransferTag
 from epochfence.protocol.member_settings import MemberSettings
 from epochfence.protocol.rank_messages import CopyStripe, EnterEpoch, KeepStripes, RankReply
-from epochfence.protocol.records import Snapshot, Stripe
+from epochfence.protocol.records import STRIPE_COPY_COUNT, Snapshot, Stripe
 from epochfence.protocol.service_messages import StripeCopied
 from epochfence.state import ChunkSet, Manifest
 from epochfence.state.memory import allocate_buffer
@@ -28,6 +28,10 @@ RETRY_SECONDS = 1.5
 """Exceeds the time for which a source withholds a chunk after a failed read."""
 CLOSE_TIMEOUT_SECONDS = 2.0
 _EMPTY = memoryview(b"")
+
+
+def _has_same_chunks(left: Stripe, right: Stripe) -> bool:
+    return left == right or max(left.count, right.count) <= STRIPE_COPY_COUNT
 
 
 class _FetchedPin(Pin):
@@ -124,7 +128,9 @@ class StripeCopier:
 
     def _find_files(self, snapshot: Snapshot, stripe: Stripe) -> list[StripeFile]:
         entries = self._store.find_stripe_files(snapshot.checksums[self._rank])
-        return [entry for entry in entries if (entry.step, entry.stripe) == (snapshot.step, stripe)]
+        return [
+            e for e in entries if e.step == snapshot.step and _has_same_chunks(e.stripe, stripe)
+        ]
 
     def supersede_stripes(self, command: KeepStripes) -> None:
         """Permit deleting the other checkpoint files of each step whose stripe is durable."""

@@ -193,6 +193,7 @@ class OptimizerState:
                     state[key] = tensor
                 else:
                     local.zero_()
+
     def create_zero_entries(self) -> None:
         """For an optimizer whose entries all start as zeros, create those that its step would.
 
@@ -203,7 +204,7 @@ class OptimizerState:
         for _, parameter, slots in self._slots:
             tensors = {key: slot.tensor for key, slot in slots.items() if slot.tensor is not None}
             is_new = parameter.grad is not None and not self._optimizer.state.get(parameter)
-            if is_new and len(tensors) == len(slots):
+            if is_new and len(tensors) == len(slots) and get_local_tensor(parameter).is_cpu:
                 self._optimizer.state[parameter] = {k: t.zero_() for k, t in tensors.items()}
 
     def isolate_values(self) -> None:

@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass
 
-from epochfence.protocol.records import NO_STEP, Snapshot
+from epochfence.protocol.records import NO_STEP, STRIPE_COPY_COUNT, Snapshot
 from epochfence.protocol.service_messages import ClaimExports, Retain, SnapshotGrant
 from epochfence.quorum.state.offers import OfferTable
 from epochfence.quorum.state.operation import EXPORT_SILENCE_SECONDS
@@ -71,6 +71,12 @@ class Checkpoints:
         self.last_write: CheckpointWrite | None = None
         """It is the running or the last ended write."""
         self.needs_repair = False
+        self.full_holders: set[int] = set()
+        """The groups that are known to have every chunk of `complete` and of each later update."""
+        self._full_writers: set[int] = set()
+        """The same for the checkpoint that is being written."""
+        self._full_epoch_holders: set[int] = set()
+        """Those that have stored every chunk in this epoch, as up to three holders do."""
         self.failed_at = math.inf
         """When a holder's disk or session last failed, if no write has started since."""
         self.retention = Retain((), NO_STEP)
@@ -97,6 +103,8 @@ class Checkpoints:
     def adopt_checkpoint(self, snapshot: Snapshot | None, *, needs_repair: bool) -> None:
         self.complete = self.newest = snapshot
         self.needs_repair, self.writers, self.shortage = needs_repair, (), None
+        self.full_holders = set() if needs_repair else set(self._full_epoch_holders)
+        self._full_writers = set()
         self._complete_holder_limit = self.synced_holder_limit = math.inf
 
     def record_failure(self, now: float) -> None:
@@ -117,6 +125,8 @@ class Checkpoints:
             self._write_count, snapshot, holders, set(holders), now, is_intact
         )
         self.needs_repair &= not is_intact
+        is_whole = len(holders) <= STRIPE_COPY_COUNT
+        self._full_writers = self._full_epoch_holders.intersection(holders if is_whole else ())
         self.newest, self.failed_at, self.has_unused_reserve = snapshot, math.inf, False
         return self._write_count
 
@@ -125,13 +135,21 @@ class Checkpoints:
             self.last_written = self.write.snapshot
         if self.write and self.write.is_intact:
             self.complete, self.writers = self.write.snapshot, self.write.holders
+            self.full_holders = set(self._full_writers)
             if not self.needs_repair and self._epoch_holder_limit < self._complete_holder_limit:
                 self._confined_step = self.complete.step
                 self._complete_holder_limit = self._epoch_holder_limit
         self.write = None
 
+    def distrust_holders(self, groups: set[int]) -> None:
+        for holders in (self.full_holders, self._full_writers, self._full_epoch_holders):
+            holders -= groups
+
     def record_holders(self, holders: tuple[int, ...]) -> None:
         """The updates after each checkpoint are stored on `holders` from now on."""
+        self._full_epoch_holders = set(holders if len(holders) <= STRIPE_COPY_COUNT else ())
+        self.full_holders &= self._full_epoch_holders
+        self._full_writers &= self._full_epoch_holders
         self._epoch_holder_limit = max(holders) + 1
         self._complete_holder_limit = max(self._complete_holder_limit, self._epoch_holder_limit)
         self.synced_holder_limit = max(self.synced_holder_limit, self._complete_holder_limit)
