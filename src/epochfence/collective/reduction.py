@@ -156,6 +156,7 @@ class Reduction:
             if error is not None:
                 self._abort_lanes(self)
             return
+        self.outputs = None  # The next update reuses their buffer once nothing references it.
         self.released.set()
         if not self._is_complete and self._error is None:
             self.future.cancel()
