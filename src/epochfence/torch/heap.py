@@ -10,12 +10,35 @@ _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 _UNLIMITED = -1
 MAX_HEAP_ALLOCATION_BYTES = 32 << 20
 """The limit of glibc's adaptive threshold, which any call of `mallopt` turns off."""
+MIN_TRIMMED_GROWTH_BYTES = 128 << 20
 
 
 def trim_heap() -> None:
     """Return the heap's free pages to the kernel."""
     if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
         malloc_trim(0)
+
+
+class HeapTrimmer:
+    """Trims the heap after each step in which it has grown.
+
+    In glibc 2.36, an aligned allocation does not fit the hole that an equal one has left. The
+    heap then grows by most of a gradient, while the holes stay resident.
+    """
+
+    def __init__(self) -> None:
+        self._sbrk = getattr(ctypes.CDLL(None), "sbrk", None)
+        if self._sbrk:
+            self._sbrk.argtypes, self._sbrk.restype = [ctypes.c_ssize_t], ctypes.c_ssize_t
+        self._heap_end = self._find_heap_end()
+
+    def _find_heap_end(self) -> int:
+        return int(self._sbrk(0)) if self._sbrk else 0
+
+    def trim_after_growth(self) -> None:
+        if (heap_end := self._find_heap_end()) - self._heap_end >= MIN_TRIMMED_GROWTH_BYTES:
+            self._heap_end = heap_end
+            trim_heap()
 
 
 @contextmanager

@@ -42,7 +42,7 @@ from epochfence.torch.device.generators import fork_torch_generators
 from epochfence.torch.device.selection import validate_member_device
 from epochfence.torch.dropout_masks import DropoutMaskGuard
 from epochfence.torch.gradients import DUPLICATES_KEY, PRESENCE_KEY
-from epochfence.torch.heap import disable_heap_trimming
+from epochfence.torch.heap import HeapTrimmer, disable_heap_trimming
 from epochfence.torch.layout_inputs import ModelLayout
 from epochfence.torch.loaded_values import take_loaded_values
 from epochfence.torch.loader import BatchLoader
@@ -198,7 +198,7 @@ class Replica:
         self._verifier = BatchVerifier(self.settings.group)
         self._created_loaders: weakref.WeakSet[BatchLoader] = weakref.WeakSet()
         """Weak, so that the workers of a loader stop when the program releases it."""
-        self._has_contributed = False
+        self._has_contributed, self._heap = False, HeapTrimmer()
         self._ended_final_step = 0
         """The argument of the last `iter_steps` whose iteration has ended."""
         partition = self._partition = find_data_partition(model, group_size, data_mesh)
@@ -405,6 +405,7 @@ class Replica:
             self._constructor_values.report_differences()
         self._state.clear_gradients()
         self._state.gradients.release_submitted()
+        self._heap.trim_after_growth()
         if step is None:
             self._phase, self._ended_final_step = LoopPhase.ENDED, final_step
             self._record_expected_values()
