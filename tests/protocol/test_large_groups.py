@@ -3,6 +3,8 @@
 import typing
 
 import pytest
+from msgspec.structs import replace
+from scenarios.scripted_job import create_epoch
 
 from epochfence.group.machine import GroupMachine
 from epochfence.group.ranks import RankTable
@@ -14,6 +16,7 @@ from epochfence.protocol.own_checksums import (
     select_own_checksums,
 )
 from epochfence.protocol.records import Address, HardState, ProgressRecord, StepValue
+from epochfence.protocol.service_messages import Heartbeat, Welcome
 from epochfence.transport.framing import encode_frame
 
 GROUP_SIZE = 1024
@@ -48,3 +51,19 @@ def test_series_of_joins_scans_the_ranks_once(monkeypatch):
     machine.take_effects()
     assert (len(machine.context.joined_ranks), machine.context.final_step) == (GROUP_SIZE, 9)
     assert len(scans) < 10
+
+
+@pytest.mark.parametrize(("group_count", "expected_count"), [(512, 20), (2048, 4)])
+def test_recovering_service_of_a_large_job_gets_fewer_heartbeats(group_count, expected_count):
+    epoch, address = create_epoch(), Address("127.0.0.1", 1)
+    epoch = replace(epoch, job=replace(epoch.job, group_count=group_count))
+    identity = LeaderIdentity(0, 1, 1, address)
+    machine = GroupMachine(identity, HardState(epoch=epoch), ProgressRecord(), 0.0)
+    description = ranks.RankDescription(None, "layout", 1, 5, False)
+    machine.handle_join(ranks.Join(0, 0, 1, 1, address, description), 0.0)
+    machine.handle_service_message(1, Welcome(epoch.term, None, 1.0), 0.0)
+    for index in range(20):
+        machine.handle_rank_message(0, ranks.RankHeartbeat(True), index / 10)
+        machine.advance(index / 10)
+    sent = [getattr(effect, "message", None) for effect in machine.take_effects()]
+    assert sum(isinstance(message, Heartbeat) for message in sent) == expected_count

@@ -45,6 +45,7 @@ PING_SECONDS = 0.5
 PAUSE_SECONDS = 0.3
 SPARSE_HEARTBEAT_SECONDS = 0.5
 SPARSE_PING_SECONDS = 2.0
+MAX_FREQUENT_GROUP_COUNT = 512
 DRAIN_WITHOUT_SERVICE_SECONDS = 2.0
 LEAVE_WITHOUT_SERVICE_SECONDS = 15.0
 MAX_LISTED_RANKS = 16
@@ -82,6 +83,8 @@ class GroupMachine:
         self._now = self._synchronized_at = now
         self._heartbeat_at = self._committed_at = -math.inf
         self._heartbeat_commit = progress.commit
+        self._heartbeat_news: tuple[int, messages.Heartbeat] | None = None
+        """The session and content of the last heartbeat, without the values that always change."""
         self._ping: tuple[float, str | None] = (now, None)
         self._is_broken = False
         """The role belongs to an earlier incarnation."""
@@ -663,10 +666,22 @@ class GroupMachine:
             busy_rank=summary.busy_rank,
         )
 
-    def _send_heartbeat(self) -> None:
+    def _get_repetition_seconds(self) -> float:
+        """Return the interval of equal heartbeats, which would saturate a large job's service."""
+        epoch, welcome = self.context.membership.epoch, self.service.welcome
+        if not (epoch and welcome) or epoch.job.group_count <= MAX_FREQUENT_GROUP_COUNT:
+            return 0.0
+        # A group is suspected after half of the timeout, except before the service has recovered.
+        return welcome.heartbeat_timeout * (0.25 if self.context.is_synchronized else 0.45)
+
+    def _send_heartbeat(self, *, may_omit: bool = False) -> None:
         session = self.context.session
         if session is not None and (heartbeat := self._create_heartbeat()):
-            self._heartbeat_at = self._now
+            news = (session, replace(heartbeat, busy_seconds=0.0, heal_progress=None))
+            is_recent = self._now - self._heartbeat_at < self._get_repetition_seconds()
+            if may_omit and is_recent and news == self._heartbeat_news:
+                return
+            self._heartbeat_at, self._heartbeat_news = self._now, news
             self.context.effects.append(SendToService(session, heartbeat))
 
     def advance(self, now: float) -> None:
@@ -679,7 +694,7 @@ class GroupMachine:
         self._heartbeat_commit = commit
         is_overdue = now - self._heartbeat_at >= SPARSE_HEARTBEAT_SECONDS
         if is_overdue or (self.service.is_responsive and not is_implied):
-            self._send_heartbeat()
+            self._send_heartbeat(may_omit=not is_overdue)
         reason = self.get_stall_reason()
         # The commands of a saved step show the ranks that their leader is alive.
         self._committed_at = now if is_implied else self._committed_at

@@ -221,7 +221,9 @@ def _remove_hung_majority(state: JobState, members: list[Group]) -> None:
             else _get_start_limit(state, group, limit)
         )
         for group in members
+        # No group's own limit is below `limit`, and computing it scans all groups.
         if group.session.final_step > state.saved_step
+        and group.session.get_busy_seconds() > 0.9 * limit
     }
     if max(shares.values(), default=0.0) > 1:
         hung = [group for group, share in shares.items() if share > 0.9]
