@@ -109,6 +109,17 @@ def test_survivors_scatter_little_more_than_the_lost_slice(topology, group_count
     assert resent_bytes < received_bytes(epoch=1)[Kind.CONTRIBUTION] / 4
 
 
+@pytest.mark.parametrize(("topology", "group_count"), SHAPES)
+def test_admission_reuses_all_operands(topology, group_count, received_bytes):
+    members = tuple(range(2, group_count))
+    with create_cluster(topology, group_count) as cluster:
+        cluster.set_epoch(1, members)
+        cluster.start_round(Round(members, (SIZE,)), 1).check_results()
+        cluster.set_epoch(2, inherited=InheritedSlices(members, last_step=1))
+        cluster.start_round(Round(range(group_count), (SIZE,), members), 1).check_results()
+    assert not received_bytes(epoch=2)[Kind.CONTRIBUTION]
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_inherited_slices_of_any_survivors_give_the_mean(seed):
     generator = random.Random(seed)

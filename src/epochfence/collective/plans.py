@@ -106,23 +106,27 @@ def build_site_rows(sites: Sequence[Sequence[int]], is_sliced: bool) -> list[Row
     return [Row(site, [(owner,) for owner in (site if is_sliced else site[:1])]) for site in sites]
 
 
-def remove_groups(rows: list[Row], survivors: Set[int], variant: int) -> list[Row]:
-    """Give the slices of the absent groups to the `survivors` of their rows, who keep their own.
+def inherit_rows(rows: list[Row], groups: Set[int], variant: int) -> list[Row]:
+    """Give the slices of the absent groups to the other `groups` of their rows, who keep their own.
 
     A single row splits each such slice. Of several rows, one member per `variant` takes it whole,
-    since every part would be split again within its column.
+    since every part would be split again within its column. A new group owns nothing.
     """
     remaining = []
     for row in rows:
-        members, slices = [group for group in row.members if group in survivors], []
+        members, slices = [group for group in row.members if group in groups], []
         substitutes = islice(cycle(members), variant, None)
         for owners in row.slices if members else ():
             is_split = len(rows) == 1 and len(row.slices) > 1
-            if owners[0] not in survivors:
+            if owners[0] not in groups:
                 owners = tuple(members) if is_split else (next(substitutes),)
             slices.append(owners)
         remaining += [Row(members, slices)] if members else []
-    return remaining
+    added = sorted(groups - {group for row in rows for group in row.members})
+    return [
+        Row([*row.members, *added[index :: len(remaining)]], row.slices)
+        for index, row in enumerate(remaining)
+    ]
 
 
 def _split_slices(row: Row, span: range) -> list[tuple[int, range]]:

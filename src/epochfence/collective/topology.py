@@ -15,7 +15,7 @@ from epochfence.collective.plans import (
     build_rows,
     build_site_rows,
     build_stages,
-    remove_groups,
+    inherit_rows,
     split_rows,
 )
 from epochfence.protocol.failure_domains import Sites
@@ -204,7 +204,7 @@ def _build_stages(
         return build_stages(rows, group, contributors, range(length), is_sliced)
     if not slice_groups:
         return build_grid_plan(groups, group, contributors, range(length), level_count, is_sliced)
-    rows = remove_groups(build_rows(slice_groups, level_count, is_sliced), set(groups), variant)
+    rows = inherit_rows(build_rows(slice_groups, level_count, is_sliced), set(groups), variant)
     return build_stages(rows, group, contributors, range(length), is_sliced)
 
 
@@ -220,7 +220,7 @@ def get_plan(
     variant: int = 0,
     sites: Sites = (),
 ) -> Plan:
-    """With `slice_groups`, a superset of `groups`, each group owns the slice that it had there."""
+    """With `slice_groups`, each group owns the slice that it had there."""
     stages = _build_stages(
         topology, groups, group, contributors, length, slice_groups, variant, sites
     )

@@ -357,7 +357,7 @@ class AdoptedStep(Record, frozen=True):
 class InheritedSlices(Record, frozen=True):
     """Up to `last_step`, each group owns the slices of the all-reduce that it had among `groups`.
 
-    It can then reuse the operands that it received before the other groups failed.
+    It can then reuse the operands that it received before groups failed or were admitted.
     """
 
     groups: tuple[int, ...]

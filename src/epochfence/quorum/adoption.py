@@ -5,7 +5,8 @@ Every gradient in a finished update is verified, so one group that holds it is e
 
 from collections.abc import Collection
 
-from epochfence.protocol.records import MIN_RESUMABLE_BYTES, AdoptedStep, InheritedSlices
+from epochfence.protocol.records import MIN_RESUMABLE_BYTES, AdoptedStep, InheritedSlices, Schedule
+from epochfence.protocol.schedule import list_contributors
 from epochfence.quorum.state import Group, JobState
 
 FETCH_TIMEOUT_SECONDS = 5.0
@@ -48,15 +49,19 @@ def choose_adopted_step(state: JobState, members: list[Group]) -> bool:
     return True
 
 
-def plan_inherited_slices(state: JobState, groups: Collection[int]) -> InheritedSlices | None:
-    """Keep the slices of an interrupted all-reduce for the next one that `groups` run."""
+def plan_inherited_slices(
+    state: JobState, groups: Collection[int], schedule: Schedule
+) -> InheritedSlices | None:
+    """Keep the slices whose operands were sent before a failure or during an admission's hold."""
     if state.epoch is None or state.checkpoints.update_bytes < MIN_RESUMABLE_BYTES:
         return None
     step, previous = state.saved_step + 1, state.epoch.inherited_slices
     owners = previous.groups if previous and step <= previous.last_step else state.epoch.groups
-    if not (set(groups) < set(owners) and 2 * len(groups) > len(owners)):
-        return None
-    return InheritedSlices(owners, step + (state.adopted is not None))
+    last_step, remaining = step + (state.adopted is not None), set(owners).intersection(groups)
+    is_useful = set(groups) != set(owners) and 2 * len(remaining) > max(len(owners), len(groups))
+    # A new contributor would change the rows, on which the rounding of a mean depends.
+    has_same_rows = remaining.issuperset(list_contributors(schedule, last_step))
+    return InheritedSlices(owners, last_step) if is_useful and has_same_rows else None
 
 
 def _get_fetching_members(state: JobState) -> list[Group]:

@@ -172,7 +172,7 @@ def _create_record(state: JobState, groups: list[Group], resize: Resize | None) 
         ancestry.list_term_ends(state),
         list_next_predecessors(state.create_quorum_view(), job),
         epoch_ends=ancestry.list_epoch_ends(state, group_ids),
-        inherited_slices=adoption.plan_inherited_slices(state, group_ids),
+        inherited_slices=adoption.plan_inherited_slices(state, group_ids, schedule),
         failure_domains=record_domains(groups),
     )
 

@@ -1,0 +1,32 @@
+"""The service's part in the repair of an interrupted all-reduce."""
+
+import pytest
+from scenarios.scripted_job import create_value, recover_job
+
+from epochfence.protocol import service_messages as messages
+from epochfence.protocol.records import MIN_RESUMABLE_BYTES, InheritedSlices
+
+
+def start_job(update_bytes):
+    job = recover_job(5, 3)
+    job.run_for(3)
+    job.acknowledge_step(value=create_value(job.next_step), update_bytes=update_bytes)
+    job.run_tick()
+    return job
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+def test_slices_of_a_large_update_are_inherited_through_two_failures(is_large):
+    job = start_job(MIN_RESUMABLE_BYTES - 1 + is_large)
+    expected = InheritedSlices(job.epoch.groups, job.next_step) if is_large else None
+    for group in (4, 3):
+        job.kill_groups(group)
+        assert job.wait_for_epoch().inherited_slices == expected
+
+
+def test_closing_directive_names_the_lost_groups():
+    job = start_job(MIN_RESUMABLE_BYTES)
+    job.kill_groups(4)
+    job.run_tick()
+    closing = next(d for d in job.get_messages(messages.Directive, 0) if d.is_closing)
+    assert closing.lost_groups == (4,)
