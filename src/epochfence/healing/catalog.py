@@ -32,6 +32,8 @@ class Catalog:
         self._published: WeakValueDictionary[str, ChunkSet] = WeakValueDictionary()
         self._last_manifest: Manifest | None = None
         self._reduction: ReductionOutput | None = None
+        self.is_scattering = False
+        """An all-reduce has started early, and has no output yet."""
 
     def add_update(self, update: Update) -> None:
         """Keep `update`, and as many of its predecessors as fit in the budget."""
@@ -63,7 +65,7 @@ class Catalog:
     def is_reducing(self) -> bool:
         """Return whether an all-reduce is running that is large enough to fill a link's queue."""
         reduction = self._reduction
-        return (
+        return self.is_scattering or (
             reduction is not None
             and reduction.manifest.byte_count >= MIN_QUEUE_FILLING_BYTES
             and reduction.is_running()

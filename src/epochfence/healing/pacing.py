@@ -12,6 +12,8 @@ MAX_REDUCE_STREAM_COUNT, REDUCE_STREAMS_PER_SOURCE = 24, 3
 flows per source to fill its link; many more would only slow the all-reduce."""
 MAX_QUEUE_SECONDS = 0.15
 """Heartbeats and the all-reduce wait in the same queues as the chunks."""
+MIN_REDUCE_QUEUE_SECONDS = 0.025
+"""A longer delay shows an all-reduce that saturates the link. Its pacing queues at most 70 ms."""
 MIN_BATCH_BYTES, MAX_BATCH_BYTES = 64 << 10, 32 << 20
 LARGE_BATCH_BYTES, MIN_LARGE_BATCH_COUNT = 8 << 20, 32
 """A batch above LARGE_BATCH_BYTES is at most 1 / MIN_LARGE_BATCH_COUNT of its object, so that the
@@ -93,7 +95,7 @@ class LinkEstimate:
         # learner needs many, since each gets a small share of a link that an all-reduce fills.
         if (queue_seconds := self._get_queue_seconds(is_reducing=False)) > MAX_QUEUE_SECONDS:
             self.stream_count = max(MIN_STREAM_COUNT, self.stream_count - 1)
-        elif reduce_queue_seconds > MAX_QUEUE_SECONDS / 2:
+        elif reduce_queue_seconds > MIN_REDUCE_QUEUE_SECONDS:
             self.stream_count = self._reduce_stream_count
         elif self.stream_count > MAX_STREAM_COUNT:
             self.stream_count -= 1

@@ -224,11 +224,13 @@ class UpdateWorker:
     def start_scatter(self, effect: work.ReduceGradient) -> None:
         """The last update keeps its buffer, since it may still be written or adopted."""
         self._scatter = self._start_operation(effect, None) if self._is_resumable else None
+        self._catalog.is_scattering = self._scatter is not None
 
     def _release_outputs(self) -> None:
         """Without a reference to the last update, the next one reuses its buffer."""
         self._cancel_repair()
         self._outputs, self._repairable, self.result_server.results = [], None, None
+        self._catalog.is_scattering = False
         self._catalog.release_updates()
 
     def start_reduce(self, effect: work.ReduceGradient) -> None:
@@ -384,7 +386,7 @@ class UpdateWorker:
 
     def cancel_update(self) -> None:
         self._cancel_repair()
-        self._scatter = None
+        self._scatter, self._catalog.is_scattering = None, False
         self._collective.abort()
         self._download_cancelled.set()
         self._download_cancelled = threading.Event()
