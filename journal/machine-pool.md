@@ -30,6 +30,8 @@ the working service never reaches. The fence is the newest epoch instead, which 
 - The planner took donors only from groups that were more broken than the target. If the only donor held a vote that could
   not move, nothing happened, although the target's machines could have moved to that donor (seed 136). Every incomplete
   group is now a donor.
+- During a partition, the stalled service dismantled groups on its side, which then resumed just before their machines moved
+  (2 of 150 seeds). In a stall, moves now wait until the set of machines has been stable for 3 s.
 
 Real launchers found that a drained group passes through the same phase as a finished one, so a cordoned machine was never
 replaced. The pool now asks whether the program has closed the current run.

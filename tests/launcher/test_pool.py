@@ -115,6 +115,25 @@ def test_machines_return_to_their_positions_in_another_order(workspace):
     assert pool.get_positions() == expected
 
 
+def test_disk_of_an_incomplete_group_completes_the_proof_after_a_power_loss(workspace):
+    """Without the service's log, a recovery needs the vote of every group."""
+    pool = start_pool(workspace, 3, 2, 0)
+    names, voter, absent = list(pool.launchers), pool.find_name(4), pool.find_name(5)
+    before = wait_for_steps(pool.quorum, 0, 1, 2)
+    pool.service.process.kill()
+    for name in names:
+        pool.kill_machine(name)
+    listen = f"--listen={pool.quorum}"
+    workspace.start_command("serve", listen, "--data-dir=new-service", "--groups=3")
+    for name in set(names) - {absent}:
+        pool.start_machine(name)
+    after = wait_for_steps(pool.quorum, 0, 1)
+    assert after.job_id == before.job_id and after.saved_step > before.saved_step
+    pool.launchers[voter].wait_for_matches("its disk votes")
+    pool.start_machine(absent)
+    wait_for_steps(pool.quorum, 0, 1, 2)
+
+
 def test_cordon_aborts_no_step_and_outlasts_the_launcher(workspace):
     pool = start_pool(workspace, 3, 2, 1)
     name, spare = pool.find_name(3), pool.find_name(None)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from epochfence.pool.agent import apply_assignment
 from epochfence.pool.cordons import CORDON_INTERVAL_SECONDS
-from epochfence.pool.machine import COLD_START_SECONDS, PoolMachine
+from epochfence.pool.machine import COLD_START_SECONDS, MOVE_QUIET_SECONDS, PoolMachine
 from epochfence.pool.table import Reply
 from epochfence.pool.view import GroupView, JobView
 from epochfence.protocol.pool import AssignMachine, MachineRecord, MachineReport, PoolShape
@@ -185,3 +185,15 @@ def test_lost_standby_is_replaced_in_another_failure_domain():
     pool.view = dataclasses.replace(pool.view, standby_address=address)
     pool.run_for(2)
     assert len(list_standbys()) == 3
+
+
+def test_stalled_job_dismantles_no_group_until_the_machines_have_settled():
+    pool = ScriptedPool(JobView(4, 1, "job", (0, 5), is_recovered=True), group_size=2)
+    for position in (0, 2, 3):
+        pool.connect_machine(create_record(f"m{position}", position), has_trained=True)
+    pool.run_for(COLD_START_SECONDS)
+    pool.connect_machine(create_record("m5", 5), has_trained=True)
+    pool.run_for(MOVE_QUIET_SECONDS - 0.5)
+    assert pool.get_positions()["m5"] == 5
+    pool.run_for(1)
+    assert pool.get_positions()["m5"] == 1

@@ -23,6 +23,7 @@ from epochfence.group.links import RankLink
 from epochfence.group.ranks import RankTable
 from epochfence.group.session import LeaderIdentity, ServiceSession
 from epochfence.group.steps import StepDriver
+from epochfence.group.voter import record_epoch, record_proposal
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol import service_messages as messages
 from epochfence.protocol.discovery import ServiceInfo
@@ -32,7 +33,6 @@ from epochfence.protocol.records import (
     NO_STEP,
     CommitRecord,
     EpochEnd,
-    EpochRecord,
     HardState,
     ProgressRecord,
     RestorePoints,
@@ -347,28 +347,12 @@ class GroupMachine:
         if self._leave:
             context.send_when_durable(self._leave)
 
-    def _record_epoch(self, epoch: EpochRecord | None) -> HardState:
-        membership = self.context.membership
-        if epoch is None or (membership.epoch and membership.epoch.order >= epoch.order):
-            return membership
-        proposals = tuple(p for p in membership.proposals if p.order > epoch.order)
-        return replace(membership, epoch=epoch, proposals=proposals, revision=None)
-
     def _handle_proposal(self, message: messages.Propose) -> None:
-        membership, proposal = self._record_epoch(message.base), message.proposal
-        if membership.epoch and proposal.order <= membership.epoch.order:
-            return
-        if proposal not in membership.proposals:
-            # Until the group has entered an epoch, only its proposal shows the admission.
-            dropped = (
-                p for p in self.context.membership.proposals if p not in membership.proposals
-            )
-            admissions = (
-                p for p in dropped if p == message.base and self.context.group in p.groups
-            )
-            proposals = (*admissions, *membership.proposals, proposal)
-            self.context.persist_record(replace(membership, proposals=proposals))
-        self.context.send_when_durable(messages.ProposalSynced(proposal.number))
+        context = self.context
+        if membership := record_proposal(context.membership, message, context.group):
+            if membership is not context.membership:
+                context.persist_record(membership)
+            context.send_when_durable(messages.ProposalSynced(message.proposal.number))
 
     def _handle_directive(self, directive: messages.Directive) -> None:
         context, role = self.context, self.role
@@ -404,7 +388,7 @@ class GroupMachine:
         first_epoch = (membership.first_epoch if is_continued else 0) or epoch.number
         context.persist_record(
             replace(
-                self._record_epoch(epoch),
+                record_epoch(self.context.membership, epoch),
                 has_participated=True,
                 first_epoch=first_epoch,
                 member_epoch=epoch.number,

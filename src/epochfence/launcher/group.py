@@ -6,7 +6,7 @@ import os
 import signal
 import time
 from collections.abc import Mapping
-from contextlib import AsyncExitStack, closing, suppress
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, closing, nullcontext, suppress
 from enum import Enum, auto
 from pathlib import Path
 
@@ -27,6 +27,7 @@ from epochfence.launcher.process import ChildProcess, describe_exit, start_proce
 from epochfence.launcher.rendezvous import RendezvousClient
 from epochfence.launcher.saved_copies import SavedCopyFile
 from epochfence.launcher.settings import LauncherSettings, PrefixMode, RestartScope
+from epochfence.launcher.voter import GroupVoter
 from epochfence.launcher.watcher import REQUEST_TIMEOUT_SECONDS, StatusWatcher
 from epochfence.protocol.member_settings import get_default_directory, get_rank_directory
 from epochfence.protocol.records import Address
@@ -450,10 +451,18 @@ class GroupSupervisor:
         if self.rendezvous is None:
             return master
         self._log_event(logging.INFO, "waiting for the group's other launchers")
-        start = await self.rendezvous.join_round(master)
+        async with self._vote_in_background():
+            start = await self.rendezvous.join_round(master)
         # The launchers of a round share one id, so each may drain that round and no other.
         self.launcher_id = f"{start.round_id:016x}"
         return start.master
+
+    def _vote_in_background(self) -> AbstractAsyncContextManager[None]:
+        if self._record_digests is None:
+            return nullcontext()
+        paths = (self.list_rank_directories()[0], get_descriptor_path(self._record_digests))
+        voter = GroupVoter(self._watcher, self.group, self._settings.group_size, *paths)
+        return voter.vote_in_background()
 
     async def _start_rank(
         self, rank: int, master: Address | None, stack: AsyncExitStack

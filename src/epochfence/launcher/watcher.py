@@ -66,6 +66,13 @@ class StatusWatcher:
         return get_refresh_seconds(self.status.group_count if self.status else 0)
 
     @property
+    def is_job_stalled(self) -> bool:
+        """Whether the last status shows a stall, or no service has sent one recently."""
+        age = time.monotonic() - self.requested_at
+        is_recent = age < self.refresh_seconds + REQUEST_TIMEOUT_SECONDS
+        return not (self.status and is_recent) or self.status.stall_kind is not None
+
+    @property
     def is_job_finished(self) -> bool:
         """Whether the end of this launcher's run is recorded."""
         return self.run.has_ended

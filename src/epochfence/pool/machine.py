@@ -35,6 +35,8 @@ RECONNECT_SECONDS = 3.0
 COLD_START_SECONDS = 30.0
 """After a restart of all machines, their positions are kept for this long."""
 DOMAIN_WAIT_SECONDS = 3.0
+MOVE_QUIET_SECONDS, MOVE_LIMIT_SECONDS = 3.0, 10.0
+"""In a stall, no group is dismantled while machines disappear or return, as around a partition."""
 FORGET_SECONDS = 3600.0
 MAX_MACHINE_COUNT = 1 << 17
 
@@ -51,6 +53,7 @@ class PoolMachine:
         self.review_at = math.inf
         self._reviewed_at = self._arrived_at = self._reserved_until = -math.inf
         self._is_cold = False
+        self._changes_began_at = self._changed_at = -math.inf
 
     def take_outputs(self) -> list[Reply | MachineEvent]:
         outputs, self._table.outputs = self._table.outputs, []
@@ -138,6 +141,15 @@ class PoolMachine:
     def _interval(self) -> float:
         return max(REVIEW_SECONDS, REVIEW_SECONDS_PER_MACHINE * len(self._table.machines))
 
+    def _record_presence_change(self, now: float) -> None:
+        if now - self._changed_at > MOVE_QUIET_SECONDS:
+            self._changes_began_at = now
+        self._changed_at = now
+
+    def _may_move(self, view: JobView, now: float) -> bool:
+        is_quiet = now - self._changed_at > MOVE_QUIET_SECONDS
+        return view.is_training or is_quiet or now - self._changes_began_at > MOVE_LIMIT_SECONDS
+
     def _detect_absences(self, view: JobView, now: float) -> None:
         table, has_paused = self._table, now - self._reviewed_at > PAUSE_SECONDS + self._interval
         for machine in list(table.machines.values()):
@@ -150,6 +162,7 @@ class PoolMachine:
             elif now - machine.unanswered_since > ABSENCE_SECONDS and not machine.find_group(view):
                 machine.is_absent = True
                 table.add_event(machine, "is absent")
+                self._record_presence_change(now)
 
     def _reserve_positions(self, view: JobView, now: float, *, was_empty: bool) -> None:
         """Fill no vacancy while its machine may only be reconnecting or booting."""
@@ -210,6 +223,7 @@ class PoolMachine:
         if self._arrivals:
             positions.admit_arrivals(table, view, self._arrivals.values())
             self._arrivals, self._arrived_at = {}, now
+            self._record_presence_change(now)
         self._reserve_positions(view, now, was_empty=was_empty)
         fence, is_open = self._find_fence(view), now >= self._reserved_until
         newest = max(table.find_newest_epochs().values(), default=NO_EPOCH)
@@ -221,7 +235,9 @@ class PoolMachine:
             positions.restore_recorded_positions(table, view, may_fill=is_open)
             if is_open:
                 may_mix_domains = now - self._arrived_at > DOMAIN_WAIT_SECONDS
-                positions.fill_vacancies(table, view, may_mix_domains=may_mix_domains)
+                positions.fill_vacancies(
+                    table, view, may_mix_domains=may_mix_domains, may_move=self._may_move(view, now)
+                )
                 assign_standbys(table, view)
         self._send_assignments(view, fence, now)
         self._cordons.answer_commands()

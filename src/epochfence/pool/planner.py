@@ -40,6 +40,8 @@ class Limits:
     """No machine is moved unless the plan completes at least this many teams."""
     may_mix_domains: bool = True
     """Otherwise an empty team waits until one failure domain has enough spares for it."""
+    may_move: bool = True
+    """Otherwise only spares fill vacancies."""
 
 
 def has_newest_disk(machine: Candidate, position: int, newest: Mapping[int, EpochKey]) -> bool:
@@ -154,7 +156,7 @@ def plan_assignments(
     """Return new positions by machine id. Each of the incomplete `teams` is completed or left."""
     with_spares, with_moves = _Planner(teams, spares, limits), _Planner(teams, spares, limits)
     with_spares.fill_teams(may_move=False)
-    with_moves.fill_teams(may_move=True)
+    with_moves.fill_teams(may_move=limits.may_move)
     is_useful = with_moves.completed_count > with_spares.completed_count
     is_sufficient = with_moves.completed_count >= limits.missing_team_count
     return (with_moves if is_useful and is_sufficient else with_spares).assignments

@@ -1,6 +1,7 @@
 """Decides which machine has each position: after an arrival, and when one is vacant."""
 
 from collections.abc import Iterable
+from dataclasses import replace
 
 from epochfence.pool.machines import Machine
 from epochfence.pool.planner import Candidate, Limits, Team, has_newest_disk, plan_assignments
@@ -98,7 +99,7 @@ def _list_teams(shape: PoolShape, view: JobView, holders: dict[int, Machine]) ->
 
 
 def _create_limits(
-    table: MachineTable, view: JobView, shape: PoolShape, teams: list[Team], may_mix_domains: bool
+    table: MachineTable, view: JobView, shape: PoolShape, teams: list[Team]
 ) -> Limits:
     """An empty disk has no vote, and several of them can make a recovery drop an unproven step."""
     newest, width = table.find_newest_epochs(), len(shape.get_groups(0))
@@ -123,10 +124,12 @@ def _create_limits(
     needed_count = 1 + max(
         view.group_count - view.min_replicas + 1, min(view.min_replicas, view.group_count // 2 + 1)
     )
-    return Limits(newest, empty_limit, voter_count - needed_count, missing_count, may_mix_domains)
+    return Limits(newest, empty_limit, voter_count - needed_count, missing_count)
 
 
-def fill_vacancies(table: MachineTable, view: JobView, *, may_mix_domains: bool) -> None:
+def fill_vacancies(
+    table: MachineTable, view: JobView, *, may_mix_domains: bool, may_move: bool
+) -> None:
     if (shape := table.get_shape()) is None:
         return
     holders = table.find_holders()
@@ -147,7 +150,8 @@ def fill_vacancies(table: MachineTable, view: JobView, *, may_mix_domains: bool)
     open_teams = list(filter(is_open, teams))
     spares = [_describe_machine(machine) for machine in table.machines.values() if machine.is_spare]
     may_mix_domains |= len(spares) >= sum(len(team.list_vacancies()) for team in open_teams)
-    limits = _create_limits(table, view, shape, teams, may_mix_domains)
+    limits = _create_limits(table, view, shape, teams)
+    limits = replace(limits, may_mix_domains=may_mix_domains, may_move=may_move)
     assignments = plan_assignments(open_teams, spares, limits)
     absent = {m.position: m for m in table.machines.values() if m.is_absent}
     for machine_id, position in assignments.items():

@@ -72,6 +72,8 @@ class Hello(Message, frozen=True):
     is_leaving: bool = False
     requests_relay: bool = False
     """A standby that reaches the active service forwards this connection to it."""
+    is_voter: bool = False
+    """The sender is a launcher that has rank 0's disk, and the group has no processes."""
 
 
 class Stop(Message, frozen=True):

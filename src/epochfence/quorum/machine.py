@@ -38,6 +38,7 @@ from epochfence.quorum import (
     status,
     stopping,
     transfers,
+    voters,
 )
 from epochfence.quorum.effects import Close, Effect, Fenced, IndexResult, Probe, Send
 from epochfence.quorum.orphans import OrphanDetector, ParkedRanks
@@ -45,6 +46,7 @@ from epochfence.quorum.removal import require_epoch_change, suspend_storage
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.quorum.state import Counter, Group, JobState
 from epochfence.quorum.state.group import Role
+from epochfence.quorum.state.voters import Voter
 from epochfence.quorum.store import coordinator as store
 from epochfence.quorum.store import exports, resuming, seal
 from epochfence.quorum.store.stripes import handle_uploaded_stripe
@@ -125,7 +127,7 @@ class QuorumMachine:
         if old.operation and old.operation.connection is not None:
             commands.append(old.operation.connection)
         readers = [*old.readers.leases, *old.readers.scheduled_leases]
-        for connection in [*self._sessions, *readers, *commands]:
+        for connection in [*self._sessions, *old.voters.list_connections(), *readers, *commands]:
             self.state.add_effect(Close(connection))
         self._sessions.clear()
 
@@ -172,6 +174,7 @@ class QuorumMachine:
             for group in state.groups:
                 if group.has_reported:
                     sessions.synchronize_group(state, group)
+            voters.synchronize_voters(state)
         if state.is_recovered:
             resuming.review_lost_disks(state)
             job_settings.record_settings(state)
@@ -233,12 +236,15 @@ class QuorumMachine:
             and not (is_implied and g.is_member and g.session.report)
         )
         state.add_effect(Send(connections, messages.Ping(reason)))
+        state.send_to_voters(messages.Ping(reason))
 
     def handle_disconnect(self, connection: int, now: float) -> None:
         state = self._set_time(now)
         state.readers.end_lease(connection)
         group = self._sessions.pop(connection, None)
-        if group is None:
+        if voter := state.voters.find_by_connection(connection):
+            voters.close_session(state, voter.hello.group)
+        elif group is None:
             operations.handle_disconnect(state, connection)
             for parked in self._parked.values():
                 parked.pop(connection, None)
@@ -268,6 +274,8 @@ class QuorumMachine:
         group = self._sessions.get(connection)
         if type(message) is OfferStripes:
             transfers.handle_offers(state, message)
+        elif group is None and (voter := state.voters.find_by_connection(connection)):
+            self._handle_voter_message(state, voter, message)
         elif group is None:
             self._handle_first_message(state, connection, message)
         elif type(message) is messages.Heartbeat and group.session.connection == connection:
@@ -302,20 +310,13 @@ class QuorumMachine:
     def _handle_group_message(self, state: JobState, group: Group, message: ToService) -> None:
         match message:
             case messages.Report():
-                self._handle_report(state, group, sessions.expand_report(state, group, message))
+                report = sessions.expand_report(state, group, message)
+                if not self._repeat_recovery(state, group, report):
+                    sessions.handle_report(state, group, report)
             case messages.ReportConfirmed() if message.round_number < 0:
                 seal.confirm_stop(state, message.round_number)
-            case messages.ReportConfirmed():
-                state.recovery.evidence.confirm_report(group.id, message.round_number)
-                state.request_advance()
-            case messages.ProposalSynced():
-                if state.change.proposal and state.change.proposal.record.number == message.epoch:
-                    state.change.proposal.record_sync(group.id)
-                    if (
-                        len(state.change.proposal.confirmers)
-                        >= state.change.proposal.record.job.min_replicas
-                    ):
-                        state.request_advance()
+            case messages.ReportConfirmed() | messages.ProposalSynced():
+                self._handle_confirmation(state, group.id, message)
             case messages.Position():
                 if group.role is Role.LATE:
                     state.suspicion.record_false_exclusion(group.session.longest_busy_seconds)
@@ -382,14 +383,37 @@ class QuorumMachine:
             case messages.Superseded() if message.term > state.term:
                 self._report_fenced(state, message.term)
 
-    def _handle_report(self, state: JobState, group: Group, report: messages.Report) -> None:
+    def _handle_voter_message(self, state: JobState, voter: Voter, message: ToService) -> None:
+        group, is_report = state.groups[voter.hello.group], isinstance(message, messages.Report)
+        state.voters.record_message(voter, state.now, is_report=is_report)
+        match message:
+            case messages.Report() if not voter.has_reported:
+                report = sessions.expand_report(state, group, message)
+                if not self._repeat_recovery(state, group, report):
+                    voters.handle_report(state, group.id, report)
+            case messages.ReportConfirmed() | messages.ProposalSynced() if voter.has_reported:
+                self._handle_confirmation(state, group.id, message)
+
+    @staticmethod
+    def _handle_confirmation(
+        state: JobState, group: int, message: messages.ReportConfirmed | messages.ProposalSynced
+    ) -> None:
+        if isinstance(message, messages.ReportConfirmed):
+            state.recovery.evidence.confirm_report(group, message.round_number)
+            state.request_advance()
+        elif (proposal := state.change.proposal) and proposal.record.number == message.epoch:
+            proposal.record_sync(group)
+            if len(proposal.confirmers) >= proposal.record.job.min_replicas:
+                state.request_advance()
+
+    def _repeat_recovery(self, state: JobState, group: Group, report: messages.Report) -> bool:
+        """Start another term if `report` has a newer history, and return whether it has."""
         if newer := recovery.find_newer_history(state, report):
             state.add_notice(f"remembers {newer}, so the recovery is repeated", group)
             state.recovery.evidence.add_late_report(group.id, report)
             state.recovery.add_report(group.id, report)
             self._raise_term(state.term)
-        else:
-            sessions.handle_report(state, group, report)
+        return newer is not None
 
     @staticmethod
     def _handle_heartbeat(state: JobState, group: Group, heartbeat: messages.Heartbeat) -> None:
@@ -497,6 +521,9 @@ class QuorumMachine:
 
     def _handle_hello(self, state: JobState, connection: int, hello: Hello) -> None:
         if reason := sessions.check_hello(state, hello):
+            if hello.is_voter:  # Its group's processes get the refusal, once they start.
+                state.add_effect(Close(connection))
+                return
             refusal = sessions.create_refusal(state, hello, reason)
             sessions.refuse_connection(state, connection, hello, refusal)
             return
@@ -508,6 +535,9 @@ class QuorumMachine:
             state = self.state
         state.add_groups(hello.group + 1)
         group = state.groups[hello.group]
+        if hello.is_voter:
+            voters.open_session(state, connection, hello)
+            return
         self._orphans.record_hello(hello, state.now)
         if hello.rank > 0:
             self._parked.setdefault(group.id, {})[connection] = hello
@@ -522,6 +552,7 @@ class QuorumMachine:
             return
         else:
             self._sessions[connection] = group
+            voters.close_session(state, group.id)
             sessions.open_session(state, group, connection, hello)
         if group.session.connection is not None and group.session.hello:
             redirect = messages.Redirect(

@@ -238,10 +238,11 @@ def _is_proposal_valid(state: JobState, record: EpochRecord) -> bool:
 def _send_proposal(state: JobState, proposal: Proposal) -> None:
     skipped = proposal.recipients | proposal.ineligible
     recipients = [g for g in state.groups if g.has_reported and g.id not in skipped]
-    proposal.add_recipients(recipients)
+    proposal.add_recipients(group.id for group in recipients)
     state.send_message((g for g in recipients if g.is_member), Propose(proposal.record))
     outside = (group for group in recipients if not group.is_member)
     state.send_message(outside, Propose(proposal.record, state.epoch))
+    proposal.add_recipients(state.send_to_voters(Propose(proposal.record, state.epoch), skipped))
 
 
 def create_first_directive(state: JobState, groups: list[Group], unknown: list[Group]) -> Directive:

@@ -494,6 +494,7 @@ def try_recover(state: JobState) -> bool:
             if missing_proof is None and not _delay_cold_start(state, epoch, reporters):
                 request = ConfirmReport(state.recovery.evidence.start_round(state.now))
                 state.send_message(state.groups, request)
+                state.send_to_voters(request)
         return False
 
     state.recovery.mark_complete(state.now)

@@ -287,6 +287,7 @@ class ServiceMachine:
         if (info := self.create_info()) != self._announced:
             self._announced = info
             state.send_message(state.groups, info)
+            state.send_to_voters(info)
 
     def _review_election(self, election: Election) -> None:
         delay = (

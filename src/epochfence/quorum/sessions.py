@@ -146,10 +146,15 @@ def close_session(state: JobState, group: Group) -> None:
     if group.session.report and not state.is_recovered:
         transfers.end_reported_transfer(state, group, group.session.report.transfer)
     group.close_session()
-    state.recovery.evidence.remove_session(group.id)
-    if state.change.proposal:
-        state.change.proposal.remove_recipient(group.id)
     checkpoints.end_write(state, group, is_written=False)
+    withdraw_report(state, group.id)
+
+
+def withdraw_report(state: JobState, group: int) -> None:
+    """The report of an ended session still adds to the history, but to no later proof."""
+    state.recovery.evidence.remove_session(group)
+    if state.change.proposal:
+        state.change.proposal.remove_recipient(group)
     state.request_advance()
 
 
@@ -179,7 +184,7 @@ def compare_layouts(
     )
 
 
-def _check_report(state: JobState, group: Group, report: Report) -> str | None:
+def check_report(state: JobState, group: Group, report: Report) -> str | None:
     assert state.job is not None
     if reason := _check_job_id(state, group.id, report.job_id):
         return reason
@@ -215,16 +220,20 @@ def expand_report(state: JobState, group: Group, report: Report) -> Report:
     )
 
 
-def handle_report(state: JobState, group: Group, report: Report) -> None:
+def add_report(state: JobState, group: int, report: Report) -> None:
     for record in filter(None, (report.membership.epoch, *report.membership.proposals)):
         if record.job.group_count <= MAX_GROUP_COUNT:
             state.add_groups(record.job.group_count)
+    state.recovery.add_report(group, report)
+    state.request_advance()
+
+
+def handle_report(state: JobState, group: Group, report: Report) -> None:
+    add_report(state, group.id, report)
     group.record_report(report, state.now)
-    state.recovery.add_report(group.id, report)
     state.recovery.record_arrival(group.id, state.now)
     state.readers.offers.remove_group(group.id)
     state.readers.record_new_source()
-    state.request_advance()
     if state.is_recovered:
         synchronize_group(state, group)
 
@@ -251,15 +260,8 @@ def _is_directive_undeliverable(state: JobState, group: Group, report: Report) -
     return count >= MAX_STALE_REPORTS and state.now - first_at > DIRECTIVE_TIMEOUT_SECONDS
 
 
-def synchronize_group(state: JobState, group: Group) -> None:
-    """Answer the report of `group` with its role in the recovered history."""
-    report = group.session.report
-    assert report is not None and group.session.connection is not None
-    if reason := _check_report(state, group, report):
-        assert group.session.hello is not None
-        refuse_connection(state, group.session.connection, group.session.hello, Refusal(reason))
-        close_session(state, group)
-        return
+def apply_report(state: JobState, group: Group, report: Report) -> None:
+    """Add what the disk of `group` remembers to the recovered history."""
     assert state.job is not None
     jobs = (state.job, *(record.job for record in state.history.unresolved_proposals))
     is_empty = not all(report.membership.has_participated_in(job, group.id) for job in jobs)
@@ -268,6 +270,18 @@ def synchronize_group(state: JobState, group: Group) -> None:
     state.history.reserve_epoch_numbers(report.membership.proposals, report.rank_epoch_number)
     recovery.apply_evidence(state, group.id, report)
     recovery.review_claims(state)
+
+
+def synchronize_group(state: JobState, group: Group) -> None:
+    """Answer the report of `group` with its role in the recovered history."""
+    report = group.session.report
+    assert report is not None and group.session.connection is not None
+    if reason := check_report(state, group, report):
+        assert group.session.hello is not None
+        refuse_connection(state, group.session.connection, group.session.hello, Refusal(reason))
+        close_session(state, group)
+        return
+    apply_report(state, group, report)
     state.suspicion.record_first_computation(report.progress.first_compute_seconds)
     state.checkpoints.record_sizes(shard_bytes=report.shard_bytes)
     synchronize_points(state, group, report.membership.restore_points)

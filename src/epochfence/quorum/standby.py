@@ -18,11 +18,12 @@ from msgspec.structs import replace
 from epochfence.protocol.discovery import SavedPosition, ServiceInfo
 from epochfence.protocol.records import NO_STEP, EpochRecord, LogRecord, Term
 from epochfence.protocol.service_messages import Hello, Redirect, Report, Vote
-from epochfence.quorum import recovery, sessions
+from epochfence.quorum import recovery, sessions, voters
 from epochfence.quorum.quorums import FORCE_COMMAND, find_missing_confirmation
 from epochfence.quorum.settings import STANDBY_SETTINGS, QuorumSettings
 from epochfence.quorum.state import JobState
 from epochfence.quorum.state.store import IndexView
+from epochfence.quorum.state.voters import Voter
 from epochfence.quorum.store.witness import can_replace_quorum
 
 VOTE_LIFETIME_SECONDS = 2.0
@@ -53,6 +54,7 @@ def find_obstacle(state: JobState, blocked_groups: Set[int] = frozenset()) -> st
     may_use_witness = not (state.recovery.is_rehearsal or state.store.view.error)
     if may_use_witness and can_replace_quorum(state, state.epoch.job, reached):
         return None
+    reached |= state.get_voter_ids()
     missing = find_missing_confirmation(state.create_quorum_view(), state.epoch.job, reached)
     return missing and f"no epoch could start: {missing}"
 
@@ -137,7 +139,8 @@ class Election:
     def request_vote(self, connection: int, hello: Hello, now: float) -> EpochRecord | None:
         """Expect a vote on `connection`, and return the record that it may omit."""
         self._requests[connection] = (hello, self._known_epoch)
-        self._leaders[hello.group] = (hello, now)
+        if not hello.is_voter:
+            self._leaders[hello.group] = (hello, now)
         return self._known_epoch
 
     def cancel_request(self, connection: int) -> None:
@@ -200,6 +203,10 @@ class Election:
         for connection, vote in enumerate(votes):
             if sessions.check_hello(state, vote.hello) is None:
                 state.add_groups(vote.hello.group + 1)
+                if vote.hello.is_voter:
+                    state.voters.add_voter(Voter(connection, vote.hello, now, has_reported=True))
+                    voters.handle_report(state, vote.hello.group, vote.report)
+                    continue
                 group = state.groups[vote.hello.group]
                 group.session.open(connection, vote.hello, None, now)
                 sessions.handle_report(state, group, vote.report)
@@ -209,6 +216,7 @@ class Election:
         if recovery.try_recover(state):
             for group in filter(lambda group: group.has_reported, state.groups):
                 sessions.synchronize_group(state, group)
+            voters.synchronize_voters(state)
         epoch = self.find_newest_epoch()
         lacks_settings = epoch and not (epoch.job.settings or self._knows_settings)
         blocked = {vote.hello.group for vote in votes if vote.is_blocked}

@@ -30,8 +30,8 @@ class Proposal:
     ineligible: set[int] = field(default_factory=set)
     """Those that have since reported an empty or possibly old disk. They cannot sync it."""
 
-    def add_recipients(self, groups: Iterable[Group]) -> None:
-        self.recipients.update(group.id for group in groups)
+    def add_recipients(self, groups: Iterable[int]) -> None:
+        self.recipients.update(groups)
 
     def remove_recipient(self, group: int) -> None:
         self.recipients.discard(group)

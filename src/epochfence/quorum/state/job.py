@@ -1,7 +1,7 @@
 """The components of the service's state, its clock and its outputs."""
 
 import dataclasses
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from enum import StrEnum, auto
 from types import MappingProxyType
 
@@ -41,6 +41,7 @@ from epochfence.quorum.state.run import RunEnd, RunStart
 from epochfence.quorum.state.storage import Checkpoints, Readers
 from epochfence.quorum.state.store import StoreState
 from epochfence.quorum.state.suspicion import Suspicion
+from epochfence.quorum.state.voters import Voter, VoterTable
 
 ADVANCE_SECONDS_PER_GROUP = 1e-5
 
@@ -83,6 +84,7 @@ class JobState:
         self.groups, self.add_groups = membership.groups, membership.add_groups
         self.get_members = membership.get_members
         self.recovery = Recovery(now)
+        self.voters = VoterTable()
         self.history = JobHistory(log)
         self.attempt = Attempt()
         self.change = EpochChange()
@@ -149,6 +151,14 @@ class JobState:
 
     def get_responsive_ids(self) -> set[int]:
         return {group.id for group in self.groups if self.is_responsive(group)}
+
+    def is_voter_responsive(self, voter: Voter) -> bool:
+        return self.now - voter.heard_at <= self.settings.heartbeat_timeout
+
+    def get_voter_ids(self) -> set[int]:
+        """Return the groups that have no processes, but whose disks can sync a proposal."""
+        voters = filter(self.is_voter_responsive, self.voters.iter_reported())
+        return {voter.hello.group for voter in voters}
 
     def inherit_from(self, previous: "JobState") -> None:
         """Continue an earlier term of this process."""
@@ -375,6 +385,13 @@ class JobState:
         )
         if connections:
             self.effects.append(Send(connections, message))
+
+    def send_to_voters(self, message: FromService, skipped: Container[int] = ()) -> list[int]:
+        """Return the groups whose voters have reported and are not in `skipped`."""
+        voters = [v for v in self.voters.iter_reported() if v.hello.group not in skipped]
+        if voters:
+            self.effects.append(Send(tuple(voter.connection for voter in voters), message))
+        return [voter.hello.group for voter in voters]
 
     def send_reply(self, connection: int, message: FromService, *, is_last: bool = True) -> None:
         self.effects.append(Send((connection,), message))

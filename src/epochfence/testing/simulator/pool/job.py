@@ -102,6 +102,7 @@ class PoolJob(Job):
         recorded_disks, members = self.disks[group][:], []
         self._previous_leader = next(iter(launchers[0].members), None)
         for rank, launcher in enumerate(launchers):
+            launcher.stop_voter()
             machine = launcher.machine
             empty_disk = Disk(machine.record.job_id)
             self.disks[group][rank] = machine.directories.setdefault((group, rank), empty_disk)

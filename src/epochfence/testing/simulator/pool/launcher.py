@@ -3,6 +3,8 @@
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
+from epochfence.group.session import LeaderIdentity
+from epochfence.group.voter import has_vote
 from epochfence.pool.agent import apply_assignment, merge_leader_epoch
 from epochfence.protocol.pool import AssignMachine, MachineRecord, MachineReport
 from epochfence.protocol.records import Address
@@ -10,6 +12,7 @@ from epochfence.protocol.stripe_sources import OFFER_INTERVAL_SECONDS, OfferStri
 from epochfence.testing.simulator.data_model import Disk
 from epochfence.testing.simulator.member import MemberProcess
 from epochfence.testing.simulator.peers import StripeServer
+from epochfence.testing.simulator.pool.voter import VoterProcess
 from epochfence.testing.simulator.service import ServiceProcess
 from epochfence.testing.simulator.world import Endpoint, Process, connect_processes
 
@@ -17,6 +20,7 @@ if TYPE_CHECKING:
     from epochfence.testing.simulator.pool.job import PoolJob
 
 TICK_SECONDS = 0.2
+VOTER_DELAY_SECONDS = 2.0
 
 
 @dataclass(eq=False)
@@ -53,9 +57,18 @@ class LauncherProcess(Process):
         self._sent: MachineReport | None = None
         self._servers: dict[tuple[int, int], StripeServer] = {}
         self._offer_at = 0.0
+        self._voter: VoterProcess | None = None
+        self._vote_at = job.world.now + VOTER_DELAY_SECONDS
         self.schedule_action(job.world.draw_delay(), self._tick)
 
+    def stop_voter(self, *, is_silent: bool = False) -> None:
+        if self._voter:
+            self._voter.kill(is_silent=is_silent)
+        self._voter, self._vote_at = None, self.world.now + VOTER_DELAY_SECONDS
+
     def stop_members(self, *, is_silent: bool = False) -> None:
+        if self.round_id or is_silent:
+            self.stop_voter(is_silent=is_silent)
         for member in self.members:
             if member.is_alive:
                 member.is_machine_off = is_silent
@@ -90,6 +103,7 @@ class LauncherProcess(Process):
         record = apply_assignment(machine.record, message)
         if record.position != machine.record.position:
             self._job.check_move(self, record)
+            self.stop_voter()
             self.stop_members()
             self.members, self.assigned_at = [], self.world.now
         machine.record, self.is_confirmed, self._sent = record, True, None
@@ -132,9 +146,36 @@ class LauncherProcess(Process):
         if self._endpoint and job_id and offers:
             self._endpoint.send_message(OfferStripes(job_id, tuple(offers)))
 
+    def _review_voter(self) -> None:
+        position, size = self.machine.record.position, self._job.group_size
+        is_waiting = self.is_confirmed and self.round_id is None
+        if position is None or position % size or not is_waiting:
+            return
+        service = self.service
+        is_reached = service and service.is_running and self.world.can_exchange(self, service)
+        disk = self.machine.directories.get((position // size, 0))
+        if service and is_reached and service.machine.get_status().stall_kind is None:
+            self.stop_voter()
+        elif (
+            self._voter is None
+            and self.world.now >= self._vote_at
+            and disk
+            and has_vote(disk.membership, disk.progress)
+        ):
+            leader = self.members[0].leader if self.members else None
+            identity = LeaderIdentity(
+                position // size,
+                size,
+                self.world.random.getrandbits(60),
+                Address(self.host, 0),
+                has_current_disk=bool(leader and leader.has_synced_admission),
+            )
+            self._voter = VoterProcess(self._job, self.host, identity, disk)
+
     def _tick(self) -> None:
         self.schedule_action(TICK_SECONDS, self._tick)
         self._locate_service()
+        self._review_voter()
         self._send_report()
         if self.world.now >= self._offer_at:
             self._offer_stripes()

@@ -1,7 +1,7 @@
 """Runs one seed of a pool: faults, a convergence, lost machines, a cordon and a power loss."""
 
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 
 from epochfence.pool.machine import COLD_START_SECONDS
@@ -58,10 +58,13 @@ def send_cordon(job: PoolJob, machine: Machine, *, is_cordoned: bool) -> None:
         endpoints[0].send_message(CordonMachine(machine.host, is_cordoned))
 
 
-def start_everything(job: PoolJob, max_delay: float) -> None:
-    """Start the services and machines that are down, in a random order."""
+def start_everything(job: PoolJob, max_delay: float, machines: Sequence[Machine] = ()) -> None:
+    """Start the services and the `machines`, by default all, that are down, in a random order."""
     starts = [partial(job.start_service, index) for index in range(len(job.services))]
-    for start in (*starts, *(partial(job.boot_machine, machine) for machine in job.machines)):
+    for start in (
+        *starts,
+        *(partial(job.boot_machine, machine) for machine in machines or job.machines),
+    ):
         job.world.schedule_action(job.world.random.uniform(0, max_delay), start)
     job.world.run_until(job.world.now + max_delay)
 
@@ -158,9 +161,23 @@ def _lose_machine(job: PoolJob, machine: Machine) -> None:
         wait_until(job, is_replaced, REPLACEMENT_SECONDS, f"spare at position {position}")
 
 
+def _check_power_loss_without_repair(job: PoolJob, group_count: int) -> None:
+    """The job resumes while the lost machines stay absent, if enough votes remain."""
+    working = [machine for machine in job.machines if machine.is_up]
+    settings, saved_step = job.settings, job.invariants.saved_step
+    positions = {machine.record.position for machine in working if machine.record.recorded_epochs}
+    vote_count = sum(g * job.group_size in positions for g in range(settings.group_count))
+    if vote_count < settings.group_count:
+        return
+    cut_power(job)
+    start_everything(job, 2.0, working)
+    wait_for_groups(job, group_count)
+    require(job.invariants.saved_step > saved_step, "P7", f"saved step {saved_step} is lost")
+
+
 def _check_lost_machines(job: PoolJob) -> None:
     """The working machines form every group for which no vote has to move."""
-    settings, size = job.settings, job.group_size
+    settings, size, formed_count = job.settings, job.group_size, 0
     for _ in range(job.world.random.randint(1, 5)):
         working = [machine for machine in job.machines if machine.is_up]
         machine = job.world.random.choice([m for m in working if m.record.position is not None])
@@ -178,6 +195,9 @@ def _check_lost_machines(job: PoolJob) -> None:
             break
         _lose_machine(job, machine)
         wait_for_groups(job, count)
+        formed_count = count
+    if formed_count:
+        _check_power_loss_without_repair(job, formed_count)
     start_everything(job, 2.0)
     wait_for_groups(job, settings.group_count)
 
