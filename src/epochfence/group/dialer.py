@@ -134,10 +134,14 @@ class LocalHostFinder:
         return host
 
 
+def draw_delay(max_seconds: float) -> float:
+    return _generator.uniform(max_seconds / 4, max_seconds)
+
+
 async def sleep_with_jitter(attempt_count: int) -> None:
     if attempt_count:
         limit = min(FIRST_RETRY_SECONDS * 2 ** min(attempt_count, 16), MAX_RETRY_SECONDS)
-        await asyncio.sleep(_generator.uniform(limit / 4, limit))
+        await asyncio.sleep(draw_delay(limit))
 
 
 def create_connect_error(connect_timeout: float, failure: str) -> ConnectionError:

@@ -17,9 +17,9 @@ from epochfence.group.context import (
     Persist,
     SendToRanks,
 )
-from epochfence.group.dialer import Dialer, RefusalPolicy, sleep_with_jitter
+from epochfence.group.dialer import Dialer, RefusalPolicy, draw_delay, sleep_with_jitter
 from epochfence.group.links import RECONNECT_TIMEOUT_SECONDS
-from epochfence.group.machine import GroupMachine
+from epochfence.group.machine import MAX_FREQUENT_GROUP_COUNT, GroupMachine
 from epochfence.group.session import LeaderIdentity
 from epochfence.monitoring.history import HistoryWriter
 from epochfence.protocol.discovery import ServiceInfo
@@ -49,6 +49,7 @@ from epochfence.transport.sockets import EXTENDED_USER_TIMEOUT_MS, extend_user_t
 
 WELCOME_TIMEOUT_SECONDS = 10.0
 PROBE_SECONDS = 1.0
+REDIAL_SPREAD_SECONDS_PER_GROUP = 0.005
 STORAGE_RETRY_SECONDS = 1.0
 _get_ranks, _get_command = attrgetter("ranks"), attrgetter("command")
 
@@ -284,6 +285,13 @@ class Leader:
     def _is_served_by(self, address: Address) -> bool:
         return self.service_address == address and self._machine.service.is_responsive
 
+    def _get_redial_spread(self) -> float:
+        """A silent service may be overloaded, and more handshakes would prolong that."""
+        epoch = self._context.membership.epoch
+        group_count = epoch.job.group_count if epoch else 0
+        is_large = group_count > MAX_FREQUENT_GROUP_COUNT
+        return REDIAL_SPREAD_SECONDS_PER_GROUP * group_count if is_large else 0.0
+
     async def _maintain_session(self, address: Address) -> None:
         """Keep a session with `address`, or probe it for a service that has taken over."""
         changed, attempt_count = self._session_changed[address], 0
@@ -292,6 +300,8 @@ class Leader:
             if self._machine.service.is_responsive:
                 await self._wait_for_event(changed, PROBE_SECONDS)
                 attempt_count = 0 if self._machine.context.is_synchronized else attempt_count
+            elif self.service_address == address and (seconds := self._get_redial_spread()):
+                await self._wait_for_event(changed, draw_delay(seconds))
             await asyncio.sleep(max(0.0, self._reconnect_at - time.monotonic()))
             if self._is_served_by(address) or self._machine.is_released:
                 continue
