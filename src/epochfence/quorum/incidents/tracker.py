@@ -213,7 +213,12 @@ class IncidentTracker:
         started_at = min(started_at, state.now + self._clock_offset)
         entry = self._create_entry(state, IncidentEvent("stall", cause), started_at)
         if self.open_incidents and self.open_incidents[0].stall_kind == "recovering":
-            entry = replace(entry, incident_id=self.open_incidents[0].entry.incident_id)
+            previous = self.open_incidents[0].entry
+            if state.is_recovered:
+                entry = replace(entry, incident_id=previous.incident_id)
+            else:
+                # Another service has saved steps in it. Its copy yields only to an ended incident.
+                self._store_loss(previous, 0.0, is_ongoing=False)
         for incident_id, incident in list(self._history.incidents.items()):
             if incident.is_ongoing:
                 ended = IncidentEntry(incident_id, incident)
