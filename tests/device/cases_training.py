@@ -241,11 +241,6 @@ def test_corrupt_copy_of_a_gradient_is_an_error(cluster, monkeypatch):
 
 
 def measure_peak_bytes(function):
-    if IS_EMULATED:
-        initial_bytes = torch.ops.emulated.get_allocated_bytes()
-        torch.ops.emulated.take_peak_bytes()
-        function()
-        return torch.ops.emulated.take_peak_bytes() - initial_bytes
     initial_bytes = torch.accelerator.memory_allocated()
     torch.accelerator.reset_peak_memory_stats()
     function()
@@ -270,7 +265,7 @@ def test_device_holds_no_second_copy_and_is_never_synchronized(cluster, monkeypa
     plain_bytes = measure_peak_bytes(lambda: train_model(False))
     count = torch.ops.emulated.count_device_synchronizations if IS_EMULATED else int
     initial_count = count()
-    assert measure_peak_bytes(lambda: train_model(True)) < 1.15 * plain_bytes
+    assert 0 < measure_peak_bytes(lambda: train_model(True)) < 1.15 * plain_bytes
     assert count() == initial_count
 
 

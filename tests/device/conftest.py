@@ -10,3 +10,5 @@ from launcher.commands import workspace
 __all__ = ["workspace"]
 
 collect_ignore_glob = [] if importlib.util.find_spec("torch") else ["*.py"]
+if not all(map(importlib.util.find_spec, ("accelerate", "lightning", "transformers"))):
+    collect_ignore_glob.append("test_device_frameworks.py")

@@ -72,6 +72,8 @@ def run_program(directory, framework, keywords, name, environment, faults):
 
 
 class FaultyJob:
+    target = staticmethod(run_program)
+
     def __init__(self, directory, framework, **keywords):
         self.directory, self.framework, self.keywords = directory, framework, keywords
         self._context = multiprocessing.get_context("forkserver")  # Imports take many seconds.
@@ -80,7 +82,7 @@ class FaultyJob:
 
     def _start_program(self, name, environment, faults=None, **keywords):
         arguments = (self.directory, self.framework, self.keywords | keywords, name)
-        process = self._context.Process(target=run_program, args=(*arguments, environment, faults))
+        process = self._context.Process(target=self.target, args=(*arguments, environment, faults))
         process.start()
         self._processes.callback(process.kill)
         return process

@@ -191,12 +191,13 @@ def train_accelerate(run):
         "gradient_accumulation_steps": MICRO_BATCH_COUNT,
         "mixed_precision": "bf16" if run.precision == "mixed" else "no",
         "log_with": Recorder(),
+        "cpu": True,
         **run.arguments,
     }
     if run.batches:
-        accelerator = accelerate.Accelerator(cpu=True, **arguments)
+        accelerator = accelerate.Accelerator(**arguments)
     else:
-        accelerator = Accelerator(cpu=True, **arguments, epochfence=run.options)
+        accelerator = Accelerator(**arguments, epochfence=run.options)
     model, counter, step_count, losses = run.create_model(), EvaluationCounter(), 0, []
     optimizer = run.create_optimizer(model)
     scheduler = torch.optim.lr_scheduler.LinearLR(optimizer, 1, 0.1, 35 * accelerator.num_processes)

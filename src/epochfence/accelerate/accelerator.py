@@ -23,6 +23,7 @@ from epochfence.accelerate.main_writes import MainProcessWrites
 from epochfence.accelerate.partial_epoch import PartialEpochGuard
 from epochfence.accelerate.wrappers import PreparedLoader, TrainingIteration
 from epochfence.errors import ConfigurationError
+from epochfence.frameworks.devices import assign_member_device
 from epochfence.frameworks.loop import FrameworkLoop, write_output
 from epochfence.frameworks.options import JobOptions
 from epochfence.frameworks.output import OutputWriter
@@ -77,6 +78,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         """For each unfinished iteration over a whole loader, the models' modes when it last yielded
         a batch in the loop, or None if gradients were disabled then."""
         super().__init__(*arguments, **keywords)
+        assign_member_device(accelerate.PartialState(), self.state)
         # Each group writes what its machine lacks. With this option, only LOCAL_RANK 0 would.
         self.project_configuration.save_on_each_node = False
         if self.split_batches:
@@ -230,10 +232,20 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         """`evaluation_mode` only omits the DDP wrapper, which would delay the all-reduce."""
         return super().prepare_model(model, device_placement, evaluation_mode=True)
 
-    def prepare_data_loader(self, data_loader: Any, *_: Any, **__: Any) -> PreparedLoader:
+    def prepare_data_loader(
+        self, data_loader: Any, device_placement: bool | None = None, *_: Any, **__: Any
+    ) -> PreparedLoader:
         if isinstance(data_loader, PreparedLoader):
             return data_loader
-        whole = prepare_data_loader(data_loader, num_processes=1, process_index=0)
+        is_placed = self.device_placement if device_placement is None else device_placement
+        whole = prepare_data_loader(
+            data_loader,
+            self.device,
+            num_processes=1,
+            process_index=0,
+            put_on_device=is_placed and self.device.type != "cpu",
+            non_blocking=self.non_blocking,
+        )
         loader = PreparedLoader(data_loader, whole, self._iter_loader, self._count_batches)
         if self._training_loader is None:
             self._training_loader, loader.process_count = loader, self.num_processes
@@ -259,6 +271,8 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
             if driver.is_last_micro_batch:
                 self._uses_accumulate = bool(self._uses_accumulate)
             self.gradient_state._set_sync_gradients(driver.is_first_micro_batch)
+            if (device := loader.whole.device) is not None:
+                batch = accelerate.utils.send_to_device(batch, device, self.non_blocking)
             with self._observe_gradients(driver):
                 yield batch
             self._stop_main_writes()

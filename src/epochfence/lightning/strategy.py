@@ -10,6 +10,7 @@ from typing import Any
 
 import torch
 from lightning.fabric.utilities.data import sized_len
+from lightning.pytorch.accelerators import CPUAccelerator
 from lightning.pytorch.loggers import CSVLogger, TensorBoardLogger
 from lightning.pytorch.strategies import SingleDeviceStrategy
 from lightning.pytorch.utilities.model_helpers import is_overridden
@@ -31,6 +32,7 @@ from epochfence.lightning import checkpoints
 from epochfence.lightning.fit_loop import FitDriver
 from epochfence.lightning.gradient_reads import guard_gradient_reads
 from epochfence.lightning.refusals import refuse_feature, validate_trainer
+from epochfence.torch.device.selection import select_device
 
 
 class _EpochLength:
@@ -117,6 +119,8 @@ class EpochfenceStrategy(SingleDeviceStrategy):
             type(connector).prepare_data(connector)
 
     def setup_environment(self) -> None:
+        if not isinstance(self.accelerator, CPUAccelerator):
+            self._root_device = select_device()
         super().setup_environment()
         trainer = self._trainer
         trainer._data_connector.prepare_data = self._prepare_data

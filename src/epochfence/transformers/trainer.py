@@ -16,6 +16,7 @@ from transformers.trainer_callback import ExportableState, TrainerControl
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, has_length
 
 from epochfence.errors import ConfigurationError, MemberReleased
+from epochfence.frameworks.devices import assign_member_device
 from epochfence.frameworks.hook_writes import StartHookGuard, suspend_hook_guard
 from epochfence.frameworks.loop import FrameworkLoop, StepUndoneError, write_output
 from epochfence.frameworks.options import JobOptions
@@ -74,6 +75,14 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         for name, alternative in _ALTERNATIVES.items():
             if value := getattr(self.args, name, None):
                 raise ConfigurationError(f"{name}={value!r} is not supported; {alternative}")
+
+    def create_accelerator_and_postprocess(self) -> None:
+        """The base class calls this before it moves the model to `args.device`."""
+        if self.args.device.type != "cpu":
+            assign_member_device(state := self.args.distributed_state)
+            # Without a launcher, the base class would use DataParallel on all devices.
+            vars(self.args).update(_setup_devices=state.device, _n_gpu=1)
+        super().create_accelerator_and_postprocess()
 
     def get_total_train_batch_size(self, args: Any) -> int:
         return int(super().get_total_train_batch_size(args)) * self._options.world_size

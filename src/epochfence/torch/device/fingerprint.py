@@ -14,6 +14,7 @@ import torch
 from torch import Tensor
 
 from epochfence.state.memory import Array, map_parallel
+from epochfence.torch.device._fingerprint import hash_rows
 
 WORD_BYTES = 4
 ROW_BYTES = 256 << 10
@@ -73,8 +74,6 @@ def compute_host_fingerprint(
     buffers: Sequence[Array], copies: Sequence[Array] | None = None
 ) -> Array:
     """Hash the byte arrays `buffers`. The same pass writes each to its entry of `copies`."""
-    from epochfence.torch.device._fingerprint import hash_rows  # Only a device needs it.
-
     fingerprint = np.empty(sum(count_rows(len(data)) for data in buffers), np.int64)
     keys, tasks, row_index = _create_host_keys(), [], 0
     for index, data in enumerate(buffers):
