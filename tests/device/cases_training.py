@@ -195,8 +195,10 @@ def test_write_before_the_loop_is_the_initial_state(cluster):
 
 def test_gradients_leave_once_and_during_the_backward_pass(cluster, monkeypatch):
     (model, optimizer), events = create_objects(), []
-    original = buckets.Download
-    monkeypatch.setattr(buckets, "Download", lambda *a: events.append(len(a[0][0])) or original(*a))
+    original = buckets.DeviceDownload
+    monkeypatch.setattr(
+        buckets, "DeviceDownload", lambda *a: events.append(len(a[0][0])) or original(*a)
+    )
     model.table.weight.register_hook(lambda _: events.append("last gradient"))
     with Replica(model, optimizer) as replica:
         run_steps(replica, 1, model)
@@ -228,13 +230,13 @@ def test_gradient_that_changes_after_its_hook_is_copied_again(cluster):
 
 
 def test_corrupt_copy_of_a_gradient_is_an_error(cluster, monkeypatch):
-    class CorruptDownload(buckets.Download):
+    class CorruptDownload(buckets.DeviceDownload):
         def wait_for_fingerprint(self):
             expected = super().wait_for_fingerprint()
             self.arrays[0][0] += 1
             return expected
 
-    monkeypatch.setattr(buckets, "Download", CorruptDownload)
+    monkeypatch.setattr(buckets, "DeviceDownload", CorruptDownload)
     objects = create_objects()
     with pytest.raises(DeviceError, match="differs from its copy"), Replica(*objects) as replica:
         run_steps(replica, 1, objects[0])

@@ -147,7 +147,9 @@ def test_host_must_wait_for_each_copy(direction, monkeypatch):
 @pytest.mark.parametrize("is_retained", [True, False])
 def test_download_must_retain_its_sources(is_retained):
     sources = [view_as_bytes(torch.ones(64, device=DEVICE))]
-    download = transfers.Download(sources, [transfers.allocate_pinned(256)], torch.Stream(DEVICE))
+    download = transfers.DeviceDownload(
+        sources, [transfers.allocate_pinned(256)], torch.Stream(DEVICE)
+    )
     del sources
     if not is_retained:
         download._sources = ()

@@ -12,7 +12,7 @@ from epochfence.state.gradients import Gradients
 from epochfence.state.memory import Array
 from epochfence.torch.device.fingerprint import compute_device_fingerprint, view_as_bytes
 from epochfence.torch.device.transfers import (
-    Download,
+    DeviceDownload,
     allocate_pinned,
     find_corrupt_arrays,
     iter_uploads,
@@ -25,7 +25,7 @@ class DeviceBucket(Bucket):
     """No gradient stays on the device between steps."""
 
     stream: torch.Stream
-    download: Download | None = None
+    download: DeviceDownload | None = None
     """The copy that fills the last result of `pack_gradients`."""
     is_verified = False
     _checksum = 0
@@ -46,11 +46,14 @@ class DeviceBucket(Bucket):
         data = view_as_bytes(self._flatten_gradients(gradients))
         if not (self.download and self.is_verified and self._is_current(self.download, data)):
             destination = allocate_pinned(len(data))
-            self.download, self.is_verified = Download([data], [destination], self.stream), False
+            self.download, self.is_verified = (
+                DeviceDownload([data], [destination], self.stream),
+                False,
+            )
         dtype = view_as_array(torch.empty(0, dtype=self._dtype, device="cpu")).dtype
         return self.download.arrays[0].view(dtype)
 
-    def _is_current(self, download: Download, data: Tensor) -> bool:
+    def _is_current(self, download: DeviceDownload, data: Tensor) -> bool:
         fingerprint = compute_device_fingerprint([data], self.stream.device)
         return torch.equal(fingerprint, download.device_fingerprint)
 

@@ -16,7 +16,7 @@ from epochfence.torch.device.fingerprint import (
     view_as_bytes,
 )
 from epochfence.torch.device.transfers import (
-    Download,
+    DeviceDownload,
     HostValue,
     allocate_pinned,
     find_corrupt_arrays,
@@ -89,7 +89,7 @@ class DeviceMirror:
         self._byte_counts = [sum(t.nbytes for t in each.values()) for each in members]
         self._regions = list(map(_Region, members, _allocate_regions(self._byte_counts)))
         self.arrays = {k: v for region in self._regions for k, v in region.arrays.items()}
-        self._download: Download | None = None
+        self._download: DeviceDownload | None = None
         self._fingerprint: Array = np.empty(0, np.int64)
         """That of both sides, when they were last equal."""
         self.is_outdated = True
@@ -106,7 +106,7 @@ class DeviceMirror:
         """Copy an outdated mirror beside the device's next work, which must not write the state."""
         if self.is_outdated:
             hosts = [region.host for region in self._regions]
-            self._download = Download(self._gather_regions(), hosts, self._stream)
+            self._download = DeviceDownload(self._gather_regions(), hosts, self._stream)
             self.is_outdated = False
 
     def finish_refresh(self) -> None:

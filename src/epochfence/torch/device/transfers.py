@@ -41,7 +41,7 @@ class HostValue:
         return self._host.numpy().copy()
 
 
-class Download:
+class DeviceDownload:
     """Copies byte tensors on `stream`, beside the later work of the current stream."""
 
     def __init__(
@@ -63,7 +63,7 @@ class Download:
         return fingerprint
 
 
-def find_corrupt_arrays(downloads: Sequence[Download]) -> list[int]:
+def find_corrupt_arrays(downloads: Sequence[DeviceDownload]) -> list[int]:
     """Wait for `downloads`, and return the indexes of their arrays that differ from the sources."""
     if not downloads:
         return []
