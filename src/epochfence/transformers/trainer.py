@@ -81,7 +81,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         if self.args.device.type != "cpu":
             assign_member_device(state := self.args.distributed_state)
             # Without a launcher, the base class would use DataParallel on all devices.
-            vars(self.args).update(_setup_devices=state.device, _n_gpu=1)
+            self.args._setup_devices, self.args._n_gpu = state.device, 1
         super().create_accelerator_and_postprocess()
 
     def get_total_train_batch_size(self, args: Any) -> int:
