@@ -11,9 +11,23 @@ service and third group had never stopped.
 | Own code for `file://` | obstore's `LocalStore` | A sealed upload must be durable, so each write needs a sync. |
 | One index with the owner, the term, the uploads, the witnessed epoch and the seal | A manifest per upload beside a witness | One conditional write publishes, fences and unseals. A random id inside it stands for a random name, so a job with empty disks finds it. |
 | Versions that are created if absent | `If-Match` on one object; `flock` in a directory | A lock is silently local on some mounts, and `link` is atomic on all. The cost is four requests per write. A paused writer can create a deleted version, so it lists afterwards. |
-| One object per chunk, read back | Multipart uploads; trusting the response | Any of three holders can write a chunk, no hidden parts remain, and a seal promises that the upload suffices. The read doubles the bytes, in the other direction of the link. |
+| One object per chunk, read back | Multipart uploads; trusting the response | Any of three holders can write a chunk, no hidden parts remain, and a seal promises that the upload suffices. The read doubles the bytes, in the other direction of the link; see the cost below. |
 
 S3 repeats the key id and the session token in the body of a signature error, and the library includes that body. Errors therefore keep only its code.
+
+## Cost
+
+`benchmarks/upload_cost.py` with 6 groups, 120 MiB of state and saturated links of 100 Mbit/s. One holder's share needs 1.69 s of its link. The machine had a load of 45 to 110, and the variants ran one after another, not alternately.
+
+| Variant | Training time lost per upload |
+|---|---|
+| Four threads each write a chunk and read it back | 3.2, 3.1, 3.4 s |
+| Reads alternate with the writes that are four chunks ahead | 2.3, 2.5, 2.5 s |
+| The same, two chunks ahead (chosen) | 2.8, 2.0, 1.7 s |
+| One process beside a member fetches the state | 0.0 to 9.4 s, median 5.5 s in nine runs |
+
+The wrong guess was that a read in the other direction is free. The threads were in step, so the link carried only writes and then only reads, and either delays an all-reduce.
+The last two variants do not differ beyond the noise. The target, the bytes' share of the link plus 2%, was met in one of the last three runs. The gain of the pause for a running all-reduce was not measured by itself.
 
 ## Where the real protocol needed more than the model
 
@@ -24,7 +38,7 @@ S3 repeats the key id and the session token in the body of a signature error, an
 | Requiring a running member of each written proposal stalled when its only members were replacements (50,000,000,389). | A term's own proposals need none, since another service starts them only after raising the index's term. |
 | A write that has timed out may land later. | An epoch counts as unresolved, and a seal as present, from the request on. Only a later successful write clears a seal. |
 | A proposal may have started and been sealed without a member of the previous epoch. | Any unfinished proposal makes the recovery read the witness. That is stricter than the model. |
-| A standby's rehearsal performs no I/O. | It assumes that the store answers. A takeover that waits for a healthy request counts as working, so standbys do not alternate. |
+| A standby's rehearsal performs no I/O. | It assumes that the store answers. At first a service counted as working only while its request had not failed, so that a standby with a route to the store could take over. In an outage the services then fenced each other every 3 s, and a force met a standby. A service that waits for the store now always counts as working, and a standby remembers the index that it has read. |
 | A new job's id is not final before its first epoch. | The index is created without an owner before that epoch, which also tests the credentials. |
 
 A resume is a new generation of the same lineage, like a forced recovery, and its first epoch is a witnessed one. A new lineage was rejected untried: export and output
