@@ -237,6 +237,14 @@ def test_group_rank_group_size_data_dir_history_dir_advertise_host_and_port_rang
     assert list(job.history_directory.glob("group-1-rank-1-*.jsonl"))
 
 
+def test_failure_domain_with_all_copies_is_reported(create_job):
+    job = create_job(group_count=4)
+    for node, domain in zip(job.get_all_members(), ("east", "east", "east", "west"), strict=True):
+        node.environment["EPOCHFENCE_FAILURE_DOMAIN"] = domain
+    job.start_all()
+    job.wait_until(lambda s: any("east" in text and "all copies" in text for text in s.suggestions))
+
+
 def test_heal_rate_limit(start_job):
     job = start_job(padding_bytes=PADDING_BYTES)
     job.remove_group(2)
