@@ -121,7 +121,7 @@ class TorchWorkload:
             state.apply_update(None, update, 0)
             state.load_objects()
             state.load_objects()
-            state.parameters.clear_gradients()
+            state.clear_gradients()
 
         return run_update
 
