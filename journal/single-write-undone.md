@@ -18,8 +18,8 @@ The first version used sums, and only with one contributor. It missed a write in
 | Hash and NumPy XOR per chunk, with 1,024 columns | 41.3 (37.6 to 43.5) |
 | Hash and XOR in C per chunk | 40.1 (38.8 to 43.8) |
 
-Fusing gained little, probably since a chunk of 8 MiB exceeds the cache, so the XOR is a second pass in NumPy. Not built: a native hash
-that computes the parity in its own loop. A sample of the state would miss a write of one row.
+Fusing gained little, probably since a chunk of 8 MiB exceeds the cache, so the XOR began as a second pass in NumPy. A [native hash](fused-hashes.md)
+now computes it in its own loop, at no measurable cost. A sample of the state would miss a write of one row.
 
 A write that changes only such isolated bits, in only some groups or in a job of one group, is still undone. It
 leaves the same bytes as the corruption that a job must survive. Read-only NumPy arrays would
