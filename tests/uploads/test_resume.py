@@ -159,3 +159,17 @@ def test_only_a_job_with_a_witness_needs_the_store_to_restart(workspace, s3_serv
         launcher.wait_for_matches(f"stalled: .*waiting for the store {url}.*recover --force")
         s3_server.refused_text = None
     assert wait_for_steps(launcher.wait_for_address(), 0, 1, 2).upload.has_witness == uses_witness
+
+
+def test_new_pool_machines_continue_the_finished_job_of_a_running_service(workspace):
+    url = f"file://{workspace.directory}/store"
+    _, quorum = workspace.start_service(3, f"--checkpoint-url={url}", "--heartbeat-timeout=20")
+    shared = ("run", "--pool", "--members-per-machine=1", "--standbys=0", f"--quorum={quorum}")
+    for steps in (5, 9):
+        program = create_program_command(steps=steps)
+        machines = [
+            workspace.start_command(*shared, f"--data-dir=disk-{steps}-{index}", *program)
+            for index in range(3)
+        ]
+        assert [machine.wait_for_exit() for machine in machines] == [0] * 3
+    assert [event.weight for event in workspace.get_events("finished")] == [-5] * 3 + [-9] * 3

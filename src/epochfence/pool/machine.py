@@ -4,6 +4,7 @@ Its state is rebuilt from the machines' records by each service that they connec
 property of the job depends on it: a wrong assignment is an empty or old disk to the proofs.
 """
 
+import dataclasses
 import math
 
 from epochfence.pool import positions
@@ -53,6 +54,8 @@ class PoolMachine:
         self.review_at = math.inf
         self._reviewed_at = self._arrived_at = self._reserved_until = -math.inf
         self._is_cold = False
+        self._closed_since = math.inf
+        """Some group has had a closed run since this time."""
         self._changes_began_at = self._changed_at = -math.inf
 
     def take_outputs(self) -> list[Reply | MachineEvent]:
@@ -216,6 +219,14 @@ class PoolMachine:
                 machine.unanswered_since = min(machine.unanswered_since, now)
                 self._table.outputs.append(Reply(machine.connection, assignment))
 
+    def _reopen_closed_groups(self, view: JobView, now: float) -> JobView:
+        """Machines that have all arrived after the groups closed their run belong to the next."""
+        self._closed_since = min(self._closed_since, now) if view.closed_groups else math.inf
+        present = self._table.iter_present()
+        if view.closed_groups and all(each.arrived_at > self._closed_since for each in present):
+            return dataclasses.replace(view, closed_groups=frozenset())
+        return view
+
     def review_pool(self, view: JobView, now: float) -> None:
         table = self._table
         self._detect_absences(view, now)
@@ -224,6 +235,7 @@ class PoolMachine:
             positions.admit_arrivals(table, view, self._arrivals.values())
             self._arrivals, self._arrived_at = {}, now
             self._record_presence_change(now)
+        view = self._reopen_closed_groups(view, now)
         self._reserve_positions(view, now, was_empty=was_empty)
         fence, is_open = self._find_fence(view), now >= self._reserved_until
         newest = max(table.find_newest_epochs().values(), default=NO_EPOCH)
