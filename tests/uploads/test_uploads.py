@@ -2,11 +2,12 @@
 
 import shutil
 import signal
+from contextlib import closing
 from pathlib import Path
 
 import numpy as np
 from jobs.support import wait_for_result
-from launcher.commands import create_program_command, wait_for_steps
+from launcher.commands import Workspace, create_program_command, wait_for_steps
 from uploads.stores import ACCESS_KEY_ID, SECRET_KEY, SESSION_TOKEN
 
 from epochfence.checkpoint.export import load_export
@@ -133,3 +134,16 @@ def test_stored_job_keeps_its_url_and_a_corrupt_upload_is_not_exported(workspace
     command = workspace.run_command("export", f"--checkpoint-url={url}", "-o", "out", exit_code=5)
     assert "chunk-0 does not match its checksum" in command.stderr
     assert not (workspace.directory / "out").exists()
+
+
+def test_member_with_another_store_at_the_same_url_completes_no_upload(workspace):
+    """Each process resolves this URL in its own working directory, like an absent mount."""
+    url = "file:///proc/self/cwd/store"
+    _, quorum = workspace.start_service(1, f"--checkpoint-url={url}", "--heartbeat-timeout=20")
+    (workspace.directory / "machine").mkdir()
+    member = Workspace(workspace.directory / "machine")
+    with closing(member):
+        arguments = ("run", f"--quorum={quorum}", "--group=0", "--standbys=0", "--data-dir=data")
+        launcher = member.run_command(*arguments, *create_program_command(steps=3), exit_code=1)
+    assert "on this machine is not the store of the service" in launcher.stderr
+    assert list_uploaded_steps(f"file://{workspace.directory}/store") == []

@@ -7,7 +7,7 @@ from itertools import chain, zip_longest
 from threading import Event
 
 from epochfence.objectstore.client import StoreError, open_store
-from epochfence.objectstore.index import UPLOADS_PREFIX
+from epochfence.objectstore.index import UPLOADS_PREFIX, get_marker_key
 from epochfence.protocol.uploads import UploadLocation
 from epochfence.state.manifest import Manifest, decode_manifest
 
@@ -45,7 +45,15 @@ class UploadedShard:
     def __init__(self, location: UploadLocation, rank: int, checksum: str) -> None:
         self._store = open_store(location.url, REQUEST_TIMEOUT_SECONDS)
         self._prefix = f"{UPLOADS_PREFIX}/{location.name}/rank-{rank}"
-        self.checksum = checksum
+        self._index_id, self.checksum = location.index_id, checksum
+
+    def check_shared_store(self) -> None:
+        """A write to a directory that is not mounted here would succeed, and be read back."""
+        if self._store.read_object(get_marker_key(self._index_id)) is None:
+            raise StoreError(
+                f"{self._store.url} on this machine is not the store of the service; mount it, "
+                "or use the service's endpoint"
+            )
 
     def _create_error(self, name: str, data: bytes | None) -> StoreError:
         problem = "is missing" if data is None else "does not match its checksum"

@@ -76,6 +76,10 @@ def check_conditional_writes(store: ObjectStore) -> None:
         )
 
 
+def get_marker_key(index_id: str) -> str:
+    return f"markers/{index_id}"
+
+
 def write_index(store: ObjectStore, expected: StoreIndex | None, index: StoreIndex) -> bool:
     """Return True only if `index` has replaced `expected`, and was then the newest version."""
     assert index.version == (expected.version + 1 if expected else 0)

@@ -54,6 +54,8 @@ def parse_upload_order(name: str) -> tuple[Term, int] | None:
 class UploadLocation(Message, frozen=True):
     url: str
     name: str
+    index_id: str = ""
+    """A holder writes only if it finds this index's marker, and so sees the service's store."""
 
 
 class ExportLocation(Message, frozen=True):

@@ -86,6 +86,7 @@ class StripeUploader:
         indexes = get_first_copy_chunks(manifest.chunk_count, command.stripe)
         if isinstance(location, UploadLocation):
             shard = UploadedShard(location, self._rank, checksum)
+            shard.check_shared_store()
             shard.write_chunks(manifest, indexes, load_chunk, wait_for_link, cancelled)
             if command.stripe.index == 0 and not cancelled.is_set():
                 shard.write_manifest(manifest)

@@ -130,8 +130,8 @@ class StoreState:
         return self._sequence_number
 
     def start_upload(self, upload: Upload, write: CheckpointWrite) -> None:
-        assert self.view.url is not None
-        location = UploadLocation(self.view.url, upload.name)
+        assert self.view.url is not None and self.view.index is not None
+        location = UploadLocation(self.view.url, upload.name, self.view.index.index_id)
         self.running = RunningUpload(upload, StripeTransfer(location, write))
 
     def start_export(

@@ -21,7 +21,7 @@ class StoreWorker:
 
     def __init__(self, handle_result: Callable[[IndexResult], None]) -> None:
         self._handle_result = handle_result
-        self._checked_urls: set[str] = set()
+        self._prepared_indexes: set[tuple[str, str]] = set()
         self._deletion: threading.Thread | None = None
         self._requests: SimpleQueue[AccessIndex] = SimpleQueue()
         self._thread: threading.Thread | None = None
@@ -47,9 +47,10 @@ class StoreWorker:
     def _access_index(self, request: AccessIndex) -> IndexResult:
         store = open_store(request.url, REQUEST_TIMEOUT_SECONDS)
         if request.index is not None:
-            if request.url not in self._checked_urls:
+            if (key := (request.url, request.index.index_id)) not in self._prepared_indexes:
                 store_index.check_conditional_writes(store)
-                self._checked_urls.add(request.url)
+                store.write_object(store_index.get_marker_key(request.index.index_id), b"marker")
+                self._prepared_indexes.add(key)
             if store_index.write_index(store, request.expected, request.index):
                 return IndexResult(request, request.index)
         return IndexResult(request, store_index.read_index(store))
