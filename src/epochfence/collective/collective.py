@@ -36,6 +36,8 @@ MIN_COMPRESSED_BLOCK_FRACTION = 1 / 16
 ready and sends the last one after the backward pass (journal/gradient-compression.md)."""
 TARGET_BLOCK_COUNT = 64
 RECEIVING_SECONDS = 0.6
+MAX_FULL_REPAIR_GROUPS = 40
+"""Among more groups, a repair connects only to its own neighbors and to those of the lost ones."""
 
 
 def _iter_block_ranges(
@@ -200,6 +202,8 @@ class Collective:
     def find_result_holders(self, lost_groups: Set[int]) -> set[int]:
         """Return the groups from which this one can copy the results that it lacks."""
         groups, slice_groups = self._groups, self._get_slice_groups(self._key[2])
+        if len(groups) <= MAX_FULL_REPAIR_GROUPS:
+            return set(groups) - lost_groups - {self._group}
         neighbors = self._tuning.find_neighbors(groups, self._group, slice_groups, self._sites)
         for lost in neighbors & lost_groups:
             neighbors = neighbors | self._tuning.find_neighbors(
