@@ -3,6 +3,7 @@
 import dataclasses
 
 import pytest
+from msgspec.structs import replace
 from scenarios.runner import ScenarioRunner
 
 from epochfence.testing.simulator.store import STORE_URL
@@ -247,3 +248,24 @@ def test_standbys_do_not_repeat_a_takeover_that_the_witness_has_refuted():
     terms = [disks[0].membership.term for disks in runner.job.disks]
     require_stall(runner, "B", "newer than epoch 2")
     assert terms == [disks[0].membership.term for disks in runner.job.disks]
+
+
+def test_job_that_has_lost_the_race_for_a_new_index_trains_without_it():
+    runner = ScenarioRunner(seed=0)
+    runner.run_script(f"""
+        job group_count=3 min_replicas=2 'checkpoint_url="{STORE_URL}"' compute_seconds=1.0
+        hold 0,1,2 A Acknowledge
+        start A,0,1,2
+        wait A epoch=1
+    """)
+    store = runner.job.store
+    store.index = index = replace(store.index, version=1, job_id="other")
+    runner.run_script("""
+        release 0,1,2
+        save-steps A 0,1,2 10
+        expect A 'upload.error~belongs to job other' upload.has_witness=False
+        power-off A,0,1,2
+        start A,0,1,2
+        save-steps A 0,1,2
+    """)
+    assert store.index == index

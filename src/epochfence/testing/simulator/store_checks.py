@@ -146,6 +146,7 @@ def _check_unsealed_loss(job: Job, groups: list[int]) -> None:
 
 def check_store(job: Job) -> None:
     groups = list(range(job.size.group_count))
+    job.bad_batches.clear()  # An older upload repeats them, and no launcher ends their hangs here.
     save_steps(job, groups)
     has_witness = _run_until(job, lambda: _has_current_witness(job), PROGRESS_SECONDS)
     require(has_witness, "P7", "a healthy job has no witness or no upload")
