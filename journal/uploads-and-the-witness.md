@@ -13,6 +13,8 @@ service and third group had never stopped.
 | Versions that are created if absent | `If-Match` on one object; `flock` in a directory | A lock is silently local on some mounts, and `link` is atomic on all. The cost is four requests per write. A paused writer can create a deleted version, so it lists afterwards. |
 | One object per chunk, read back | Multipart uploads; trusting the response | Any of three holders can write a chunk, no hidden parts remain, and a seal promises that the upload suffices. The read doubles the bytes, in the other direction of the link; see the cost below. |
 
+Reading a chunk back does not show that the store is shared: a machine without the mount completed an upload in a local directory. A holder therefore first reads a marker that the service has written.
+
 S3 repeats the key id and the session token in the body of a signature error, and the library includes that body. Errors therefore keep only its code.
 
 ## Cost
