@@ -366,8 +366,9 @@ class FrameworkLoop:
         if GRADIENT_MASK_KEY in self.values:
             self.values[GRADIENT_MASK_KEY] = self._zero_gradients.encode_mask()
         if self.step and not self.step.is_warmup and self.step.index == step_index:
-            parameters = self._list_parameters()
-            self._mean_gradients = [(p, p.grad.clone()) for p in parameters if p.grad is not None]
+            means = {p: p.grad for p in self._list_parameters() if p.grad is not None}
+            copies = self.replica._state.gradients.copy_unless_disowned([*means.values()])
+            self._mean_gradients = list(zip(means, copies, strict=True))
 
     def _expose_gradients(self, gradients: Iterable[tuple[Tensor, Tensor]]) -> None:
         """Set `grad` for the hooks after the optimizer's step, until the next `load_batches`."""

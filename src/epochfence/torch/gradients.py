@@ -20,6 +20,7 @@ from epochfence.torch.tensors import (
     count_shards,
     get_dense_strides,
     get_local_tensor,
+    get_storage_address,
     has_exclusive_storage,
     is_distributed,
     view_as_array,
@@ -66,6 +67,10 @@ class Bucket:
         self._flat: _Flat | None = None
         self._submitted: tuple[weakref.ref[Tensor], Tensor] | None = None
         """A gradient that was submitted in place and shares its memory with no other tensor."""
+        self._streamed: weakref.ref[torch.UntypedStorage] | None = None
+        """The storage of the last streamed gradient, if that was exclusive."""
+        self.disowned_address: int | None = None
+        """Of the storage of the last unpacked gradient, if no later step reuses that."""
 
     def _create_views(self, tensor: Tensor) -> _Flat:
         views = [tensor.as_strided(*geometry) for geometry in self._geometries]
@@ -83,7 +88,10 @@ class Bucket:
         """`reused_addresses` detects a tensor that is the gradient of two parameters."""
         first, self._submitted = gradients[0], None
         if len(gradients) == 1 and first is not None and first.stride() == self._geometries[0][1]:
-            is_reusable = first.dtype == self._dtype and has_exclusive_storage(first)
+            is_streamed = self._streamed is not None and self._streamed() is first.untyped_storage()
+            is_reusable = first.dtype == self._dtype and has_exclusive_storage(
+                first, is_allocated_by_torch=is_streamed
+            )
             tensor = first.data.as_strided((first.numel(),), (1,))
             if is_reusable and first.data_ptr() not in reused_addresses:
                 reused_addresses.add(first.data_ptr())
@@ -104,6 +112,7 @@ class Bucket:
         if getattr(parameter.grad, "placements", None) != getattr(parameter, "placements", None):
             return None
         array = self.pack_gradients([_get_local_gradient(parameter)], set())
+        self._streamed = self._submitted and weakref.ref(self._submitted[1].untyped_storage())
         self.release_submitted()
         return array
 
@@ -120,7 +129,7 @@ class Bucket:
 
         The copy overwrites the submitted gradient, unless the program still references that.
         """
-        submitted, self._submitted = self._submitted, None
+        submitted, self._submitted, self.disowned_address = self._submitted, None, None
         source = mean.view()
         source.flags.writeable = True  # torch has no read-only tensors.
         values = view_as_tensor(source)
@@ -129,6 +138,7 @@ class Bucket:
             return self._create_views(values).gradients
         if submitted is not None and submitted[0]() is None:
             flat, self._flat = self._create_views(submitted[1]), None
+            self.disowned_address = get_storage_address(flat.tensor)
         else:
             flat = self._ensure_flat()
         if scale == 1:
@@ -294,6 +304,14 @@ class GradientBuckets:
             if not is_dense:
                 rows[each.name] = each.get_mean(update).indexes.copy()
         return rows
+
+    def copy_unless_disowned(self, gradients: list[Tensor]) -> list[Tensor]:
+        """Return assigned `gradients` in memory that no later step overwrites."""
+        addresses = {bucket.disowned_address for bucket in self.buckets}
+        return [
+            g if not g.is_sparse and get_storage_address(g) in addresses else g.clone()
+            for g in gradients
+        ]
 
     def release_submitted(self) -> None:
         """Free the gradients of a step that was not applied, before the next backward pass."""

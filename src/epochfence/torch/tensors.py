@@ -112,11 +112,14 @@ def _find_exclusive_use_count() -> int | None:
         return None
 
 
-def has_exclusive_storage(tensor: Tensor) -> bool:
-    """Return whether `tensor` is all of a private allocation that no other tensor views."""
+def has_exclusive_storage(tensor: Tensor, *, is_allocated_by_torch: bool = False) -> bool:
+    """Return whether `tensor` is all of a private allocation that no other tensor views.
+
+    A storage is not resizable if numpy or a file owns it, but also once numpy has viewed it.
+    """
     storage = tensor.untyped_storage()
     return (
-        storage.resizable()  # False for the memory of a numpy array or a file.
+        (is_allocated_by_torch or storage.resizable())
         and not storage.is_shared()
         and storage.nbytes() == tensor.nbytes
         and (exclusive_count := _find_exclusive_use_count()) is not None
