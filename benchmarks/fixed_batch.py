@@ -22,6 +22,7 @@ VARIANTS: dict[str, dict[str, object]] = {
     "plain": {},
     "absent": {},
     "reproducible": {"reproducible": True},
+    "audited": {"audit_interval": 1},
 }
 
 

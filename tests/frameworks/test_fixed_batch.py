@@ -22,3 +22,9 @@ def test_more_batches_than_the_minimum_of_groups_are_refused(tmp_path, framework
     job = ScriptJob(tmp_path, run_program, batches_per_step="1,3:2")
     (message,) = job.run_groups(framework=framework)
     assert "--batches-per-step 2 exceeds --min-replicas 1" in message
+
+
+def test_audit_is_refused(tmp_path):
+    job = ScriptJob(tmp_path, run_program, batches_per_step=1, audit_interval=5)
+    (message,) = job.run_groups(framework="lightning")
+    assert "--audit-interval 5" in message

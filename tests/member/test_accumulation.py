@@ -144,3 +144,22 @@ def test_wrong_calls_are_refused_and_change_no_update(replica):
             replica.submit_gradients(value)
         replica.submit_gradients()
     assert replica.updates[1]["value"].tolist() == [1, 1]
+
+
+class MiscomputingTrainer(Trainer):
+    def compute_gradients(self, step):
+        gradients = super().compute_gradients(step)
+        if self.has_flag("miscompute") and step.index % 5 == 0:
+            gradients["gradient"][0] += 1
+        return gradients
+
+
+def test_audit_removes_a_group_before_its_wrong_gradient_is_saved(start_job):
+    options = {"batches_per_step": 6, "audit_interval": 5, "heartbeat_timeout": 30}
+    job = start_job(MiscomputingTrainer, group_size=2, service_options=options)
+    job.record_fault("fault", "miscompute", job.get_members(1)[1])
+    job.set_flag("miscompute", job.get_members(1)[1])
+    job.wait_for_groups([0, 2])
+    status = job.wait_for_more_steps(12)
+    assert status.groups == (0, 2) and "group 1 failed the audit" in status.recent_epochs[-1].cause
+    check_consecutive_batches(job, 6)

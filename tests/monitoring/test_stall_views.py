@@ -43,6 +43,8 @@ class FaultyTrainer(Trainer):
         gradients = super().compute_gradients(step)
         if self.has_flag("bad_batches") and step.batch_index % 2:
             gradients["gradient"][0] = np.nan
+        if self.has_flag("noise"):
+            gradients["gradient"][0] += self.group
         return gradients
 
     def apply_update(self, state, gradients, step_index):
@@ -114,6 +116,14 @@ def save_non_finite_state(create_job):
     assert run_command(job, "rollback", f"--to-step={step}", "--yes").returncode == 0
     job.wait_for_step(25)
     assert job.require_status().incidents.totals["rollback"].count == 1
+
+
+def fail_audit(create_job):
+    options = {"batches_per_step": 2, "audit_interval": 5}
+    job = start_training(create_job(group_count=2, service_options=options))
+    job.set_flag("noise", *job.get_all_members())
+    yield job
+    job.clear_flag("noise", *job.get_all_members())
 
 
 def fail_batches(create_job):
@@ -195,6 +205,7 @@ SCENARIOS = {
     "unconfirmed_epoch": (wipe_voter, "Forcing can discard saved steps"),
     "checksum_mismatch": (diverge_group, "deterministic"),
     "non_finite_gradients": (save_non_finite_state, "epochfence rollback --list"),
+    "audit_mismatch": (fail_audit, "--audit-interval 0"),
     "bad_batches": (fail_batches, "--requeue-all"),
     "standby": (leave_only_standby, "they are down"),
     "no_storage": (fill_disk, "Free space"),
@@ -212,7 +223,8 @@ def test_stall_is_explained_and_its_advice_ends_it(page, tmp_path, request, kind
     address = f"127.0.0.1:{next(iter_free_ports())}"
 
     def create_monitored_job(**keywords) -> Job:
-        job = Job(tmp_path, FaultyTrainer, service_options={"http": address}, **keywords)
+        options = {"http": address, **keywords.pop("service_options", {})}
+        job = Job(tmp_path, FaultyTrainer, service_options=options, **keywords)
         request.addfinalizer(job.close)
         return job
 

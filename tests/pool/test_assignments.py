@@ -167,6 +167,17 @@ def test_crashing_machine_returns_if_the_job_needs_it():
     assert pool.get_positions()["m1"] == 1
 
 
+def test_machine_that_fails_an_audit_is_cordoned_if_its_ranks_name_it():
+    for ranks, expected in (((1,), {"m3": "audit"}), ((0, 1), {})):
+        pool = start_training(group_size=2)
+        view, pool.is_training = pool.get_view(), False
+        failed = GroupView("round", False, audit_failure=(ranks, "failed the audit"))
+        pool.view = dataclasses.replace(view, groups={**view.groups, 1: failed}, member_count=3)
+        pool.run_for(1)
+        kinds = {name: pool.get_status(name).cordon_kind for name in pool.reports}
+        assert {name: kind for name, kind in kinds.items() if kind} == expected
+
+
 def test_lost_standby_is_replaced_in_another_failure_domain():
     pool = start_training(spare_count=0, standby_count=2, failure_domain="a")
     pool.connect_machine(create_record("remote"), standby_count=2, failure_domain="b")

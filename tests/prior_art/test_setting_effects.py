@@ -31,6 +31,7 @@ SETTING_TEST_FILES = (
     "launcher/test_interfaces.py",
     "launcher/test_other_jobs.py",
     "launcher/test_lost_machines.py",
+    "scenarios/test_audit.py",
     "scenarios/test_job_settings.py",
 )
 MEMBER_SETTINGS = SettingKeywords.__optional_keys__

@@ -1,7 +1,7 @@
 import pytest
 
 from epochfence.testing.simulator import simulate_seed
-from epochfence.testing.simulator.job import FIRST_STORE_SEED
+from epochfence.testing.simulator.job import AUDITED_SEEDS, FIRST_STORE_SEED
 
 QUICK_SEED_COUNT = 400
 BATCH_SIZE = 50
@@ -30,3 +30,9 @@ def test_seeds_with_a_store_keep_every_promise(offset):
     assert {
         result.seed: result.failure for result in map(simulate_seed, seeds) if result.failure
     } == {}
+
+
+@pytest.mark.parametrize("offset", [0, 20])
+def test_reproducible_and_audited_seeds_keep_every_promise(offset):
+    results = map(simulate_seed, AUDITED_SEEDS[offset : offset + 20])
+    assert {result.seed: result.failure for result in results if result.failure} == {}

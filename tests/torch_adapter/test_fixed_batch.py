@@ -40,7 +40,9 @@ def test_result_is_independent_of_the_groups_and_of_the_loop(tmp_path, group_siz
 def test_reproducible_result_is_identical(tmp_path, group_size, source):
     words = group_size, source, "float32"
     expected = train_model(tmp_path / "one", 1, *words, reproducible=True)
-    actual = train_model(tmp_path / "three", 3, *words, "lists", reproducible=True)
+    actual = train_model(
+        tmp_path / "three", 3, *words, "lists", reproducible=True, audit_interval=2
+    )
     torch.testing.assert_close(actual, expected, rtol=0, atol=0)
 
 

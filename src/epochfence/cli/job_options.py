@@ -18,6 +18,8 @@ _DESCRIPTIONS = {
     "batches_per_step": "A fixed global batch, such as 512 or the ramp 512,1000:1024. "
     "With 0, each group that is up has one batch.",
     "reproducible": "Save the same bits whichever groups fail. It needs --batches-per-step.",
+    "audit_interval": "The steps between audits, in which two groups compute one batch. It needs "
+    "--batches-per-step.",
     "heartbeat_timeout": "Silence after which a group that blocks a step is removed.",
     "progress_timeout": "How long most groups wait for a group that still heartbeats.",
     "link_timeout": "How long two groups may report each other as unreachable.",

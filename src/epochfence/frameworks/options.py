@@ -26,6 +26,11 @@ _WARNING_SECONDS = 10.0
 
 def _check_batch_count(status: Status) -> None:
     """A second batch of one group would repeat the hooks of the previous step, as after a fault."""
+    if status.audit_interval:
+        raise ConfigurationError(
+            f"--audit-interval {status.audit_interval} makes a group compute a second batch in a "
+            "step, which a framework cannot do; pass 0, or use epochfence.torch.Replica"
+        )
     batch_count = get_max_batch_count(parse_batch_counts(status.batches_per_step), 1)
     if batch_count > status.min_replicas:
         raise ConfigurationError(

@@ -304,6 +304,8 @@ class GroupMachine:
             case messages.OpenTransfer() if isinstance(role, HealDriver):
                 context.knows_saved_step |= message.checkpoint is not None
                 role.open_transfer(message)
+            case messages.AuditDirective() if isinstance(role, StepDriver):
+                role.handle_audit_directive(message)
             case messages.Follow() if isinstance(role, HealDriver):
                 role.follow_commit(message)
             case messages.AbortTransfers():

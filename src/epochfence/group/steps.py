@@ -3,9 +3,11 @@
 import math
 from dataclasses import dataclass
 from enum import Enum, auto
+from typing import Any
 
 from msgspec.structs import replace
 
+from epochfence.group.audit import StepAudit
 from epochfence.group.context import Gather, GroupContext
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol.adoption import has_same_update
@@ -27,10 +29,12 @@ from epochfence.protocol.schedule import (
     count_batches_before,
     count_contributors,
     get_batch_list,
+    is_step_audited,
     select_warmup_batch,
 )
 from epochfence.protocol.service_messages import (
     Acknowledge,
+    AuditDirective,
     BatchStarted,
     Directive,
     GradientRejected,
@@ -65,6 +69,8 @@ class Gradient:
     is_reproducible: bool = False
     scatter_attempt: tuple[int, int] | None = None
     """The epoch and the attempt of the last StartScatter for this gradient."""
+    audited: tuple[int, Gather[ranks.Computed]] | None = None
+    """One batch of the sum, and the replies that have its digests."""
     is_outlier: bool = False
     computed_at: float = math.inf
     reduced_at: float = 0.0
@@ -99,6 +105,7 @@ class StepDriver:
         self._phase = AttemptPhase.COMPUTING
         self._gradient: Gradient | None = None
         self._next_gradient: Gradient | None = None
+        self._audit = StepAudit(context)
         self._last_compute_id = 0
         """The ranks keep only the sum of this request."""
         self._reduced: Gather[ranks.Reduced] | None = None
@@ -136,7 +143,7 @@ class StepDriver:
     def is_waiting(self, are_ranks_blocked: bool) -> bool:
         """Return whether only other groups or the service keep this group from progressing."""
         if self._phase is AttemptPhase.COMPUTING:
-            return self._is_held and are_ranks_blocked
+            return (self._is_held or self._audit.is_waiting) and are_ranks_blocked
         if self.is_reducing:
             # A rank withholds a part of its gradient until it has verified its state.
             return self._gradient is None or self._gradient.verified.is_complete
@@ -196,6 +203,8 @@ class StepDriver:
         self._context.progress = replace(self._context.progress, commit=commit)
         self._context.broadcast_command(ranks.CommitStep(commit.value, commit.epoch))
         self._gradient, self._next_gradient = self._next_gradient, None
+        if self._schedule.audit_interval:
+            self._audit = StepAudit(self._context)
         self._is_applied, self._value, self._applied = False, None, None
         self._reset_attempt()
 
@@ -257,7 +266,7 @@ class StepDriver:
     def _start_scatter(self, gradient: Gradient) -> None:
         """Let the operands of the next step use the links while this one is stored and saved."""
         attempt = (self.epoch.number, self.attempt)
-        if gradient.scatter_attempt == attempt or self._is_closing:
+        if gradient.scatter_attempt == attempt or self._is_closing or gradient.audited:
             return
         if gradient.batch_indexes == self._get_batch_list(gradient.step):
             gradient.scatter_attempt = attempt
@@ -283,7 +292,15 @@ class StepDriver:
         self._context.broadcast_command(command)
         self._is_applied, self._value, self._applied, self._next_gradient = False, None, None, None
 
+    def handle_audit_directive(self, directive: AuditDirective) -> None:
+        if (directive.epoch, directive.step, directive.attempt) != self.attempt_order:
+            return
+        if directive.is_repeated:
+            self._audit, self._gradient = StepAudit(self._context), None
+        self._audit.handle_directive(directive)
+
     def repeat_outcome(self) -> None:
+        self._audit.repeat_report()
         if self._outcome is not None:
             self._context.send_when_durable(self._outcome)
 
@@ -291,6 +308,39 @@ class StepDriver:
         self._phase, self._outcome = AttemptPhase.REPORTED, outcome
         if self._context.is_synchronized:
             self.repeat_outcome()
+
+    def _create_compute(
+        self, request_id: int, step: int, batch_index: int, **fields: Any
+    ) -> ranks.Compute:
+        schedule, self._last_compute_id = self._schedule, request_id
+        return ranks.Compute(
+            request_id,
+            step,
+            batch_index,
+            is_speculative=self._is_applied,
+            contributor_count=count_contributors(schedule, step),
+            consumed_batch_count=count_batches_before(schedule, step),
+            fixed_batch_count=get_batch_count(schedule.batch_counts, step),
+            is_reproducible=schedule.is_reproducible,
+            **fields,
+        )
+
+    def _advance_audit(self, gradient: Gradient) -> bool:
+        """Return whether `gradient` may be reduced."""
+        if not is_step_audited(self._schedule, self.step):
+            return True
+        assert gradient.audited is not None
+        if not gradient.computed.is_complete:
+            return False
+
+        def create_probe(request_id: int, index: int) -> ranks.Compute:
+            return self._create_compute(
+                request_id, self.step, index, is_warmup=True, is_audited=True
+            )
+
+        batch_index, computed = gradient.audited
+        digests = tuple(reply.batch_digest for reply in computed.get_replies())
+        return self._audit.advance(self.attempt_order, (batch_index, digests), create_probe)
 
     def _start_compute(
         self, step: int, batch_list: tuple[int, ...], continued: Gradient | None = None
@@ -308,30 +358,30 @@ class StepDriver:
         first_index, *further = failed or missing or [select_warmup_batch(schedule, step)]
         computed: Gather[ranks.Computed] = context.create_gather()
         verified: Gather[ranks.StateVerified] = Gather(computed.request_id, computed.rank_count)
-        command = ranks.Compute(
+        audited = continued.audited if continued else None
+        is_audited = audited is None and is_step_audited(schedule, step)
+        command = self._create_compute(
             computed.request_id,
             step,
             first_index,
             is_warmup=not batch_list,
-            is_speculative=self._is_applied,
-            contributor_count=count_contributors(schedule, step),
-            consumed_batch_count=count_batches_before(schedule, step),
-            fixed_batch_count=get_batch_count(schedule.batch_counts, step),
-            is_reproducible=schedule.is_reproducible,
+            is_audited=is_audited,
             further_batch_indexes=tuple(further),
             keeps_sum=keeps_sum,
             continues_sum=continued is not None,
         )
         context.broadcast_command(command)
-        self._last_compute_id = computed.request_id
         indexes = tuple(sorted((*summed, *(failed or missing))))
         seconds = max(continued.list_durations()) if continued else 0.0
         details = keeps_sum, bool(failed), seconds, schedule.is_reproducible
-        return Gradient(step, indexes, computed, verified, *details)
+        audited = (first_index, computed) if is_audited else audited
+        return Gradient(step, indexes, computed, verified, *details, audited=audited)
 
     def _complete_gradient(self, batch_list: tuple[int, ...]) -> bool:
         """Return whether the last computation that `batch_list` needs has been requested."""
         gradient = self._gradient if self._gradient and self._gradient.step == self.step else None
+        if gradient and not gradient.audited and is_step_audited(self._schedule, self.step):
+            gradient = None  # It was computed for a step with one contributor.
         if gradient and gradient.batch_indexes == batch_list:
             return True
         is_continued = (
@@ -413,7 +463,8 @@ class StepDriver:
                 )
             return
         contributed = self._gradient if batch_list else None
-        if is_requested and not self._is_held:
+        is_ready = is_requested and (contributed is None or self._advance_audit(contributed))
+        if is_ready and not self._is_held:
             self._phase, self._reduced = AttemptPhase.REDUCING, context.create_gather()
             context.broadcast_command(
                 ranks.Reduce(
@@ -456,11 +507,12 @@ class StepDriver:
                         self._context.send_message(BatchStarted(gradient.step, None))
                     self._context.record_computation(gradient.computed.get_replies())
                     return True
-        elif type(reply) is ranks.Reduced and self._reduced and self.is_reducing:
+            return self._audit.add_reply(rank, reply)
+        if type(reply) is ranks.Reduced and self._reduced and self.is_reducing:
             if self._gradient:
                 self._gradient.reduced_at = now
             return self._reduced.add_reply(rank, reply.request_id, reply)
-        elif (
+        if (
             type(reply) is ranks.Applied
             and self._applied
             and self._applied.add_reply(rank, reply.request_id, reply)

@@ -48,7 +48,7 @@ class BatchList:
         else:
             self._clear_sum()
         self.remaining, self.yielded = command.batch_list, ()
-        self.is_summed = command.keeps_sum or command.is_reproducible
+        self.is_summed = command.keeps_sum or command.is_reproducible or command.is_audited
 
     def restart_list(self) -> None:
         """Discard the sum, whose batches must be computed again."""

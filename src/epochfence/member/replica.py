@@ -37,7 +37,7 @@ from epochfence.rank.executor import RankExecutor
 from epochfence.rank.job_identity import JobIdentity
 from epochfence.rank.state_worker import Callbacks
 from epochfence.state.backend import State
-from epochfence.state.batch_sum import widen_gradients
+from epochfence.state.batch_sum import digest_gradients, widen_gradients
 from epochfence.state.gradients import Gradients, describe_gradients
 from epochfence.state.metrics import (
     Metrics,
@@ -558,7 +558,10 @@ class Replica:
             self.set_gradient_weight(weight)
         gradients = self._add_metrics(self._apply_weight(gradients), metrics)
         batch_weight = 1.0 if self._weight is None else self._weight
+        is_audited = command.is_audited and self._batches.remaining[0] == command.batch_index
         gradients = self._batches.add_batch(gradients, batch_weight, is_empty=is_empty)
+        if is_audited:
+            self._executor.record_batch_digest(command, digest_gradients(gradients, self._weighted))
         self._executor.warmup_check.add_first_batch(gradients, command)
         self._weight, self._has_parts = None, False
 

@@ -29,6 +29,7 @@ STALL_TITLES: dict[StallKind, str] = {
     "unconfirmed_epoch": "Too few groups have confirmed a membership change",
     "checksum_mismatch": "The groups compute different states",
     "non_finite_gradients": "The gradients are NaN or infinite",
+    "audit_mismatch": "The groups compute different gradients of one batch",
     "bad_batches": "Too many batches fail",
     "standby": "Only a standby answers",
     "no_storage": "Too few disks can be written",
@@ -59,6 +60,11 @@ STALL_ADVICE: dict[StallKind, str] = {
         "restart does not help: choose a checkpoint from `epochfence rollback --list`, and run "
         "`epochfence rollback --to-step STEP`. If the program or its input is at fault, fix it and "
         "restart the members."
+    ),
+    "audit_mismatch": (
+        "The job repeats the step. Use deterministic kernels, and the same thread counts and "
+        "processor type in every group. With two groups, test both machines or add a third. To "
+        "train without the audit, restart the service with `--audit-interval 0`."
     ),
     "bad_batches": (
         "`epochfence batches` lists them. Fix the program or the data, restart the members, then "

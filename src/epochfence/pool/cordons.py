@@ -137,6 +137,24 @@ class Cordons:
         reason = f"its members failed {count} times, last since {machine.report.crash_cause}"
         return Cordon("crashes", reason)
 
+    def _find_audit_failure(self, machine: Machine, view: JobView) -> Cordon | None:
+        """A collective may spread an error to all ranks, which then names no machine."""
+        shape, position = machine.report.shape, machine.position
+        for group in () if position is None else shape.get_groups(position):
+            if group in view.groups and (failure := view.groups[group].audit_failure):
+                is_named = {shape.find_position(group, rank) for rank in failure[0]} == {position}
+                is_leader = position == shape.find_position(group, 0)
+                is_replaced = (
+                    is_leader and view.groups[group].launcher_id != machine.report.launcher_id
+                )
+                if is_named and not is_replaced:
+                    return Cordon("audit", f"its group {group} {failure[1]}")
+        return None
+
+    def _find_fault(self, machine: Machine, view: JobView, now: float) -> Cordon | None:
+        crash_loop = self._find_crash_loop(machine, now) if view.is_training else None
+        return self._find_audit_failure(machine, view) or crash_loop
+
     def review_machines(self, view: JobView, now: float, *, is_job_short: bool) -> None:
         """`is_job_short` tells that the usable machines cannot form `min_replicas` groups."""
         table = self._table
@@ -149,5 +167,5 @@ class Cordons:
                 lift_cordon(table, machine, "the job is below min_replicas without it")
             elif kind is None and error:
                 self.request_cordon(machine, Cordon("health_check", error), view, now)
-            elif not kind and view.is_training and (cordon := self._find_crash_loop(machine, now)):
+            elif not kind and (cordon := self._find_fault(machine, view, now)):
                 self.request_cordon(machine, cordon, view, now)

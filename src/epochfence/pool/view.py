@@ -16,6 +16,8 @@ class GroupView:
     is_member: bool
     sample_count: int = 0
     """The detector of stragglers has this many samples of its current processes."""
+    audit_failure: tuple[tuple[int, ...], str] | None = None
+    """The ranks whose gradients were wrong, and a description."""
 
 
 @dataclass(frozen=True, slots=True)

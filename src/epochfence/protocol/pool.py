@@ -13,7 +13,7 @@ EpochKey = tuple[int, int]
 """This is a job's generation and an epoch's number. A job's later epochs have higher keys."""
 NO_EPOCH: EpochKey = (0, 0)
 
-CordonKind = Literal["operator", "health_check", "crashes", "straggler"]
+CordonKind = Literal["operator", "health_check", "crashes", "straggler", "audit"]
 MachineState = Literal["training", "starting", "waiting", "leaving", "spare", "cordoned", "absent"]
 
 

@@ -82,6 +82,8 @@ class Compute(Message, frozen=True):
     fixed_batch_count: int = 0
     """The batches of all groups in this step, or 0 without a fixed global batch."""
     is_reproducible: bool = False
+    is_audited: bool = False
+    """Computed has the digest of the gradient of `batch_index`."""
     further_batch_indexes: tuple[int, ...] = ()
     keeps_sum: bool = False
     """The group has several batches in this step, and a further Compute may add others."""
@@ -332,6 +334,7 @@ class Computed(Message, frozen=True):
     is_finite: bool = True
     compute_seconds: float = 0.0
     gradient_layout: str = ""
+    batch_digest: str = ""
 
 
 class StateVerified(Message, frozen=True):

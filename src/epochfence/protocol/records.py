@@ -294,6 +294,7 @@ class Schedule(Record, frozen=True):
     """These batches were in a list that has failed, so each is a computation of its own."""
     is_reproducible: bool = False
     """No batch leaves its step, and no sum depends on the lists."""
+    audit_interval: int = 0
 
 
 class RestorePoint(Record, frozen=True):

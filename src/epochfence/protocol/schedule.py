@@ -184,6 +184,12 @@ def count_contributors(schedule: Schedule, step: int) -> int:
     return len(list_contributors(schedule, step))
 
 
+def is_step_audited(schedule: Schedule, step: int) -> bool:
+    """Step 1 is audited too, so that a nondeterministic program stalls before it has trained."""
+    is_due = schedule.audit_interval and (step == 1 or step % schedule.audit_interval == 0)
+    return bool(is_due) and count_contributors(schedule, step) > 1
+
+
 def count_batches(schedule: Schedule, step: int) -> int:
     if 0 <= (index := step - schedule.first_step) < len(schedule.batch_lists):
         return sum(map(len, schedule.batch_lists[index].values()))

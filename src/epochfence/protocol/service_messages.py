@@ -249,6 +249,29 @@ class BatchStarted(Message, frozen=True):
     """It is None once that computation has succeeded."""
 
 
+class AuditReport(Message, frozen=True):
+    """The digest of each rank's gradient of one batch that the group has contributed."""
+
+    epoch: int
+    step: int
+    attempt: int
+    batch_index: int
+    digests: tuple[str, ...]
+    probes: dict[int, tuple[str, ...]]
+    """The digests of the other groups' batches that it has computed, by batch."""
+
+
+class AuditDirective(Message, frozen=True):
+    epoch: int
+    step: int
+    attempt: int
+    batch_indexes: tuple[int, ...] = ()
+    """The group computes these too, discards the gradients and reports their digests."""
+    is_passed: bool = False
+    is_repeated: bool = False
+    """The audit is undecided, so the group discards its gradient and its digests."""
+
+
 class GradientRejected(Message, frozen=True):
     """The group's gradient is not finite, or an outlier. Answered with a ScheduleRevision."""
 
@@ -701,7 +724,7 @@ ToService = (
     | ProcessExited | RankRefused | Recover | ClaimExports
     | RequestSnapshot | ExportHeartbeat | UpdateAbsent | LinksProbed | Declaration
     | Resize | RollBackJob | StripeCopied | RequeueBatches | StateModified
-    | GradientMismatch | ReportConfirmed | BatchStarted | OfferStripes
+    | GradientMismatch | ReportConfirmed | BatchStarted | AuditReport | OfferStripes
     | MachineReport | CordonMachine
     | Stop
     | StripeUploaded | ExportLocation
@@ -712,7 +735,7 @@ FromService = (
     | AbortTransfers | WriteCheckpoint | Retain | DescribeState | Release | Status | LauncherStatus
     | ConfirmReport | CommandResult | SnapshotGrant | PrepareSource | ProbeLinks | LogWarning
     | Stop | PackedProposal | RestorePoints | CopyCheckpoint | PendingDrain
-    | EndStage
+    | EndStage | AuditDirective
     | UploadStripe | SharedExportResult
     | AssignMachine
 )  # fmt: skip

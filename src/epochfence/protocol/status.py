@@ -15,7 +15,7 @@ GroupState = Literal[
 StallKind = Literal[
     "recovering", "below_minimum", "missing_data", "unconfirmed_epoch", "checksum_mismatch",
     "non_finite_gradients", "no_storage", "blocked", "bad_batches", "standby", "rolling_back",
-    "failed_links", "repeated_failures",
+    "failed_links", "repeated_failures", "audit_mismatch",
 ]  # fmt: skip
 FINAL_STATUS_SECONDS = 1.3
 """A service outlives its finished job by this long after a viewer's last poll."""
@@ -153,6 +153,7 @@ class Status(Message, frozen=True, omit_defaults=False):
     """The batches of the first step if no group is down."""
     batches_per_step: str = "0"
     """The fixed global batch, as in the service's option."""
+    audit_interval: int = 0
     inputs: dict[str, str] = field(default_factory=dict)
     """The job's inputs, without those that describe the layout."""
     run_number: int = 0

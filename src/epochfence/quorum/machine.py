@@ -40,6 +40,7 @@ from epochfence.quorum import (
     transfers,
     voters,
 )
+from epochfence.quorum.audit import handle_audit_report
 from epochfence.quorum.effects import Close, Effect, Fenced, IndexResult, Probe, Send
 from epochfence.quorum.orphans import OrphanDetector, ParkedRanks
 from epochfence.quorum.removal import require_epoch_change, suspend_storage
@@ -61,7 +62,12 @@ PING_SECONDS = 0.5
 STATUS_CACHE_SECONDS_PER_GROUP = 2e-4
 NO_STORAGE_RETRY_SECONDS = 2.0
 _SESSION_MESSAGES = (Declaration, messages.GroupBroken, messages.Superseded)
-_ATTEMPT_MESSAGES = (messages.ReduceFailed, messages.GradientRejected, messages.UpdateAbsent)
+_ATTEMPT_MESSAGES = (
+    messages.ReduceFailed,
+    messages.GradientRejected,
+    messages.UpdateAbsent,
+    messages.AuditReport,
+)
 
 
 def _is_steady(state: JobState) -> bool:
@@ -343,6 +349,8 @@ class QuorumMachine:
                 links.handle_probe_result(state, group, message)
             case messages.ReduceFailed():
                 commit.handle_reduce_failure(state, group, message)
+            case messages.AuditReport():
+                handle_audit_report(state, group, message)
             case messages.BatchStarted():
                 state.suspicion.record_started_batch(group.id, message.step, message.batch_index)
             case messages.GradientRejected():

@@ -11,6 +11,7 @@ from epochfence.protocol.records import (
 from epochfence.protocol.service_messages import Directive, Propose, Resize
 from epochfence.protocol.status import RESIZE_CAUSE
 from epochfence.quorum import adoption, ancestry, checkpoints, quarantine, restore_points, transfers
+from epochfence.quorum.audit import find_audit_failure
 from epochfence.quorum.departures import remove_at_head
 from epochfence.quorum.domains import order_stripes, record_domains
 from epochfence.quorum.quorums import (
@@ -39,7 +40,11 @@ MAX_LISTED_CAUSES = 8
 
 def is_admissible(state: JobState, group: Group) -> bool:
     """Return whether a learner may be admitted once it is at the head."""
-    if group.id >= state.group_limit or must_warm_up(state, group):
+    if (
+        group.id >= state.group_limit
+        or must_warm_up(state, group)
+        or find_audit_failure(state, group)
+    ):
         return False
     return (
         group.is_learner

@@ -2,6 +2,7 @@
 
 from epochfence.pool.view import GroupView, JobView
 from epochfence.protocol.records import Address
+from epochfence.quorum.audit import find_audit_failure
 from epochfence.quorum.state import Group, JobState
 
 
@@ -26,6 +27,7 @@ def create_job_view(state: JobState, standby_address: Address | None) -> JobView
             group.session.hello.launcher_id,
             group.is_member,
             state.stragglers.count_samples(group.id, group.session.hello.process_id),
+            failure[1:] if (failure := find_audit_failure(state, group)) else None,
         )
         for group in state.groups
         if group.session.hello and state.is_responsive(group)

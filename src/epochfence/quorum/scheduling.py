@@ -5,6 +5,8 @@ import statistics
 from collections.abc import Collection, Sequence
 from itertools import pairwise
 
+from msgspec.structs import replace
+
 from epochfence.protocol.batch_counts import get_batch_count, split_batch_count
 from epochfence.protocol.fixed_planning import (
     DEFAULT_SHARE,
@@ -130,6 +132,7 @@ def plan_next_schedule(
     elastic = (group_ids, admitted, (job or state.settings).min_replicas)
     if state.settings.batch_counts:
         schedule = _plan_fixed_batch(state, blamed, open_step, group_ids, admitted)
+        schedule = replace(schedule, audit_interval=state.settings.audit_interval)
     elif previous.batch_lists:  # The operator has ended the fixed global batch.
         released = release_batches(blamed, open_step)
         schedule = _plan_elastic_batch(

@@ -27,6 +27,7 @@ INHERITED_SETTINGS = (
     "retention_interval",
     "batches_per_step",
     "reproducible",
+    "audit_interval",
 )
 """A service without these options has the stored job's, since a default could delete checkpoints
 or change the experiment."""
@@ -49,7 +50,7 @@ def get_majority(group_count: int) -> int:
 
 def read_recorded_values(job: JobRecord) -> dict[str, SettingValue]:
     """Version 0.5.0 has recorded a fixed global batch as `contributors`."""
-    values = {"reproducible": False, **job.settings} if job.settings else {}
+    values = {"reproducible": False, "audit_interval": 0, **job.settings} if job.settings else {}
     if "contributors" in values:
         values["batches_per_step"] = str(values.pop("contributors") or 0)
     return values
@@ -64,6 +65,9 @@ class QuorumSettings:
     reproducible: bool = False
     """The saved steps do not depend on faults or on the groups. It is off since a gradient then
     takes 8 bytes per value; turn it on to compare runs (journal/reproducible-sums.md)."""
+    audit_interval: int = 0
+    """The steps between audits, which find a machine that computes wrong gradients. It is off since
+    it needs deterministic steps; turn it on for long jobs on many machines (journal/audit.md)."""
     heartbeat_timeout: float = 1.0
     """Seconds of silence after which a group that blocks a step is removed."""
     progress_timeout: float = 30.0
@@ -102,7 +106,10 @@ class QuorumSettings:
                 f"but it is {self.batches_per_step}; pass that option, or --no-reproducible"
             )
         upload_count = 1 if self.retained_uploads is None else self.retained_uploads
+        if self.audit_interval and not batch_count:
+            raise ConfigurationError("--audit-interval needs --batches-per-step; pass it too")
         integer_ranges = {
+            "audit_interval": (self.audit_interval, 0, 1 << 40),
             "groups": (self.group_count, 1, MAX_GROUP_COUNT),
             "min_replicas": (self.min_replicas, 1, self.group_count),
             "batch_lookahead": (self.batch_lookahead, 2, 1024),
@@ -157,7 +164,8 @@ class QuorumSettings:
         }
         values = {name: recorded[name] for name in self.inherited_settings if name in recorded}
         if "batches_per_step" not in values and not self.batch_counts:
-            values.pop("reproducible", None)  # It ends with the fixed global batch.
+            for name in ("reproducible", "audit_interval"):  # They end with the fixed global batch.
+                values.pop(name, None)
         if "min_replicas" in values:
             values["group_count"] = max(self.group_count, job.group_count)
         return replace(self, **values)

@@ -408,6 +408,7 @@ def create_status(state: JobState) -> Status:
             if not name.startswith(LAYOUT_PREFIX)
         },
         parent_job_id=job.parent_id if job else None,
+        audit_interval=state.settings.audit_interval,
         batches_per_step=state.settings.batches_per_step,
         skipped_batches=state.schedule.skipped if epoch else (),
         is_surplus_needed=is_shrink_unfinished(state),

@@ -162,6 +162,12 @@ class GradientStarted(Completion, frozen=True):
     gradient: Any
 
 
+class BatchDigested(Completion, frozen=True):
+    """Precedes the GradientStored of an audited Compute."""
+
+    digest: str
+
+
 class GradientStored(Completion, frozen=True):
     """Completes a Compute, together with VerificationEnded."""
 

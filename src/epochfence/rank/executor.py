@@ -362,6 +362,9 @@ class RankExecutor:
             self.released.wait(REFUSAL_TIMEOUT_SECONDS)  # An exit could overtake the message.
             raise ProgramRefusedError(reason) from None
 
+    def record_batch_digest(self, command: ranks.Compute, digest: str) -> None:
+        self._complete(work.BatchDigested(command.request_id, digest))
+
     def set_magnitude_factor(self, command: ranks.Compute, factor: float) -> None:
         self._updates.set_magnitude_factor(command, factor)
 

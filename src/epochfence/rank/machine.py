@@ -186,7 +186,9 @@ class RankMachine:
 
     def _start_computation(self, command: ranks.Compute) -> None:
         self._can_calibrate = False
-        verdicts = []
+        verdicts: list[bool] = []
+        unverified: list[work.GradientStored] = []
+        digested = [work.BatchDigested(command.request_id, "")]
 
         def release_if_valid(is_valid: bool) -> None:
             """Only a complete, finite gradient of a verified state may reach an update."""
@@ -196,9 +198,13 @@ class RankMachine:
                 self._effects.append(work.ReleaseGradient(held.gradient))
 
         def report_gradient(stored: work.GradientStored) -> None:
+            # A heal repairs a corrupt state, so its digest must not fail an audit.
+            if command.is_audited and not verdicts:
+                unverified.append(stored)
+                return
             self._handlers.pop((work.GradientStarted, stored.request_id), None)
             self.computed_layout = stored.layout
-            result = (stored.is_finite, stored.compute_seconds, stored.layout)
+            result = (stored.is_finite, stored.compute_seconds, stored.layout, digested[-1].digest)
             self._send_reply(ranks.Computed(stored.request_id, *result))
             self._adopt_layout(stored)
             release_if_valid(stored.is_finite)
@@ -208,10 +214,14 @@ class RankMachine:
                 ranks.StateVerified(ended.request_id, ended.is_intact, ended.modification)
             )
             release_if_valid(ended.is_intact)
+            if unverified:
+                report_gradient(unverified.pop())
 
         self._effects.append(command)
         if not command.is_warmup:
             self._await_completion(work.GradientStarted, command.request_id, self._hold_gradient)
+        if command.is_audited:
+            self._await_completion(work.BatchDigested, command.request_id, digested.append)
         self._await_completion(work.GradientStored, command.request_id, report_gradient)
         self._await_completion(work.VerificationEnded, command.request_id, report_verification)
         if command.is_speculative and self._applied:

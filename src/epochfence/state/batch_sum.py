@@ -1,17 +1,19 @@
 """The sum of the gradients of several batches, which one group contributes as one."""
 
 import operator
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from functools import cache, partial
 from typing import Any
 
 import numpy as np
+import xxhash
 
 from epochfence.errors import ConfigurationError, ProgramRefusedError
 from epochfence.state import bins
 from epochfence.state.encodings import Dtype
 from epochfence.state.gradients import Gradients
 from epochfence.state.memory import Array, map_parallel
+from epochfence.state.metrics import RESERVED_PREFIX
 from epochfence.state.sparse import SparseGradient, copy_gradient
 from epochfence.state.sparse_buffer import validate_sparse_gradient
 
@@ -39,6 +41,18 @@ def widen_gradients(gradients: Gradients) -> dict[str, Any]:
     if not isinstance(gradients, Mapping):
         raise ConfigurationError(f"gradients is a {type(gradients).__name__}, expected a dict")
     return {name: _widen_gradient(gradient) for name, gradient in gradients.items()}
+
+
+def digest_gradients(gradients: dict[str, Any], names: Collection[str] | None) -> str:
+    """Hash `names`, or all numbers of the program. Metrics and strings may depend on the group."""
+    hasher = xxhash.xxh3_128()
+    for name in sorted(gradients.keys() if names is None else gradients.keys() & names):
+        gradient = gradients[name]
+        is_sparse = isinstance(gradient, SparseGradient)
+        for array in (gradient.indexes, gradient.values) if is_sparse else (gradient,):
+            if array.dtype.kind != "S" and not name.startswith(RESERVED_PREFIX):
+                hasher.update(np.ravel(array).view(np.uint8).data)
+    return hasher.hexdigest()
 
 
 def describe_layout(name: str, gradient: Any) -> str:

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from epochfence.protocol.records import StepValue
 from epochfence.protocol.status import StallKind
+from epochfence.quorum.state.audit import AuditRound
 from epochfence.quorum.state.epoch_change import Debounce
 
 
@@ -20,6 +21,7 @@ class Tally:
     """The groups that sent UpdateAbsent."""
     stale_reports: dict[int, tuple[int, float]] = field(default_factory=dict)
     """By member, the count of its reports that predate this attempt, and the first one's time."""
+    audit: AuditRound = field(default_factory=AuditRound)
 
 
 class Attempt:

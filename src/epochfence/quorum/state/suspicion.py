@@ -5,6 +5,7 @@ import statistics
 from collections import deque
 from collections.abc import Iterable, Mapping
 
+from epochfence.quorum.state.audit import AuditFailure
 from epochfence.quorum.state.links import LinkEvidence
 
 MAX_TIMEOUT_FACTOR = 8.0
@@ -45,6 +46,7 @@ class Suspicion:
         """Those of `_late_batches` whose computation then exceeded the progress timeout."""
         self._started_batches: dict[int, tuple[int, int | None]] = {}
         """By group, the step and the batch of its last BatchStarted."""
+        self.audit_failures: dict[int, AuditFailure] = {}
         self.saved_list_length = 0
         """The most batches of one group in the last step that this term has saved."""
         self._modifications: dict[int, tuple[str, set[int]]] = {}
@@ -101,6 +103,9 @@ class Suspicion:
 
     def record_false_exclusion(self, busy_seconds: float) -> None:
         self.tolerated_seconds = max(self.tolerated_seconds, 2 * busy_seconds)
+
+    def record_audit_failure(self, group: int, failure: AuditFailure) -> None:
+        self.audit_failures[group] = failure
 
     def record_list_length(self, length: int) -> None:
         self.saved_list_length = length

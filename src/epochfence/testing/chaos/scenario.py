@@ -29,6 +29,7 @@ class ClusterSettings(Table, frozen=True, kw_only=True):
 class ServiceOptions(Table, frozen=True, kw_only=True, omit_defaults=True):
     batches_per_step: str | None = None
     reproducible: bool | None = None
+    audit_interval: int | None = None
     heartbeat_timeout: float | None = None
     progress_timeout: float | None = None
     link_timeout: float | None = None

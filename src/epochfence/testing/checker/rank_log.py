@@ -157,7 +157,8 @@ class RankReader:
         )
         self._requested_gradients[command.request_id] = gradient
         gradient.is_stale = command.step - 1 != (self._applied_step or self._member.saved_step)
-        self._current_gradients[command.step] = gradient
+        if not command.is_warmup:  # An audit's probe follows the gradient that is contributed.
+            self._current_gradients[command.step] = gradient
 
     def _start_reduce(self, command: messages.Reduce) -> None:
         member, step = self._member, command.step

@@ -21,6 +21,8 @@ from epochfence.testing.simulator.world import World
 ENDLESS_STEP = 1 << 30
 FIRST_FILE_COPY_SEED = 10**10
 """Lower seeds copy disks at the block level, which no leader detects."""
+AUDITED_SEEDS = range(4 * 10**10, 41 * 10**9)
+"""Their jobs have a fixed global batch, and most are reproducible or audited."""
 FIRST_STORE_SEED = 5 * 10**10
 """From this seed on, a job has a store. Half of these seeds copy disks at the block level."""
 
@@ -58,8 +60,15 @@ class Job:
                 upload_interval=random.choice((1.0, 5.0, 600.0)),
                 retained_uploads=random.randint(1, 3),
             )
-        if self.settings.batch_counts and world.seed % 3 == 1:
-            self.settings = dataclasses.replace(self.settings, reproducible=True)
+        if world.seed in AUDITED_SEEDS:
+            self.settings = dataclasses.replace(
+                self.settings,
+                batches_per_step=_select_batch_counts(world.seed, random.randint(1, group_count)),
+                reproducible=random.random() < 0.5,
+                audit_interval=random.choice((0, 1, 3, 3)),
+            )
+        self.faulty_groups: dict[int, str] = {}
+        """By group, the state from which its last rank computes in audited steps."""
         self.group_size = random.choice((1, 1, 1, 2, 2, 3))
         self.compute_seconds = random.choice((0.03, 0.1, 0.1, 0.3, 1.2))
         self.slowdowns: dict[int, float] = {}

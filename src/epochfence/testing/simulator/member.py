@@ -294,6 +294,8 @@ class MemberProcess(Process):
         states = (self._sum if command.continues_sum else {}).copy()
         is_repeated = not states.keys().isdisjoint(command.batch_list)
         require(not is_repeated, "P8", f"{self.name} adds a batch to its sum twice")
+        if command.is_audited and is_last_rank:
+            state = self.job.faulty_groups.get(self.group, state)
         states |= dict.fromkeys(command.batch_list, state)
         self._sum = states if command.keeps_sum else {}
 
@@ -314,6 +316,9 @@ class MemberProcess(Process):
                 seconds_to_verify = self.world.draw_delay() * (20 if self.on_verified else 1)
                 self.schedule_action(seconds_to_verify, self._finish_verification)
                 self._store_gradient(command, states)
+                if command.is_audited:
+                    digest = data_model.compute_gradient(state, command.batch_index)
+                    self.complete(work.BatchDigested(command.request_id, digest))
                 self.complete(
                     work.GradientStored(command.request_id, is_finite, seconds, "gradient")
                 )
