@@ -57,3 +57,7 @@ only the handshake, so the frames are not its main cost. It was not profiled.
 - Lost or flipped bytes close a connection before a checksum sees them. Three tests expected the older symptom: a corrupt
   chunk, bytes fetched twice, and a connection that stays open. Checksums are the only check with encryption off, so
   these tests keep their assertions in that mode, and also run encrypted.
+
+## Later
+
+The frames above were replaced by native AEGIS records, which need no OpenSSL headers. See [native-lanes.md](native-lanes.md).
