@@ -51,7 +51,7 @@ quiet only in the first; in the second, the vCPUs waited for it a tenth of the t
 |---|---|---|
 | 0.5.0 | 1,558, 1,335, 1,662 | 3.7, 3.1, 3.7 |
 | Native records | 1,030, 1,433, 907 | 2.6, 2.3, 2.2 |
-| All contributions first, for the [crash repair](crash-repair.md) | 1,175, 1,387, 973 | 2.7, 2.4, 2.3 |
+| All contributions first, for the [crash repair](repair-and-early-operands-model.md) | 1,175, 1,387, 973 | 2.7, 2.4, 2.3 |
 | 8 lanes and 4 MiB frames, instead of 3 and 1 MiB | 713, 1,116, 727 | 3.2, 2.4, 2.3 |
 | One hash per received byte, fused with the sum; stores that bypass the cache | 581, 769, 620 | 2.5, 2.1, 2.1 |
 | The last, but with 1 MiB frames | 895, 1,613, 1,262 | 2.7, 3.0, 2.9 |
