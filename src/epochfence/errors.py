@@ -1,5 +1,6 @@
 """Exceptions of the public interface."""
 
+SHARED_MEMORY_PREFIX = "the shared memory of /dev/shm is too small"
 UNDECLARED_STATE_PREFIX = "the program has undeclared state"
 UNSAVED_CHANGE_PREFIX = "unsaved change: "
 

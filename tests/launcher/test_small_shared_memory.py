@@ -5,6 +5,9 @@ import sys
 
 import pytest
 
+from epochfence.errors import SHARED_MEMORY_PREFIX
+from epochfence.launcher.policy import FailureHistory, find_crash_loop
+
 PROGRAM = """
 import sys, torch
 from epochfence.torch import Replica
@@ -32,3 +35,11 @@ def test_job_ends_with_the_cause(workspace, collation):
     command = (*container, sys.executable, "-c", PROGRAM, collation)
     log = workspace.run_command("run", "--groups=1", "--", *command, exit_code=8).stderr
     assert "the job refused every group" in log and "--shm-size" in log
+
+
+def test_groups_may_fail_at_different_steps():
+    histories = [FailureHistory(), FailureHistory()]
+    for step, history in enumerate(histories, 1):
+        assert find_crash_loop(histories, step) is None
+        history.record_failure(f"ProgramRefusedError: {SHARED_MEMORY_PREFIX}", 1.0, step)
+    assert "the job refused every group" in find_crash_loop(histories, 3)

@@ -3,7 +3,12 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from epochfence.errors import UNSAVED_CHANGE_PREFIX, ConfigurationError, ProgramRefusedError
+from epochfence.errors import (
+    SHARED_MEMORY_PREFIX,
+    UNSAVED_CHANGE_PREFIX,
+    ConfigurationError,
+    ProgramRefusedError,
+)
 from epochfence.protocol.status import GroupState
 
 STACK_LOG_SECONDS = 2.0
@@ -152,7 +157,9 @@ def find_crash_loop(
             return f"a restart would train without a change of the program; {history.last_cause}"
     counts = [h.count_at_saved_step if h.saved_step >= saved_step else 0 for h in histories]
     cause = histories[counts.index(max(counts))].last_cause
-    if min(counts) and all(f"{ProgramRefusedError.__name__}: " in h.last_cause for h in histories):
+    # Prefetching fills the shared memory at any step, so saved steps do not outdate that cause.
+    is_current = min(counts) or all(SHARED_MEMORY_PREFIX in h.last_cause for h in histories)
+    if is_current and all(f"{ProgramRefusedError.__name__}: " in h.last_cause for h in histories):
         return f"the job refused every group; {cause}"
     phase = "before the job had resumed" if is_resuming else "before any step was saved"
     if saved_step > 0:

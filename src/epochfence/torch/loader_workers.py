@@ -7,7 +7,7 @@ from torch import _C
 from torch.utils._pytree import tree_leaves
 from torch.utils.data import DataLoader, get_worker_info
 
-from epochfence.errors import ProgramRefusedError
+from epochfence.errors import SHARED_MEMORY_PREFIX, ProgramRefusedError
 
 
 def share_batch(batch: Any) -> None:
@@ -50,7 +50,7 @@ class LoaderIterator:
                 raise
             # A restart would fail again, until a valid batch is quarantined.
             raise ProgramRefusedError(
-                "the shared memory of /dev/shm cannot hold the loader's prefetched batches; "
+                f"{SHARED_MEMORY_PREFIX} for the loader's prefetched batches; "
                 "enlarge it, as with docker's --shm-size, or lower num_workers or prefetch_factor"
             ) from error
         finally:
