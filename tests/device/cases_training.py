@@ -357,3 +357,79 @@ def test_each_member_of_a_machine_gets_its_own_device(monkeypatch):
     assert indexes == [0, 1, 2, 3]
     with pytest.raises(ConfigurationError, match="belongs to another member"):
         validate_member_device(torch.device(DEVICE.type, 0))
+
+
+def test_two_optimizers_a_scheduler_and_a_random_hook_equal_a_plain_loop(cluster):
+    def create_parts():
+        torch.manual_seed(0)
+        model = Network().to(DEVICE)
+        model.register_buffer("average", model.table.weight.detach().clone())
+        matrices = [p for p in model.parameters() if p.ndim == 2]
+        others = [p for p in model.parameters() if p.ndim != 2]
+        optimizers = [optim.Muon(matrices), optim.AdamW(others)]
+
+        def update_average(*_):
+            model.average.lerp_(model.table.weight.detach(), 0.1)
+            hook_seeds.append(torch.initial_seed())
+            model.average.add_(torch.randn_like(model.average))
+
+        optimizers[1].register_step_post_hook(update_average)
+        return model, optimizers, optim.lr_scheduler.StepLR(optimizers[1], 2)
+
+    hook_seeds = []
+    actual = create_parts()
+    with Replica(*actual) as replica:
+        seeds = run_steps(replica, 3, actual[0])
+    model, optimizers, scheduler = create_parts()
+    for seed, hook_seed in zip(seeds, list(dict.fromkeys(hook_seeds)), strict=True):
+        torch.manual_seed(seed)
+        model().backward()
+        torch.manual_seed(hook_seed)
+        for each in (*optimizers, scheduler):
+            each.step()
+        model.zero_grad()
+    for index in range(2):
+        assert_equal((actual[0], actual[1][index]), (model, optimizers[index]))
+
+
+def test_parameter_with_a_late_gradient_and_an_assigned_buffer_equal_a_plain_loop(cluster):
+    def create_computation(model):
+        model.register_buffer("total", torch.zeros(3, device=DEVICE, dtype=torch.bfloat16))
+
+        def compute():
+            model.total = model.total + 1
+            return model() + model.unused.sum() if model.total[0] > 2 else model()
+
+        return compute
+
+    objects, (model, optimizer) = create_objects(), create_objects()
+    compute = create_computation(objects[0])
+    with Replica(*objects) as replica:
+        seeds = run_steps(replica, 4, compute)
+    compute = create_computation(model)
+    for seed in seeds:
+        torch.manual_seed(seed)
+        compute().backward()
+        optimizer.step()
+        optimizer.zero_grad()
+    assert optimizer.state[model.unused]["step"] == 2
+    assert_equal(objects, (model, optimizer))
+
+
+def test_loader_with_workers_feeds_the_device(cluster):
+    def create_linear():
+        torch.manual_seed(0)
+        model = nn.Linear(4, 1).to(DEVICE)
+        return model, optim.SGD(model.parameters(), 0.1)
+
+    objects, (model, optimizer), dataset = create_linear(), create_linear(), torch.randn(8, 4)
+    with Replica(*objects) as replica:
+        loader = replica.create_loader(dataset, 2, shuffle=False, num_workers=1, pin_memory=True)
+        for _, inputs in replica.iter_batches(loader, 4):
+            objects[0](inputs.to(DEVICE, non_blocking=True)).square().sum().backward()
+            replica.submit_gradients()
+    for inputs in dataset.split(2):
+        model(inputs.to(DEVICE)).square().sum().backward()
+        optimizer.step()
+        optimizer.zero_grad()
+    assert_equal(objects, (model, optimizer))

@@ -59,6 +59,12 @@ def run_member():
         fields = {"index": saved.index, "batches": batches, "digest": digest}
         record_event("saved", group=group, job_id=replica.job_id, **fields)
 
+    def corrupt_update(*_):
+        if take_fault("update-flip"):
+            flip_bit(weight)
+
+    if RANK_COUNT == 1:
+        optimizer.register_step_post_hook(corrupt_update)
     with Replica(
         model,
         optimizer,

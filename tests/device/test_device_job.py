@@ -93,8 +93,11 @@ def test_fsdp_job_equals_a_plain_loop_through_faults_and_a_rollback(workspace):
 
 
 @pytest.mark.skipif(not IS_EMULATED, reason="only the emulated device can be made to fail")
-def test_device_error_fails_its_group_alone(workspace):
+def test_faulty_update_and_device_error_affect_their_group_alone(workspace):
     launcher, quorum = start_job(workspace, group_size=1)
+    wait_for_steps(quorum, 0, 1, 2)
+    workspace.set_flag("update-flip-0-0")
+    launcher.wait_for_matches(r"group 0: removed from epoch \d+: .*checksum")
     wait_for_steps(quorum, 0, 1, 2)
     pid = workspace.wait_for_event("started", group=1).pid
     workspace.set_flag("device-error-1-0")
