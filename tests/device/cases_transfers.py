@@ -1,5 +1,7 @@
 """Fingerprints, copies and the mirror. Each wait between streams is shown to be necessary."""
 
+from contextlib import closing
+
 import numpy as np
 import pytest
 import torch
@@ -7,6 +9,7 @@ from device.workload import open_device
 
 from epochfence import ConfigurationError, DeviceError
 from epochfence.torch.device import fingerprint, transfers
+from epochfence.torch.device.backend import DeviceBackend
 from epochfence.torch.device.fingerprint import (
     ROW_BYTES,
     compute_device_fingerprint,
@@ -154,3 +157,19 @@ def test_download_must_retain_its_sources(is_retained):
     if not is_retained:
         download._sources = ()
     assert transfers.find_corrupt_arrays([download]) == ([] if is_retained else [0])
+
+
+@needs_emulation
+def test_mirror_is_copied_once_per_hash_and_behind_the_next_computation():
+    tensors = {"weights": torch.zeros(1 << 16, device=DEVICE)}
+    arrays, mirror = create_state_arrays(tensors)
+    state = arrays | {"host": np.zeros(1)}
+    backend = DeviceBackend(mirror, state, lambda *_: tensors["weights"].add_(1), (), None)
+    with closing(backend):
+        for step in (1, 2, 3):
+            backend.apply_update(None, step)
+        complete_manifest = backend.record_applied_state(None)
+        assert tensors["weights"].sum().item() == 3 << 16  # This waits for the current stream.
+        assert not arrays["weights"].any()
+        complete_manifest()
+        assert (arrays["weights"] == 3).all()
