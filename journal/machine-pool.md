@@ -40,3 +40,10 @@ replaced. The pool now asks whether the program has closed the current run.
 
 A heartbeat every 0.5 s from 2,048 launchers would take about 12% of the service's core, at 30 microseconds each. The
 service instead probes only spares and the machines of disconnected groups at that rate, and the others every 10 s.
+
+## Goodput after a takeover and a power cut
+
+With 70 machines, the status showed 66% where the members had recorded 73%. The first service restarted on its old incident
+history, and opened an outage from its last step. It corrected that once it had copied a standby's history, but the standby
+kept its copy, since the larger loss of two ongoing versions wins. The service now ends the wrong incident with no loss and
+opens another. The first guess, that its higher term outranked the standby's clock, was wrong: clocks compare by training time.
