@@ -63,6 +63,8 @@ def check_plain_loop(workspace, launcher, group_size, job_id):
     assert (len(finished), len(exported)) == (3 * group_size, group_size)
     for event in (*finished, *exported):
         assert event.digest == expected[len(steps), event.rank], event
+    for name in ("data", "exports"):  # With DEVICE_TEST_MODEL=gpt2, they exceed a test's limit.
+        shutil.rmtree(workspace.directory / name)
 
 
 @pytest.mark.timeout(600)
