@@ -32,7 +32,10 @@ SETTING_TEST_FILES = (
     "launcher/test_other_jobs.py",
     "launcher/test_lost_machines.py",
     "scenarios/test_audit.py",
+    "scenarios/test_fixed_batch.py",
     "scenarios/test_job_settings.py",
+    "uploads/test_resume.py",
+    "uploads/test_uploads.py",
 )
 MEMBER_SETTINGS = SettingKeywords.__optional_keys__
 

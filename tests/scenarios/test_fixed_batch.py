@@ -74,7 +74,7 @@ def test_only_the_bad_batch_of_a_list_is_left_out(fault):
     assert sorted(chain(*steps)) == [index for index in range(12 * len(steps) + 1) if index != 65]
 
 
-def test_ramp_changes_the_size_of_its_step():
+def test_ramp_of_batches_per_step_changes_the_size_of_its_step():
     _, job = start_job("2,4:7,6:3")
     wait_for_steps(job, GROUPS, 6)
     assert list(map(len, list_saved_steps(job)))[:7] == [2, 2, 2, 7, 7, 3, 3]

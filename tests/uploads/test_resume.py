@@ -102,7 +102,7 @@ def test_running_service_resumes_its_stopped_job_on_empty_disks(workspace):
 
 
 @pytest.mark.parametrize("remedy", ["force", "option"])
-def test_killed_job_on_empty_disks_resumes_only_on_request(workspace, remedy):
+def test_killed_job_on_empty_disks_needs_a_force_or_allow_upload_rollback(workspace, remedy):
     url = f"file://{workspace.directory}/store"
     arguments = list_run_arguments(url, "--upload-interval=0.2")
     first = workspace.start_command(*arguments)
@@ -150,7 +150,7 @@ def test_resume_waits_for_a_corrupt_upload_and_names_it(workspace):
 
 
 @pytest.mark.parametrize("uses_witness", [True, False])
-def test_only_a_job_with_a_witness_needs_the_store_to_restart(workspace, s3_server, uses_witness):
+def test_restart_needs_the_store_unless_no_witness_is_set(workspace, s3_server, uses_witness):
     url, options = s3_server.create_bucket(), () if uses_witness else ("--no-witness",)
     workspace.run_command(*list_run_arguments(url, *options, steps=3))
     s3_server.refused_text = ""

@@ -38,7 +38,7 @@ def export_weight(workspace, url, *options, rank=0):
     return load_export(output, rank, state), state["weights"][0]
 
 
-def test_finished_job_is_exported_from_its_retained_uploads(workspace, checkpoint_url):
+def test_upload_interval_and_retained_uploads_leave_exportable_steps(workspace, checkpoint_url):
     options = ("--group-size=2", "--upload-interval=0.1", "--retained-uploads=2")
     workspace.set_flag("hold-last-step")
     launcher = workspace.start_command(*list_run_arguments(checkpoint_url, *options, steps=200))
@@ -110,7 +110,7 @@ def test_new_job_waits_for_a_store_that_refuses_it(workspace, s3_server):
     assert launcher.wait_for_exit() == 0
 
 
-def test_second_job_does_not_use_the_store_of_another(workspace):
+def test_second_job_does_not_use_the_checkpoint_url_of_another(workspace):
     url = f"file://{workspace.directory}/store"
     first = workspace.start_command(*list_run_arguments(url))
     first.wait_for_matches("uploaded step")
