@@ -12,6 +12,7 @@ from epochfence.collective.operation import Operation
 from epochfence.collective.send_queue import Priority, SendQueue
 from epochfence.protocol.records import MIN_RESUMABLE_BYTES
 from epochfence.rank.stripe_writer import StripeWriter
+from epochfence.state.update import GROUP_SUM_KEY
 
 LAYER_SIZE = MIN_RESUMABLE_BYTES // 4
 HELD_STEP = 3
@@ -26,7 +27,7 @@ class LargeTrainer(Trainer):
     blocks_commit = False
     """Group 0 stores the update before HELD_STEP only once the flag `store` is set."""
 
-    def create_replica(self):
+    def create_replica(self, **keywords):
         is_last_rank = self.rank == int(os.environ["EPOCHFENCE_GROUP_SIZE"]) - 1
         self.layer_size = LAYER_SIZE if is_last_rank else 1
         if is_last_rank:
@@ -39,7 +40,7 @@ class LargeTrainer(Trainer):
             return write_update(writer, update, *arguments)
 
         StripeWriter.write_update = wait_and_write
-        return super().create_replica()
+        return super().create_replica(**keywords)
 
     def observe_operations(self):
         create, record_result = Operation.__init__, Operation._record_result
@@ -98,10 +99,23 @@ def count_frame_bytes(job, kind, start_time=0):
     return sum(event.byte_count for event in job.get_events("frame", start_time, frame_kind=kind))
 
 
-@pytest.mark.parametrize("group_size", [1, 2])
-def test_step_keeps_a_dead_groups_gradient_once_each_result_has_a_copy(start_job, group_size):
+class SummandTrainer(LargeTrainer):
+    """Its update also has a sum over the group's ranks, as with clipping."""
+
+    def create_replica(self):
+        return super().create_replica(compute_summand=lambda means: float(means["layer"][-1]))
+
+    def apply_update(self, state, gradients, step_index):
+        assert gradients[GROUP_SUM_KEY] == 2 * float(gradients["layer"][-1])
+        super().apply_update(state, gradients, step_index)
+
+
+@pytest.mark.parametrize(("trainer", "group_size"), [(LargeTrainer, 1), (SummandTrainer, 2)])
+def test_step_keeps_a_dead_groups_gradient_once_each_result_has_a_copy(
+    start_job, trainer, group_size
+):
     job = start_job(
-        LargeTrainer,
+        trainer,
         group_size=group_size,
         held_priority=int(Priority.FURTHER_COPY),
     )
@@ -110,6 +124,17 @@ def test_step_keeps_a_dead_groups_gradient_once_each_result_has_a_copy(start_job
     assert "2" in job.wait_for_event("saved", index=HELD_STEP).batch_indexes
     job.wait_for_success(job.get_members(0) + job.get_members(1))
     assert len(job.get_events("compute", group=0, rank=0, index=HELD_STEP)) == 1
+
+
+def test_second_failure_during_a_repair_falls_back_to_a_repetition(start_job):
+    job = start_job(LargeTrainer, min_replicas=1, held_priority=int(Priority.FURTHER_COPY))
+    wait_for_result_copies(job, 2)
+    job.pause(*job.get_members(1))  # Some results are only on groups 1 and 2.
+    job.kill(*job.get_members(2))
+    wait_for_result(lambda: job.get_commands(job.get_members(0)[0], "RepairReduce"), "the repair")
+    job.kill(*job.get_members(1))
+    assert list(job.wait_for_event("saved", index=HELD_STEP).batch_indexes) == ["0"]
+    job.wait_for_success(job.get_members(0))
 
 
 def test_survivors_reuse_their_operands_if_a_result_is_lost(start_job):
