@@ -103,6 +103,16 @@ def test_spares_wait_in_a_cold_start_and_then_yield_to_a_late_machine():
     assert pool.get_positions() == {"first": 0, "spare": None, "late": 1}
 
 
+def test_takeover_from_running_members_ends_the_wait_of_a_cold_start():
+    pool = ScriptedPool(JobView(3, 2))
+    for record in (create_record("first", 0), create_record("second", 1), create_record("spare")):
+        pool.connect_machine(record)
+    pool.run_for(1)
+    pool.view = dataclasses.replace(pool.view, has_continuing_members=True)
+    pool.run_for(6)
+    assert pool.get_positions()["spare"] == 2
+
+
 def test_disputed_step_allows_only_one_empty_leader():
     pool = ScriptedPool(JobView(4, 4, "job", (0, 5), is_recovered=True, has_disputed_step=True))
     for record in (create_record("first", 0), *(create_record(name) for name in "abc")):

@@ -178,6 +178,9 @@ class PoolMachine:
             self._reserved_until = now + COLD_START_SECONDS
         elif was_empty and present and not is_new:
             self._reserved_until = now + RECONNECT_SECONDS + get_refresh_seconds(view.group_count)
+        if view.has_continuing_members:  # A takeover can precede the launchers' first status.
+            seconds = RECONNECT_SECONDS + get_refresh_seconds(view.group_count)
+            self._reserved_until = min(self._reserved_until, now + seconds)
         self._is_cold = is_cold
 
     def _is_job_short(self, view: JobView) -> bool:

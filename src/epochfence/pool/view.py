@@ -40,6 +40,8 @@ class JobView:
     member_count: int = 0
     stragglers: tuple[Straggler, ...] = ()
     """The costliest comes first."""
+    has_continuing_members: bool = False
+    """A leader was in an epoch before it reported, so not all machines have restarted."""
 
     @property
     def is_training(self) -> bool:

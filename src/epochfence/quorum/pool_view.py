@@ -55,4 +55,5 @@ def create_job_view(state: JobState, standby_address: Address | None) -> JobView
             for each in state.stragglers.stragglers
             if each.group in groups and groups[each.group].sample_count
         ),
+        has_continuing_members=any(r.was_member for r in state.recovery.reports.values()),
     )
