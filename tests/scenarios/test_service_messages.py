@@ -1,5 +1,6 @@
 """Failure detection, admission, transfers and recovery, in message orders that few seeds reach."""
 
+import pytest
 from msgspec.structs import replace
 from scenarios.scripted_job import (
     ADDRESS,
@@ -222,6 +223,24 @@ def recover_step_zero(acknowledging_groups):
 def test_step_zero_is_chosen_again_if_three_groups_lack_its_acknowledgement():
     job = recover_step_zero(acknowledging_groups={0})
     assert job.wait_for_epoch().adopted.value.checksums == INITIAL_POSITION.checksums
+
+
+@pytest.mark.parametrize("is_abandoned", [True, False])
+def test_acknowledgements_of_an_abandoned_step_zero_support_no_claim(is_abandoned):
+    """Only group 0 has acknowledged in epoch 2. The disks are copies, so no single one refutes."""
+    job = ScriptedJob()
+    epoch = replace(create_epoch(), number=2, schedule=Schedule(), adopted=AdoptedStep(STEP_ZERO))
+    earlier_value = StepValue(0, ("abandoned",), ("",)) if is_abandoned else STEP_ZERO
+    acknowledgements = [Acknowledgement(STEP_ZERO, 2, 0, None)]
+    acknowledgements += [Acknowledgement(earlier_value, 1, 0, None)] * 3
+    for group, acknowledgement in enumerate(acknowledgements):
+        job.positions[group] = INITIAL_POSITION
+        job.connect_group(group, create_report(epoch, None, acknowledgement, has_copied_disk=True))
+    job.run_for(10)
+    chosen = [message.proposal.adopted.value for message in job.get_messages(messages.Propose)]
+    expected = {INITIAL_POSITION.checksums} if is_abandoned else set()
+    assert {value.checksums for value in chosen} == expected
+    assert bool(job.get_messages(messages.OpenTransfer)) != is_abandoned
 
 
 def test_step_zero_that_may_be_saved_is_kept_after_a_failed_transfer():

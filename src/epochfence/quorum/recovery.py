@@ -19,6 +19,7 @@ from epochfence.protocol.records import (
     EpochRecord,
     JobRecord,
     ScheduleRevision,
+    StepValue,
     find_newest_revision,
 )
 from epochfence.protocol.service_messages import ConfirmReport, Report
@@ -325,18 +326,26 @@ def apply_evidence(state: JobState, group: int, report: Report) -> None:
     state.history.adopt_step(adopted)
 
 
+def _lacks_step_zero(report: Report, claim: Claim, value: StepValue) -> bool:
+    """An acknowledgement of an earlier epoch's abandoned step 0 is none of `value`."""
+    acknowledgement = report.progress.acknowledgement
+    if acknowledgement is None or report.membership.first_epoch > claim.epoch:
+        return True
+    return acknowledgement.epoch < claim.epoch and acknowledgement.value != value
+
+
 def is_step_zero_refuted(state: JobState, claim: Claim) -> bool:
     """Return whether more groups lack the acknowledgement than can have lost their disks.
 
     One empty disk refutes nothing, and all disks are empty until their first epoch.
     """
+    assert state.epoch is not None and state.adopted is not None
     lacking = {
         group
         for group in claim.groups
         if (report := state.recovery.reports.get(group))
-        and (report.progress.acknowledgement is None or report.membership.first_epoch > claim.epoch)
+        and _lacks_step_zero(report, claim, state.adopted.value)
     }
-    assert state.epoch is not None
     holders = state.epoch.holders if claim.epoch == state.epoch.number else claim.groups
     damaged = _find_damaged_groups(state, holders) if claim.epoch == state.epoch.number else ()
     return len(lacking.union(damaged)) >= STRIPE_COPY_COUNT or lacking.issuperset(holders)

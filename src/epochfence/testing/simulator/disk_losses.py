@@ -38,8 +38,6 @@ class DiskLosses:
         """Of each epoch and step."""
         self._epoch_offsets: dict[int, RepairOffsets] = {}
         self._checkpoint_offsets: dict[Snapshot, RepairOffsets] = {}
-        self._checkpoint_heads: dict[Snapshot, int] = {}
-        """The saved step at the last write, which is a later one if a rollback wrote it."""
         self._commit_offsets: dict[Snapshot, RepairOffsets] = {}
         self._repaired = RepairOffsets()
 
@@ -88,11 +86,8 @@ class DiskLosses:
         self._epoch_offsets[epoch.number] = self._get_offsets()
         self._holder_counts.append(len(epoch.holders))
 
-    def record_checkpoint_start(
-        self, snapshot: Snapshot, holder_count: int, saved_step: int
-    ) -> None:
+    def record_checkpoint_start(self, snapshot: Snapshot, holder_count: int) -> None:
         if holder_count >= self._min_copy_count:
-            self._checkpoint_heads[snapshot] = saved_step
             self._checkpoint_offsets[snapshot] = self._get_offsets()
 
     def record_commit(self, value: StepValue, epoch: EpochRecord, branch: Branch) -> None:
@@ -108,6 +103,9 @@ class DiskLosses:
     def _get_offsets(self) -> RepairOffsets:
         return RepairOffsets(len(self._losses), len(self._holder_counts))
 
+    def _is_saved_before(self, value: StepValue, offsets: RepairOffsets) -> bool:
+        return self._commit_offsets.get(value.snapshot, offsets) < offsets
+
     def _get_repair_offsets(self, commit: CommitRecord | None, branch: Branch) -> RepairOffsets:
         if commit is None:
             return RepairOffsets()
@@ -118,11 +116,11 @@ class DiskLosses:
         if offsets and successor and offsets > self._repaired:
             expected_count = min(STRIPE_COPY_COUNT, *self._holder_counts[offsets.holder_counts :])
             # A rollback that is undone has not repaired the updates after its restore point.
-            steps = range(
-                successor.step, max(successor.step, self._checkpoint_heads[checkpoint]) + 1
-            )
             updates = [
-                branch.saved[step].update_checksums for step in steps if step in branch.saved
+                value.update_checksums
+                for value in branch.saved.values()
+                if value.step > checkpoint.step
+                and (value == successor or self._is_saved_before(value, offsets))
             ]
             if all(
                 count_copies((disks[rank] for disks in self._disks), checksum) >= expected_count

@@ -255,7 +255,13 @@ class FaultInjector:
     def _hang_trainer(self) -> None:
         for member in self._choose_member():
             member.is_hung = True
-            self._schedule_undo(partial(setattr, member, "is_hung", False))
+            self._schedule_undo(partial(self._end_hang, member, self._world.now))
+
+    def _end_hang(self, member: MemberProcess, started_at: float) -> None:
+        if member.is_alive and member.is_hung:
+            seconds = self._world.now - started_at
+            self._job.longest_hang_seconds = max(self._job.longest_hang_seconds, seconds)
+        member.is_hung = False
 
     def _get_hosts(self) -> list[str]:
         groups = [f"group-{group}" for group in range(len(self._job.members))]

@@ -112,6 +112,8 @@ class Job:
         """Those whose leader's disk was ever replaced with an empty one."""
         self.bad_batches: dict[int, BatchFault] = {}
         """How every computation of each of these batches fails on the last rank."""
+        self.longest_hang_seconds = 0.0
+        """The longest injected hang after which a process went on, as after a slow computation."""
         self.on_bad_batch: Callable[[MemberProcess], None] | None = None
         self.operator, self.operations = Operator(self), Operations(self)
         self.links: dict[str, SimulatedUpdateLink] = {}

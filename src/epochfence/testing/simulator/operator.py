@@ -140,6 +140,16 @@ class Operator(Process):
                 return True
         return membership.has_participated_in(record.job, group)
 
+    def _has_proposing_log(self, service: ServiceProcess, epoch: EpochRecord) -> bool:
+        """Return whether `service` logged `epoch` in its term, and not in a later recovery."""
+        term = None
+        for record in self._job.service_disks[self._job.services.index(service)]:
+            if isinstance(record, TermRecord):
+                term = record.term
+            elif record == epoch:
+                return term == epoch.term
+        return False
+
     def _recovers_without_log(self, service: ServiceProcess) -> bool:
         """Return whether `service` recovers, and its disk did not start the newest known epoch."""
         job, state = self._job, service.machine.state
@@ -149,8 +159,7 @@ class Operator(Process):
         known = [job.disks[member.group][0].membership.epoch for member in job.iter_members()]
         known += (record for record in log if isinstance(record, EpochRecord))
         epoch = max(filter(None, known), key=lambda record: record.order)
-        terms = {record.term for record in log if isinstance(record, TermRecord)}
-        return epoch.term not in terms or epoch not in log
+        return not self._has_proposing_log(service, epoch)
 
     def _may_hide_epoch(
         self, record: EpochRecord, service: ServiceProcess, *, lacks_log: bool
@@ -218,7 +227,7 @@ class Operator(Process):
             self._may_hide_epoch(record, service, lacks_log=lacks_log) for record in records
         )
 
-    def _is_update_destroyed(self) -> bool:
+    def _is_update_destroyed(self, service: ServiceProcess) -> bool:
         """Return whether the running groups may lack the update of a step that may be saved."""
         invariants = self._job.invariants
         if self.destroyed_groups and invariants.disk_losses.tolerated_count < 0:
@@ -252,7 +261,9 @@ class Operator(Process):
             lacking = [group for group in members if not disks[group][0].progress.acknowledgement]
             refuting = [group for group in lacking if disks[group][0].membership.has_participated]
             refuting = [group for group in refuting if not disks[group][0].is_copy]
-            may_be_old = len(refuting) <= 1 and not any(map(self._job.has_current_disk, refuting))
+            # One restarted disk may be old, or without the proposing log all of them.
+            may_be_old = len(refuting) <= 1 or not self._has_proposing_log(service, epoch)
+            may_be_old &= not any(map(self._job.has_current_disk, refuting))
             if has_missing_chunk and may_be_old and 0 < len(lacking) < STRIPE_COPY_COUNT:
                 return True
         return any(c.refuting_group is not None and set(c.groups) - running for c in adopted.claims)
@@ -275,7 +286,7 @@ class Operator(Process):
             if IRREPRODUCIBLE_REASON in result.text:
                 kind, is_required = "corrupt claim", invariants.has_binding_corrupt_claim()
             elif LOST_UPDATE_RISK in result.risk:
-                kind, is_required = "lost update", self._is_update_destroyed()
+                kind, is_required = "lost update", self._is_update_destroyed(service)
             else:
                 kind, is_required = "lost proof", self._is_proof_destroyed(service)
             if is_required:

@@ -104,9 +104,7 @@ class ServiceProcess(Process):
                         self._job.operator.check_sent_refusal(effect.message)
                     elif isinstance(effect.message, WriteCheckpoint):
                         self._job.invariants.disk_losses.record_checkpoint_start(
-                            effect.message.snapshot,
-                            len(effect.message.holders),
-                            self._job.invariants.saved_step,
+                            effect.message.snapshot, len(effect.message.holders)
                         )
                     for connection in effect.connections:
                         if self._job.crash_in_broadcast(self, effect.message):

@@ -15,17 +15,28 @@ STABLE_STEP_COUNT = 8
 SUPERVISION_SECONDS = 0.25
 DIAGNOSIS_SECONDS = 15.0
 MAX_REPEATED_FORCE_COUNT = 8
+JOB_HANG_SECONDS = 40.0
+JOB_HANG_COMPUTATION_COUNT = 10
+"""The documented limit on a job-wide hang is at least this many slowest computations."""
 
 
 class UnrecoverableJobError(Exception):
     """The job stalls after a fault beyond the documented limits, as it must. Ends the seed."""
 
 
+def get_hang_detection_delay(job: Job) -> float:
+    """Return the seconds by which an earlier hang delays the detection of a hung majority."""
+    if "hung" not in job.bad_batches.values():
+        return 0.0
+    return max(0.0, JOB_HANG_COMPUTATION_COUNT * job.longest_hang_seconds - JOB_HANG_SECONDS)
+
+
 def supervise_until(
     job: Job, groups: list[int], is_done: Callable[[], bool], timeout: float, goal: str
 ) -> None:
     world = job.world
-    deadline, diagnosis_at = world.now + timeout, world.now + DIAGNOSIS_SECONDS
+    deadline = world.now + timeout + get_hang_detection_delay(job)
+    diagnosis_at = world.now + DIAGNOSIS_SECONDS
     first_forced_count = job.operator.forced_recovery_count
     while not is_done():
         # A required force comes up to DIAGNOSIS_SECONDS after its stall, which is no job's delay.
