@@ -109,7 +109,7 @@ def test_default_deletes_no_checkpoint_of_a_job_without_recorded_settings(
 def test_close_timeout_limits_the_wait_for_a_learner(close_timeout):
     options = f"final_step=30 checkpoint_interval=4 copy_speed=0.001 close_timeout={close_timeout}"
     ScenarioRunner(0).run_script(f"""
-        job group_count=3 min_replicas=2 {options}
+        job group_count=3 min_replicas=2 compute_seconds=0.5 {options}
         start A,0,1,2
         save-steps A 0,1,2
         lose-disk 2
