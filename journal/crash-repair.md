@@ -63,4 +63,4 @@ The heal also fell from 17 s to 8 s.
 
 ## Not measured
 
-More than 20 groups, links above 200 Mbit/s, gradients with 8 lanes, compression and power losses.
+More than 20 groups, links above 200 Mbit/s, gradients with 8 lanes and power losses. One run with 5 groups, unequal weights and `int8` stalled for 0.15 to 0.18 s, and its updates were within 0.2% of the weighted mean.
