@@ -38,10 +38,18 @@ A fused kernel would be specific to one kind of device.
 - The launcher keeps `LOCAL_RANK` as the rank within its group. Making it unique would have given every framework its own device
   for free, but breaks scripts that download data where it is 0. `select_device` uses the member's index on the machine instead.
 
+## Not measured
+
+No GPU was available, so the step has no timing. The emulated device's times mean nothing, since its copies are `memcpy` calls.
+The host still copies each gradient byte twice outside the all-reduce: from pinned memory into the core's buffer, and the mean back
+into pinned memory. The mean's upload overlaps no computation. These are the first things to measure on a GPU.
+
 ## Wrong guesses
 
 - The first comparison with a plain loop failed in step 1, and the order of the all-reduce's sum was suspected. The cause was the
   thread count: the emulated device runs the CPU's bfloat16 kernels, and the plain loop had 32 threads.
 - `tensor[5, 5] = 0` did not corrupt a copy in progress on the emulated device. It is a copy itself, which stayed in its queue.
+- A test with DDP hung in some runs before it created its Replica. It built the list of backends from a set, and two ranks
+  that name them in different orders wait for each other.
 - On the emulated device, `Module.to` replaces the parameter objects, which Accelerate's `prepare` does not expect. The test sets
   `torch.__future__.set_swap_module_params_on_conversion`.
