@@ -5,7 +5,8 @@ import time
 import pytest
 from jobs.trainer import Trainer
 
-from epochfence.checkpoint.export import export_from_disks, load_export
+from epochfence.checkpoint.export import export_from_disks
+from epochfence.healing.export import load_export
 
 
 class MarkedTrainer(Trainer):
