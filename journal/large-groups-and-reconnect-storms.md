@@ -39,4 +39,15 @@ That was not enough. With 4,096 launchers, 0.2 s steps and half a core, a restar
 - The limit of a first computation scanned all groups for each group, which took 11% of the recovery.
 - Each late answer made all 2,048 leaders open a second connection. They now spread that over up to 10 s.
 
+The next table has all these changes together. Its job has 2,048 real leaders without data, whose messages stand in for 8 ranks each, 4,096 launcher
+clients and 1 s steps. The service has half a core from its restart on. The runs alternated on one quiet 32-core machine.
+
+| Figure | 0.5.0 | Now |
+|---|---|---|
+| Seconds until all launchers have started | 29, 19, 28 | 13, 15, 15 |
+| Seconds from the restart to a saved step | over 35, 13, 11 | 32, 18, 8 |
+| Result | Twice the service did not answer, and once it had removed 668 healthy groups. | No group was removed. |
+
+The restart is not faster, and is far from its target of 2 s. Launchers still connect to the service individually.
+
 **Wrong guess.** The first experiment had 16,384 launchers, whose two connections each exceeded the machine's limit of 20,000 open files.
