@@ -25,7 +25,7 @@ import torch
 from language_model import LanguageModel, create_optimizer, load_datasets
 
 from epochfence.testing.cluster import Cluster
-from epochfence.torch.sampling import SampleOrder
+from epochfence.torch.data.sampling import SampleOrder
 
 GROUP_COUNT = 3
 BATCH_SIZE = 16

@@ -13,8 +13,10 @@ from msgspec.structs import replace
 from epochfence.group import steps as group_steps
 from epochfence.group.heal import HealDriver
 from epochfence.protocol.rank_messages import RankPosition
-from epochfence.quorum import commit, removal, scheduling, transfers
+from epochfence.quorum.epochs import removal, scheduling
+from epochfence.quorum.replication import transfers
 from epochfence.quorum.state import Counter, Group, JobState
+from epochfence.quorum.steps import commit
 from epochfence.rank.state_worker import StateWorker
 from epochfence.state import GradientBuffer, Shard
 

@@ -12,14 +12,15 @@ from torch.utils.checkpoint import checkpoint
 from epochfence import ConfigurationError, DeviceError
 from epochfence.checkpoint.export import export_from_service
 from epochfence.testing.cluster import Cluster
-from epochfence.torch import Replica, json_values, load_export, select_device
-from epochfence.torch.buffers import ModelBuffers
+from epochfence.torch import Replica, load_export, select_device
+from epochfence.torch.auxiliary import json_values
+from epochfence.torch.data.source_digest import compute_source_digest
 from epochfence.torch.determinism import isolate_update
 from epochfence.torch.device import buckets, fingerprint
 from epochfence.torch.device.fingerprint import view_as_bytes
 from epochfence.torch.device.selection import validate_member_device
-from epochfence.torch.dropout_masks import DropoutMaskGuard
-from epochfence.torch.source_digest import compute_source_digest
+from epochfence.torch.model.buffers import ModelBuffers
+from epochfence.torch.parallel.dropout_masks import DropoutMaskGuard
 
 DEVICE = open_device()
 IS_EMULATED = DEVICE.type == "emulated"

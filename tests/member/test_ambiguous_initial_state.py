@@ -3,7 +3,7 @@
 import pytest
 from member.test_initial_state import create_marked_job, run_to_final_marker
 
-from epochfence.quorum.membership import ARRIVAL_LIMIT_SECONDS
+from epochfence.quorum.epochs.membership import ARRIVAL_LIMIT_SECONDS
 
 
 @pytest.mark.parametrize(("source", "expected"), [("", 0), ("1", 7)])

@@ -12,8 +12,8 @@ from jobs.trainer import Trainer
 from epochfence.checkpoint.stopped_job import open_stopped_job
 from epochfence.protocol.records import Schedule
 from epochfence.quorum.machine import QuorumMachine
-from epochfence.quorum.quarantine import apply_faults
 from epochfence.quorum.settings import QuorumSettings
+from epochfence.quorum.steps.quarantine import apply_faults
 
 
 class BadBatchTrainer(Trainer):

@@ -13,7 +13,7 @@ from epochfence.system.run_file import LauncherRun, RunFile
 RERUN_SECONDS = 3
 SERVICE_PROGRAM = f"""
 import runpy
-from epochfence.quorum import orphans
+from epochfence.quorum.lifecycle import orphans
 orphans.RERUN_SECONDS = {RERUN_SECONDS}
 runpy.run_module("epochfence", run_name="__main__")
 """

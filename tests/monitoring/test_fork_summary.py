@@ -1,7 +1,7 @@
 from scenarios.test_known_omissions import get_status, start_scenario
 
 from epochfence.monitoring.summary import create_summary
-from epochfence.quorum.recovery import start_generation
+from epochfence.quorum.failover.recovery import start_generation
 
 
 def test_id_from_a_forced_recovery_is_not_attributed_to_an_earlier_rollback():

@@ -22,8 +22,8 @@ from epochfence.protocol.schedule import (
     list_contributors,
     list_quarantined_batches,
 )
-from epochfence.quorum.quarantine import ATTEMPT_COUNT, apply_faults
 from epochfence.quorum.state.suspicion import Suspicion
+from epochfence.quorum.steps.quarantine import ATTEMPT_COUNT, apply_faults
 from epochfence.testing.checker import batches as checker
 from epochfence.testing.checker import messages
 

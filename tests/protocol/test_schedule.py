@@ -22,8 +22,8 @@ from epochfence.protocol.schedule import (
     parse_batch_position,
     select_warmup_batch,
 )
-from epochfence.quorum.quarantine import ATTEMPT_COUNT, apply_faults
 from epochfence.quorum.state.suspicion import Suspicion
+from epochfence.quorum.steps.quarantine import ATTEMPT_COUNT, apply_faults
 
 ALL_GROUPS = range(6)
 FIRST_POSITION = BatchPosition()

@@ -18,8 +18,8 @@ import msgspec
 from epochfence.protocol import rank_messages, service_messages
 from epochfence.protocol.records import EpochRecord, TransferRecord
 from epochfence.protocol.service_messages import OpenTransfer, Refusal, Stop
-from epochfence.quorum.recovery import COLD_START_SECONDS
-from epochfence.quorum.removal import require_epoch_change
+from epochfence.quorum.epochs.removal import require_epoch_change
+from epochfence.quorum.failover.recovery import COLD_START_SECONDS
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.testing.simulator.data_model import Disk
 from epochfence.testing.simulator.faults import corrupt_member

@@ -21,7 +21,7 @@ from epochfence.protocol.rank_messages import Join, RankDescription, RankHeartbe
 from epochfence.protocol.schedule import (
     get_batch_index,
 )
-from epochfence.quorum import sessions
+from epochfence.quorum.admission import sessions
 
 COMPUTE_SECONDS = 0.3
 

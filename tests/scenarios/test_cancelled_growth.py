@@ -3,7 +3,7 @@
 import pytest
 from scenarios.test_known_omissions import start_scenario
 
-from epochfence.quorum.transfers import LEASE_SECONDS
+from epochfence.quorum.replication.transfers import LEASE_SECONDS
 
 
 @pytest.mark.parametrize("fault", ["", "kill A\nstart A"], ids=["same term", "new term"])

@@ -14,7 +14,7 @@ from scenarios.scripted_job import (
 
 from epochfence.protocol.records import Term, get_lineage_id
 from epochfence.protocol.service_messages import Recover
-from epochfence.quorum.forced_recovery import handle_recover
+from epochfence.quorum.failover.forced_recovery import handle_recover
 
 
 def test_forced_recovery_starts_a_new_job_id():

@@ -8,9 +8,9 @@ from scenarios.runner import ScenarioRunner
 from scenarios.scripted_job import CHECKPOINT, create_epoch, create_report, recover_job
 
 from epochfence.protocol import service_messages as messages
+from epochfence.quorum.admission.sessions import expand_report
+from epochfence.quorum.epochs.operations import fail_operation
 from epochfence.quorum.machine import QuorumMachine
-from epochfence.quorum.operations import fail_operation
-from epochfence.quorum.sessions import expand_report
 from epochfence.quorum.settings import QuorumSettings
 
 

@@ -9,7 +9,7 @@ from epochfence.monitoring.advice import select_advice
 from epochfence.protocol import service_messages as messages
 from epochfence.protocol.records import NO_STEP, HealProgress
 from epochfence.protocol.status import STARTING_REASON
-from epochfence.quorum.forced_recovery import handle_recover
+from epochfence.quorum.failover.forced_recovery import handle_recover
 
 
 def check_link_stall(status, expected_kind):

@@ -9,7 +9,7 @@ from simulator.test_disk_losses import start_job
 
 from epochfence.protocol.records import Acknowledgement, Fork, Snapshot, Term, TransferRecord
 from epochfence.protocol.service_messages import Refusal, Resize, RollBackJob
-from epochfence.quorum.removal import require_epoch_change
+from epochfence.quorum.epochs.removal import require_epoch_change
 from epochfence.testing.simulator import data_model
 from epochfence.testing.simulator.invariants import InvariantError
 from epochfence.testing.simulator.runner import check_liveness

@@ -15,8 +15,8 @@ from torch.distributed.tensor.parallel import ColwiseParallel, parallelize_modul
 
 from epochfence import ConfigurationError
 from epochfence.torch import Replica
-from epochfence.torch.parallelism import UnshardedReplicas
-from epochfence.torch.square_root import ExactSquareRoots
+from epochfence.torch.optim.square_root import ExactSquareRoots
+from epochfence.torch.parallel.parallelism import UnshardedReplicas
 from epochfence.torch.training_state import TrainingState
 
 

@@ -11,7 +11,7 @@ from torch import nn
 from torch.utils.checkpoint import checkpoint
 
 from epochfence import ConfigurationError
-from epochfence.torch.dropout_masks import DropoutMaskGuard
+from epochfence.torch.parallel.dropout_masks import DropoutMaskGuard
 
 
 def find_error(function, *, is_split):

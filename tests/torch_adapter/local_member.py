@@ -11,7 +11,7 @@ from epochfence import GROUP_SUM_KEY
 from epochfence.state import GradientBuffer, Shard
 from epochfence.state.layout import Layout
 from epochfence.state.saved_copy import RowChanges
-from epochfence.torch.square_root import ExactSquareRoots
+from epochfence.torch.optim.square_root import ExactSquareRoots
 from epochfence.torch.training_state import TrainingState
 
 Objects = tuple[nn.Module, torch.optim.Optimizer, Any]

@@ -17,7 +17,8 @@ from torch import nn
 from torch.distributed.fsdp import fully_shard
 
 import epochfence
-from epochfence.torch import Replica, streaming
+from epochfence.torch import Replica
+from epochfence.torch.backward import streaming
 from epochfence.torch.tensors import get_local_tensor
 
 WIDTH, STEP_COUNT, KILL_STEP = 257, 8, 4

@@ -6,8 +6,8 @@ import pytest
 import torch
 from torch import nn, optim
 
-from epochfence.torch import adam
-from epochfence.torch.square_root import ExactSquareRoots, replace_square_roots
+from epochfence.torch.optim import adam
+from epochfence.torch.optim.square_root import ExactSquareRoots, replace_square_roots
 from epochfence.torch.tensors import view_as_array
 
 HAS_FUSED_KERNELS = torch.backends.cpu.get_cpu_capability() in ("AVX2", "AVX512")

@@ -4,7 +4,7 @@ import pytest
 import torch
 from torch_adapter.test_differential import Program
 
-from epochfence.torch.buffers import ModelBuffers
+from epochfence.torch.model.buffers import ModelBuffers
 
 
 @pytest.mark.parametrize("assigns_data", [False, True])

@@ -8,7 +8,7 @@ from torch_adapter.local_member import LocalMember
 
 from epochfence import ConfigurationError
 from epochfence.state import GradientBuffer
-from epochfence.torch.buffers import ModelBuffers
+from epochfence.torch.model.buffers import ModelBuffers
 
 
 def create_member(group=0, reductions=None, **buffers):

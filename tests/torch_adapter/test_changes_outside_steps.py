@@ -17,8 +17,9 @@ from torch_adapter.test_replica import cluster  # noqa: F401
 
 from epochfence import ConfigurationError
 from epochfence.protocol.steps import JobRollback
-from epochfence.torch import Replica, unsaved_schedulers
-from epochfence.torch.repeated_assignments import AssignmentObserver
+from epochfence.torch import Replica
+from epochfence.torch.auxiliary.repeated_assignments import AssignmentObserver
+from epochfence.torch.checks import unsaved_schedulers
 
 pytestmark = [
     pytest.mark.usefixtures("cluster"),

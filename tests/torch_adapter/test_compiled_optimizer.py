@@ -2,7 +2,7 @@
 
 import torch
 
-from epochfence.torch.square_root import ExactSquareRoots
+from epochfence.torch.optim.square_root import ExactSquareRoots
 
 
 def test_compiled_function_takes_square_roots():

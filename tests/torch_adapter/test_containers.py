@@ -103,8 +103,8 @@ model = torch.nn.Linear(1, 1)
 container = Container(list(model.parameters()))
 container.register_step_pre_hook(lambda *_: None)
 
-from epochfence.torch.containers import refuse_omitted_containers
-from epochfence.torch.optimizers import Optimizers
+from epochfence.torch.optim.containers import refuse_omitted_containers
+from epochfence.torch.optim.optimizers import Optimizers
 
 refuse_omitted_containers(Optimizers(container))
 print("accepted the container", flush=True)

@@ -8,7 +8,7 @@ from torch.distributed.fsdp import fully_shard
 from torch.testing._internal.distributed.fake_pg import FakeStore
 
 from epochfence import ConfigurationError
-from epochfence.torch.data_parallel import DataPartition, find_data_partition
+from epochfence.torch.parallel.data_parallel import DataPartition, find_data_partition
 
 
 @pytest.fixture(autouse=True)

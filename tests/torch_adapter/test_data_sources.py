@@ -12,7 +12,7 @@ from torch_adapter.test_loader import create_loader
 
 from epochfence import ConfigurationError
 from epochfence.torch import TokenDataset
-from epochfence.torch.loader_inputs import LoaderInputs
+from epochfence.torch.data.loader_inputs import LoaderInputs
 
 SAMPLES = range(600)
 

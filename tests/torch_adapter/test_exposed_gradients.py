@@ -5,7 +5,7 @@ import pytest
 
 torch = pytest.importorskip("torch")
 
-from epochfence.torch.gradients import FORMAT_KEY, GradientBuckets  # noqa: E402
+from epochfence.torch.backward.gradients import FORMAT_KEY, GradientBuckets  # noqa: E402
 
 
 @pytest.mark.parametrize("is_streamed", [False, True])

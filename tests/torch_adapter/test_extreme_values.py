@@ -10,8 +10,8 @@ from torch_adapter.test_buffer_reduction import create_member
 
 from epochfence.state import GradientBuffer
 from epochfence.state.metrics import MAX_WEIGHT, scale_gradients
-from epochfence.torch.gradients import FORMAT_KEY
-from epochfence.torch.hyperparameters import PROPOSAL_KEY
+from epochfence.torch.auxiliary.hyperparameters import PROPOSAL_KEY
+from epochfence.torch.backward.gradients import FORMAT_KEY
 
 
 @pytest.mark.parametrize(("value", "weight"), [(-1e35, 1), (1e25, MAX_WEIGHT)])

@@ -6,7 +6,7 @@ import pytest
 torch = pytest.importorskip("torch")
 
 from epochfence.state.backend import HostBackend  # noqa: E402
-from epochfence.torch import adam  # noqa: E402
+from epochfence.torch.optim import adam  # noqa: E402
 from epochfence.torch.training_state import TrainingState  # noqa: E402
 
 

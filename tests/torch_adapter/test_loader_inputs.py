@@ -14,7 +14,7 @@ from epochfence.checkpoint.file import ExportInfo
 from epochfence.checkpoint.loaded import record_loaded_export
 from epochfence.testing.cluster import Cluster
 from epochfence.torch import Replica, load_export
-from epochfence.torch.loader_inputs import LoaderInputs
+from epochfence.torch.data.loader_inputs import LoaderInputs
 
 CHANGES = [
     ({"batch_size": 11}, r"batch_size=11, but .* has batch_size=26"),

@@ -15,7 +15,7 @@ from epochfence import ConfigurationError
 from epochfence.state.memory import MIN_MAPPED_BYTES
 from epochfence.torch import tensors
 from epochfence.torch.determinism import is_thread_invariant
-from epochfence.torch.optimizer_probe import probe_state
+from epochfence.torch.optim.optimizer_probe import probe_state
 from epochfence.torch.training_state import TrainingState
 
 EXCLUDED_NAMES = {"LBFGS", "SparseAdam"}  # The first is refused, the second in test_sparse.py.

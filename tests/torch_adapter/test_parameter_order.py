@@ -5,7 +5,7 @@ import torch
 from torch import nn, optim
 from torch_adapter.local_member import LocalMember
 
-from epochfence.torch.assignments import ASSIGNMENTS_KEY
+from epochfence.torch.auxiliary.assignments import ASSIGNMENTS_KEY
 
 NAMES = ("trained", "frozen", "unused", "table", "index")
 

@@ -16,7 +16,7 @@ from torch_adapter.job_records import read_saved_steps
 
 from epochfence.monitoring.summary import create_summary
 from epochfence.testing.cluster import Cluster
-from epochfence.torch.square_root import ExactSquareRoots
+from epochfence.torch.optim.square_root import ExactSquareRoots
 
 ENVIRONMENT = {"OMP_NUM_THREADS": "1"}
 OVERRULED_WARNING = "Group 1: param_groups or the schedule differs from group 0's, which is used."

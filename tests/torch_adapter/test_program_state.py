@@ -11,7 +11,7 @@ from torch_adapter.test_replica import cluster  # noqa: F401
 
 from epochfence import ConfigurationError
 from epochfence.torch import Replica
-from epochfence.torch.square_root import ExactSquareRoots
+from epochfence.torch.optim.square_root import ExactSquareRoots
 
 in_a_job = pytest.mark.usefixtures("cluster")
 

@@ -14,8 +14,8 @@ from epochfence import ConfigurationError
 from epochfence.checkpoint.export import export_from_service
 from epochfence.testing.cluster import Cluster
 from epochfence.torch import Replica, load_export
-from epochfence.torch.constructor_values import ConstructorValues
-from epochfence.torch.loaded_values import LoadedValues
+from epochfence.torch.auxiliary.constructor_values import ConstructorValues
+from epochfence.torch.auxiliary.loaded_values import LoadedValues
 from epochfence.torch.training_state import TrainingState
 
 pytestmark = pytest.mark.filterwarnings("ignore:Detected call of")

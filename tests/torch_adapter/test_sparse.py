@@ -9,8 +9,8 @@ from torch.optim.adagrad import _single_tensor_adagrad
 from torch_adapter.local_member import LocalMember, assert_plain_equivalence, run_plain_step
 
 from epochfence import ConfigurationError
-from epochfence.torch import adagrad
-from epochfence.torch.square_root import replace_square_roots
+from epochfence.torch.optim import adagrad
+from epochfence.torch.optim.square_root import replace_square_roots
 
 ROW_COUNT, WIDTH = 3000, 19
 pytestmark = pytest.mark.filterwarnings("ignore:Sparse invariant checks")

@@ -6,8 +6,8 @@ from torch import nn, optim
 from torch_adapter.local_member import LocalMember
 
 from epochfence.errors import ConfigurationError
-from epochfence.torch.optimizer_state import OptimizerState
-from epochfence.torch.square_root import ExactSquareRoots
+from epochfence.torch.optim.optimizer_state import OptimizerState
+from epochfence.torch.optim.square_root import ExactSquareRoots
 
 
 @pytest.mark.parametrize("foreach", [None, True])

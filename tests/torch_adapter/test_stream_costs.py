@@ -12,7 +12,7 @@ from torch_adapter.test_replica import cluster  # noqa: F401
 
 from epochfence.member import runtime
 from epochfence.torch import Replica
-from epochfence.torch.sequential_source import SequentialSource
+from epochfence.torch.data.sequential_source import SequentialSource
 
 GLOBAL_SCALE = 1
 

@@ -16,7 +16,7 @@ from epochfence import ConfigurationError
 from epochfence.protocol.records import Schedule
 from epochfence.testing.cluster import Cluster
 from epochfence.torch import Replica
-from epochfence.torch.batch_digests import BATCH_DIGESTS_KEY
+from epochfence.torch.data.batch_digests import BATCH_DIGESTS_KEY
 
 PROGRAM = """
 import os, sys, torch

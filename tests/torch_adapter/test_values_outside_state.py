@@ -8,7 +8,7 @@ from torch import nn, optim
 from torch_adapter.local_member import LocalMember
 
 from epochfence import ConfigurationError
-from epochfence.torch.unsaved_state import StepCallGuard
+from epochfence.torch.checks.unsaved_state import StepCallGuard
 
 
 def create_member(projection):

@@ -12,7 +12,7 @@ from typing import Any
 from epochfence.errors import create_unsaved_change_error
 from epochfence.frameworks.loop import FrameworkLoop
 from epochfence.storage.files import sync_directory
-from epochfence.torch.json_values import format_value
+from epochfence.torch.auxiliary.json_values import format_value
 
 
 class PartialEpochGuard:

@@ -7,7 +7,7 @@ from torch import Tensor
 from torch.optim import Optimizer
 
 from epochfence.errors import ConfigurationError
-from epochfence.torch.json_values import format_value
+from epochfence.torch.auxiliary.json_values import format_value
 
 
 def _format_options(optimizer: Optimizer) -> str:

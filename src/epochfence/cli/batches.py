@@ -40,7 +40,7 @@ def manage_batches(
     import msgspec
 
     from epochfence.protocol.service_messages import RequeueBatches
-    from epochfence.quorum.quarantine import describe_batch
+    from epochfence.quorum.steps.quarantine import describe_batch
 
     options.require_positive("--timeout", timeout)
     if bool(requeue) + requeue_all + as_json > 1:

@@ -31,8 +31,8 @@ from epochfence.frameworks.zero_gradients import ZeroGradients
 from epochfence.protocol.steps import SavedStep, Step
 from epochfence.state.metrics import UNWEIGHTED_PREFIX, Metrics
 from epochfence.torch import Replica
+from epochfence.torch.data.loader_options import is_stream
 from epochfence.torch.determinism import derive_seed, seed_generators
-from epochfence.torch.loader_options import is_stream
 
 logger = logging.getLogger(__name__)
 MAX_TERM_COUNT = 32

@@ -11,8 +11,8 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from epochfence.torch.gradients import GradientBuckets
-from epochfence.torch.parameters import sort_parameters
+from epochfence.torch.backward.gradients import GradientBuckets
+from epochfence.torch.model.parameters import sort_parameters
 
 
 class ZeroGradients:

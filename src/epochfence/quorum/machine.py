@@ -14,40 +14,29 @@ from epochfence.protocol.service_messages import Hello, Refusal, ToService
 from epochfence.protocol.status import Status
 from epochfence.protocol.stripe_sources import OfferStripes, StripeOffer
 from epochfence.protocol.uploads import ExportLocation, StripeUploaded
-from epochfence.quorum import (
-    boundary,
-    checkpoints,
-    commit,
-    departures,
-    detector,
-    forced_recovery,
+from epochfence.quorum import status
+from epochfence.quorum.admission import (
     initial_state,
     inputs,
     job_settings,
     layouts,
-    links,
-    membership,
-    operations,
-    quarantine,
-    recovery,
-    rejections,
-    restore_points,
     sessions,
-    speeds,
-    stages,
-    status,
-    stopping,
-    transfers,
     voters,
 )
-from epochfence.quorum.audit import handle_audit_report
 from epochfence.quorum.effects import Close, Effect, Fenced, IndexResult, Probe, Send
-from epochfence.quorum.orphans import OrphanDetector, ParkedRanks
-from epochfence.quorum.removal import require_epoch_change, suspend_storage
+from epochfence.quorum.epochs import boundary, membership, operations
+from epochfence.quorum.epochs.removal import require_epoch_change, suspend_storage
+from epochfence.quorum.failover import forced_recovery, recovery
+from epochfence.quorum.failures import detector, links
+from epochfence.quorum.lifecycle import departures, stages, stopping
+from epochfence.quorum.lifecycle.orphans import OrphanDetector, ParkedRanks
+from epochfence.quorum.replication import checkpoints, restore_points, transfers
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.quorum.state import Counter, Group, JobState
 from epochfence.quorum.state.group import Role
 from epochfence.quorum.state.voters import Voter
+from epochfence.quorum.steps import commit, quarantine, rejections, speeds
+from epochfence.quorum.steps.audit import handle_audit_report
 from epochfence.quorum.store import coordinator as store
 from epochfence.quorum.store import exports, resuming, seal
 from epochfence.quorum.store.stripes import handle_uploaded_stripe

@@ -2,8 +2,8 @@
 
 from epochfence.pool.view import GroupView, JobView
 from epochfence.protocol.records import Address
-from epochfence.quorum.audit import find_audit_failure
 from epochfence.quorum.state import Group, JobState
+from epochfence.quorum.steps.audit import find_audit_failure
 
 
 def _has_closed(state: JobState, group: Group) -> bool:

@@ -43,10 +43,10 @@ from epochfence.quorum.effects import (
     QueryPeer,
     Send,
 )
+from epochfence.quorum.failover.relay import Relay
 from epochfence.quorum.incidents.recorder import IncidentRecorder
+from epochfence.quorum.lifecycle.script_positions import ScriptPositions
 from epochfence.quorum.log import ServiceLog
-from epochfence.quorum.relay import Relay
-from epochfence.quorum.script_positions import ScriptPositions
 from epochfence.quorum.service import ServiceMachine, StandbySettings
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.quorum.store.worker import StoreWorker

@@ -25,11 +25,11 @@ from epochfence.quorum.effects import (
     QueryPeer,
     Send,
 )
+from epochfence.quorum.failover.peers import Peers
+from epochfence.quorum.failover.standby import Election, find_obstacle, get_saved_position
 from epochfence.quorum.machine import PAUSE_SECONDS, QuorumMachine
-from epochfence.quorum.peers import Peers
 from epochfence.quorum.pool_view import create_job_view
 from epochfence.quorum.settings import QuorumSettings
-from epochfence.quorum.standby import Election, find_obstacle, get_saved_position
 from epochfence.quorum.state import JobState
 from epochfence.quorum.status import create_status
 

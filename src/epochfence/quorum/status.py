@@ -22,26 +22,26 @@ from epochfence.protocol.status import (
     Status,
     TransferStatus,
 )
-from epochfence.quorum import adoption, membership
-from epochfence.quorum.checkpoints import get_head_holders, lacks_base_checkpoint
-from epochfence.quorum.compression import suggest_compression
-from epochfence.quorum.domains import suggest_domains
-from epochfence.quorum.generations import find_forced_size
-from epochfence.quorum.initial_state import find_awaited_groups, is_waiting_for_group_zero
-from epochfence.quorum.links import HEAL_TIMEOUT_SECONDS
-from epochfence.quorum.quarantine import describe_blocking_batch
-from epochfence.quorum.quorums import FORCE_COMMAND, find_missing_confirmation
-from epochfence.quorum.resizing import (
+from epochfence.quorum.admission.compression import suggest_compression
+from epochfence.quorum.admission.initial_state import find_awaited_groups, is_waiting_for_group_zero
+from epochfence.quorum.admission.sessions import MAX_STALE_REPORTS, count_proof_groups
+from epochfence.quorum.epochs import adoption, membership
+from epochfence.quorum.epochs.domains import suggest_domains
+from epochfence.quorum.epochs.quorums import FORCE_COMMAND, find_missing_confirmation
+from epochfence.quorum.epochs.resizing import (
     find_missing_resize_quorum,
     is_shrink_unfinished,
     list_earlier_group_counts,
 )
-from epochfence.quorum.runs import get_run_number, is_waiting
-from epochfence.quorum.sessions import MAX_STALE_REPORTS, count_proof_groups
-from epochfence.quorum.speeds import describe_stragglers
+from epochfence.quorum.failover.generations import find_forced_size
+from epochfence.quorum.failures.links import HEAL_TIMEOUT_SECONDS
+from epochfence.quorum.lifecycle.runs import get_run_number, is_waiting
+from epochfence.quorum.replication.checkpoints import get_head_holders, lacks_base_checkpoint
 from epochfence.quorum.state import Group, JobState, format_groups
 from epochfence.quorum.state.group import Role
 from epochfence.quorum.state.heal import RECONNECT_SECONDS
+from epochfence.quorum.steps.quarantine import describe_blocking_batch
+from epochfence.quorum.steps.speeds import describe_stragglers
 from epochfence.quorum.store.coordinator import create_upload_status
 from epochfence.quorum.store.index import describe_request
 from epochfence.quorum.store.witness import describe_missing_write

@@ -10,12 +10,12 @@ if importlib.util.find_spec("torch") is None:
 
 import atexit
 
+from epochfence.torch.data.loader import BatchLoader
+from epochfence.torch.data.token_dataset import TokenDataset
 from epochfence.torch.device.selection import select_device
 from epochfence.torch.export import load_export
-from epochfence.torch.gloo_threads import wait_for_gloo_workers
-from epochfence.torch.loader import BatchLoader
+from epochfence.torch.parallel.gloo_threads import wait_for_gloo_workers
 from epochfence.torch.replica import Replica
-from epochfence.torch.token_dataset import TokenDataset
 
 __all__ = ["BatchLoader", "Replica", "TokenDataset", "load_export", "select_device"]
 

@@ -12,10 +12,10 @@ from torch import optim
 from torch.optim.optimizer import _global_optimizer_post_hooks, _global_optimizer_pre_hooks
 
 from epochfence.streams.items import derive_seed as derive_seed
+from epochfence.torch.checks.unsaved_state import is_user_hook
 from epochfence.torch.device.generators import fork_torch_generators, seed_torch_generators
 from epochfence.torch.device.selection import describe_device, find_active_module
-from epochfence.torch.square_root import ExactSquareRoots, replace_square_roots
-from epochfence.torch.unsaved_state import is_user_hook
+from epochfence.torch.optim.square_root import ExactSquareRoots, replace_square_roots
 
 _ELEMENTWISE_OPTIMIZERS = (
     *(optim.Adadelta, optim.Adagrad, optim.Adam, optim.Adamax, optim.AdamW, optim.ASGD),

@@ -14,21 +14,26 @@ from epochfence.checkpoint.loaded import record_loaded_export
 from epochfence.errors import ConfigurationError
 from epochfence.protocol.inputs import describe_conflicts, find_conflicts
 from epochfence.streams.table import get_table_bytes
-from epochfence.torch.assignments import read_scalars
-from epochfence.torch.buffers import ModelBuffers
-from epochfence.torch.device.mirror import create_state_arrays
-from epochfence.torch.layout_inputs import ModelLayout
-from epochfence.torch.loaded_values import (
+from epochfence.torch.auxiliary.assignments import read_scalars
+from epochfence.torch.auxiliary.loaded_values import (
     LoadedValues,
     ReplacedScalar,
     ScalarAddress,
     record_loaded_values,
     take_loaded_values,
 )
-from epochfence.torch.optimizers import OptimizerArgument, Optimizers
-from epochfence.torch.parameters import MODEL_PREFIX, ModelParameters, strip_wrappers, unwrap_model
-from epochfence.torch.requires_grad import REQUIRES_GRAD_KEY
-from epochfence.torch.resharding import (
+from epochfence.torch.auxiliary.requires_grad import REQUIRES_GRAD_KEY
+from epochfence.torch.device.mirror import create_state_arrays
+from epochfence.torch.model.buffers import ModelBuffers
+from epochfence.torch.model.parameters import (
+    MODEL_PREFIX,
+    ModelParameters,
+    strip_wrappers,
+    unwrap_model,
+)
+from epochfence.torch.optim.optimizers import OptimizerArgument, Optimizers
+from epochfence.torch.parallel.layout_inputs import ModelLayout
+from epochfence.torch.parallel.resharding import (
     TensorAssembly,
     assemble_tensors,
     create_absence_error,

@@ -26,11 +26,26 @@ from epochfence.protocol.steps import JobRollback, SavedStep, Step
 from epochfence.state.memory import Array
 from epochfence.state.metrics import Metrics, validate_weight
 from epochfence.streams.table import create_empty_slots
-from epochfence.torch.accumulation import Accumulation
-from epochfence.torch.batch_digests import BATCH_DIGESTS_KEY, BatchVerifier
-from epochfence.torch.buffer_reductions import BufferReductions
-from epochfence.torch.constructor_values import ConstructorValues
-from epochfence.torch.data_parallel import find_data_partition
+from epochfence.torch.auxiliary.constructor_values import ConstructorValues
+from epochfence.torch.auxiliary.loaded_values import take_loaded_values
+from epochfence.torch.backward.gradients import DUPLICATES_KEY, PRESENCE_KEY
+from epochfence.torch.backward.shared_weights import find_duplicate_weights
+from epochfence.torch.backward.streaming import GradientStream
+from epochfence.torch.checks.refusal_record import RefusalRecord
+from epochfence.torch.checks.unsaved_schedulers import SchedulerGuard
+from epochfence.torch.checks.unsaved_state import StepCallGuard
+from epochfence.torch.data.batch_digests import BATCH_DIGESTS_KEY, BatchVerifier
+from epochfence.torch.data.loader import BatchLoader
+from epochfence.torch.data.loader_inputs import LoaderInputs
+from epochfence.torch.data.loader_options import (
+    find_sequential_source,
+    is_stream,
+    is_stream_factory,
+    read_data_loader,
+)
+from epochfence.torch.data.sampling import SampleOrder
+from epochfence.torch.data.sequential_source import compute_order_digest
+from epochfence.torch.data.stateful_streams import CURSORS_KEY, open_shared_stream, open_streams
 from epochfence.torch.determinism import (
     derive_seed,
     describe_torch_environment,
@@ -40,39 +55,24 @@ from epochfence.torch.determinism import (
 from epochfence.torch.device.backend import DeviceBackend
 from epochfence.torch.device.generators import fork_torch_generators
 from epochfence.torch.device.selection import validate_member_device
-from epochfence.torch.dropout_masks import DropoutMaskGuard
-from epochfence.torch.gradients import DUPLICATES_KEY, PRESENCE_KEY
 from epochfence.torch.heap import HeapTrimmer, disable_heap_trimming
-from epochfence.torch.layout_inputs import ModelLayout
-from epochfence.torch.loaded_values import take_loaded_values
-from epochfence.torch.loader import BatchLoader
-from epochfence.torch.loader_inputs import LoaderInputs
-from epochfence.torch.loader_options import (
-    find_sequential_source,
-    is_stream,
-    is_stream_factory,
-    read_data_loader,
-)
 from epochfence.torch.loop_phase import LoopPhase
-from epochfence.torch.loss_scaling import OVERFLOW_KEY
-from epochfence.torch.optimizer_step import SEED_KEY
-from epochfence.torch.optimizers import OptimizerArgument
-from epochfence.torch.parallelism import (
+from epochfence.torch.model.accumulation import Accumulation
+from epochfence.torch.model.buffer_reductions import BufferReductions
+from epochfence.torch.optim.loss_scaling import OVERFLOW_KEY
+from epochfence.torch.optim.optimizer_step import SEED_KEY
+from epochfence.torch.optim.optimizers import OptimizerArgument
+from epochfence.torch.parallel.data_parallel import find_data_partition
+from epochfence.torch.parallel.dropout_masks import DropoutMaskGuard
+from epochfence.torch.parallel.layout_inputs import ModelLayout
+from epochfence.torch.parallel.parallelism import (
     RankAgreement,
     UnshardedReplicas,
     count_stage_ranks,
     list_process_groups,
     validate_parallelism,
 )
-from epochfence.torch.refusal_record import RefusalRecord
-from epochfence.torch.sampling import SampleOrder
-from epochfence.torch.sequential_source import compute_order_digest
-from epochfence.torch.shared_weights import find_duplicate_weights
-from epochfence.torch.stateful_streams import CURSORS_KEY, open_shared_stream, open_streams
-from epochfence.torch.streaming import GradientStream
 from epochfence.torch.training_state import GRADIENT_DESCRIPTION, TrainingState
-from epochfence.torch.unsaved_schedulers import SchedulerGuard
-from epochfence.torch.unsaved_state import StepCallGuard
 
 if TYPE_CHECKING:
     from torch.distributed.device_mesh import DeviceMesh

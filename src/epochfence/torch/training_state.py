@@ -15,11 +15,13 @@ from epochfence.state.memory import Array
 from epochfence.state.sparse import ChangedRows
 from epochfence.state.update import GROUP_SUM_KEY
 from epochfence.streams.table import apply_cursors
-from epochfence.torch.assignments import read_scalars
-from epochfence.torch.batch_digests import verify_batch_records
-from epochfence.torch.buffer_reductions import BufferReductions
-from epochfence.torch.buffers import ModelBuffers
-from epochfence.torch.containers import ContainerStep, refuse_omitted_containers
+from epochfence.torch.auxiliary.assignments import read_scalars
+from epochfence.torch.auxiliary.hyperparameters import Hyperparameters
+from epochfence.torch.auxiliary.loaded_values import ExportedFlag
+from epochfence.torch.auxiliary.requires_grad import REQUIRES_GRAD_KEY, RequiresGradFlags
+from epochfence.torch.backward.gradients import FORMAT_KEY, GradientBuckets
+from epochfence.torch.data.batch_digests import verify_batch_records
+from epochfence.torch.data.stateful_streams import CURSORS_KEY
 from epochfence.torch.determinism import (
     has_step_hooks,
     is_flushing_denormals,
@@ -28,16 +30,14 @@ from epochfence.torch.determinism import (
 )
 from epochfence.torch.device.buckets import DeviceGradientBuckets
 from epochfence.torch.device.mirror import create_state_arrays
-from epochfence.torch.extra_state import ExtraState, compute_value_digest
-from epochfence.torch.gradients import FORMAT_KEY, GradientBuckets
-from epochfence.torch.hyperparameters import Hyperparameters
-from epochfence.torch.loaded_values import ExportedFlag
-from epochfence.torch.loss_scaling import OVERFLOW_KEY, OVERFLOW_SUMMAND, LossScaling
-from epochfence.torch.optimizer_step import OptimizerStep
-from epochfence.torch.optimizers import OptimizerArgument, Optimizers
-from epochfence.torch.parameters import ModelParameters, unwrap_model
-from epochfence.torch.requires_grad import REQUIRES_GRAD_KEY, RequiresGradFlags
-from epochfence.torch.stateful_streams import CURSORS_KEY
+from epochfence.torch.model.buffer_reductions import BufferReductions
+from epochfence.torch.model.buffers import ModelBuffers
+from epochfence.torch.model.extra_state import ExtraState, compute_value_digest
+from epochfence.torch.model.parameters import ModelParameters, unwrap_model
+from epochfence.torch.optim.containers import ContainerStep, refuse_omitted_containers
+from epochfence.torch.optim.loss_scaling import OVERFLOW_KEY, OVERFLOW_SUMMAND, LossScaling
+from epochfence.torch.optim.optimizer_step import OptimizerStep
+from epochfence.torch.optim.optimizers import OptimizerArgument, Optimizers
 
 GRADIENT_DESCRIPTION = "a parameter's grad"
 CLIPPING_EPSILON = 1e-6

@@ -13,8 +13,8 @@ from epochfence.checkpoint.file import ExportInfo, read_metadata
 from epochfence.errors import ConfigurationError
 from epochfence.frameworks.work_directory import sync_parents, sync_tree
 from epochfence.torch.export import load_export
-from epochfence.torch.layout_inputs import ModelLayout
-from epochfence.torch.parameters import strip_wrappers
+from epochfence.torch.model.parameters import strip_wrappers
+from epochfence.torch.parallel.layout_inputs import ModelLayout
 
 
 def _create_model(config_source: str, class_name: str | None) -> Any:

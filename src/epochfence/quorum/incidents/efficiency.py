@@ -4,8 +4,8 @@ from collections import deque
 from statistics import median
 
 from epochfence.pool.stragglers import SUSPICION_LENGTH
-from epochfence.quorum.speeds import has_transfers
 from epochfence.quorum.state import Counter, JobState
+from epochfence.quorum.steps.speeds import has_transfers
 
 REFERENCE_COUNT = 32
 MIN_REFERENCE_COUNT = 8

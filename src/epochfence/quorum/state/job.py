@@ -26,7 +26,7 @@ from epochfence.protocol.service_messages import (
 )
 from epochfence.protocol.stripe_sources import StripeOffer
 from epochfence.quorum.effects import Append, Close, Effect, IncidentEvent, Notice, Send
-from epochfence.quorum.quorum_view import QuorumView
+from epochfence.quorum.epochs.quorum_view import QuorumView
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.quorum.state.attempt import Attempt
 from epochfence.quorum.state.declarations import DeclarationTable

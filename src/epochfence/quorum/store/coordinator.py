@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from epochfence.protocol.records import EpochRecord, JobRecord, StoreSettings, Term
 from epochfence.protocol.status import UploadStatus
 from epochfence.quorum.effects import IndexResult
-from epochfence.quorum.quorums import FORCE_COMMAND
+from epochfence.quorum.epochs.quorums import FORCE_COMMAND
 from epochfence.quorum.state import JobState
 from epochfence.quorum.store import index as store_index
 from epochfence.quorum.store import resume, seal, uploads

@@ -13,7 +13,7 @@ from epochfence.protocol.records import (
     Snapshot,
 )
 from epochfence.protocol.uploads import Upload, UploadLocation
-from epochfence.quorum.quorums import FORCE_COMMAND, find_missing_old_quorum
+from epochfence.quorum.epochs.quorums import FORCE_COMMAND, find_missing_old_quorum
 from epochfence.quorum.state import Group, JobState
 from epochfence.quorum.store import index as store_index
 

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from epochfence.protocol.records import CommitRecord, EpochRecord
 from epochfence.protocol.uploads import Upload
-from epochfence.quorum import restore_points, transfers
-from epochfence.quorum.generations import start_generation
+from epochfence.quorum.failover.generations import start_generation
+from epochfence.quorum.replication import restore_points, transfers
 from epochfence.quorum.state import JobState, format_groups
 from epochfence.quorum.store import index as store_index
 from epochfence.quorum.store import resume, witness

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from epochfence.protocol.service_messages import ConfirmReport
-from epochfence.quorum.quorums import find_missing_old_quorum, find_participants
+from epochfence.quorum.epochs.quorums import find_missing_old_quorum, find_participants
 from epochfence.quorum.state import Group, JobState
 from epochfence.quorum.store import index as store_index
 from epochfence.quorum.store import uploads, witness

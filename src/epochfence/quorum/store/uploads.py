@@ -8,8 +8,8 @@ from epochfence.protocol.uploads import (
     Upload,
     format_upload_name,
 )
-from epochfence.quorum import checkpoints
 from epochfence.quorum.effects import DeleteUploads
+from epochfence.quorum.replication import checkpoints
 from epochfence.quorum.state import JobState
 from epochfence.quorum.state.storage import CheckpointWrite
 from epochfence.quorum.store import index as store_index

@@ -10,7 +10,7 @@ from collections.abc import Sequence, Set
 from msgspec.structs import replace
 
 from epochfence.protocol.records import EpochRecord, JobRecord
-from epochfence.quorum.quorums import (
+from epochfence.quorum.epochs.quorums import (
     FORCE_COMMAND,
     find_missing_confirmation,
     find_participants,

@@ -2,7 +2,7 @@
 
 from epochfence.protocol.records import STRIPE_COPY_COUNT, RestorePoint
 from epochfence.protocol.service_messages import Resize, RollBackJob
-from epochfence.quorum.restore_points import ABSENCE_SECONDS
+from epochfence.quorum.replication.restore_points import ABSENCE_SECONDS
 from epochfence.testing.simulator.data_model import count_copies
 from epochfence.testing.simulator.invariants import require
 from epochfence.testing.simulator.job import Job

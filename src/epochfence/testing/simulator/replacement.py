@@ -1,6 +1,6 @@
 """Safety checks of replaced and restored machines. Each starts from a healthy job, and ends it."""
 
-from epochfence.quorum.recovery import COLD_START_SECONDS
+from epochfence.quorum.failover.recovery import COLD_START_SECONDS
 from epochfence.testing.simulator.data_model import Disk
 from epochfence.testing.simulator.invariants import require
 from epochfence.testing.simulator.job import Job

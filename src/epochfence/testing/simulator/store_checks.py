@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from epochfence.quorum.recovery import COLD_START_SECONDS
+from epochfence.quorum.failover.recovery import COLD_START_SECONDS
 from epochfence.testing.simulator.data_model import Disk
 from epochfence.testing.simulator.invariants import require
 from epochfence.testing.simulator.job import Job

@@ -10,6 +10,7 @@ from xxhash import xxh3_64_intdigest
 from epochfence.errors import DeviceError
 from epochfence.state.gradients import Gradients
 from epochfence.state.memory import Array
+from epochfence.torch.backward.gradients import Bucket, GradientBuckets
 from epochfence.torch.device.fingerprint import compute_device_fingerprint, view_as_bytes
 from epochfence.torch.device.transfers import (
     DeviceDownload,
@@ -17,7 +18,6 @@ from epochfence.torch.device.transfers import (
     find_corrupt_arrays,
     iter_uploads,
 )
-from epochfence.torch.gradients import Bucket, GradientBuckets
 from epochfence.torch.tensors import get_local_tensor, view_as_array, view_as_tensor
 
 

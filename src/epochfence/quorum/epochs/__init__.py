@@ -1,0 +1,1 @@
+"""Epoch changes: who is in the next epoch, and which groups must sync it."""

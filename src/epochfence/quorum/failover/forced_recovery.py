@@ -1,0 +1,143 @@
+"""The operator's command to continue without proof, and what that may abandon."""
+
+from epochfence.protocol.service_messages import CommandResult, Recover
+from epochfence.quorum import status
+from epochfence.quorum.admission.initial_state import is_waiting_for_group_zero
+from epochfence.quorum.epochs import adoption
+from epochfence.quorum.epochs.quorums import find_missing_old_quorum
+from epochfence.quorum.epochs.removal import require_epoch_change
+from epochfence.quorum.failover import generations, recovery
+from epochfence.quorum.failover.ancestry import find_lost_commit
+from epochfence.quorum.state import JobState, format_groups
+from epochfence.quorum.store import resume, resuming
+
+
+def _has_lost_update(state: JobState) -> bool:
+    if state.commit is None:
+        stall = status.find_stall(state)
+        return state.is_adopted_step_claimed and stall is not None and stall[0] == "missing_data"
+    return adoption.is_fetch_stalled(state) or (
+        state.is_adopted_step_claimed and state.attempt.is_adopted_step_irreproducible
+    )
+
+
+def _can_lower_minimum(state: JobState) -> bool:
+    """Too few groups are left to confirm a resize, but enough for this service's options."""
+    epoch = state.epoch if state.is_recovered else None
+    return bool(epoch and generations.find_forced_size(state, epoch.job, is_recovered=True))
+
+
+def _is_force_required_for_rollback(state: JobState) -> bool:
+    """Return whether enough groups respond for a rollback, but too few disks can confirm it."""
+    job, responsive = state.job, state.get_responsive_ids()
+    if job is None or state.history.rollback or not state.restore_points.points:
+        return False
+    has_minimum = sum(group < job.group_count for group in responsive) >= job.min_replicas
+    return (
+        has_minimum
+        and find_missing_old_quorum(state.create_quorum_view(), job, responsive) is not None
+    )
+
+
+def _describe_risk(state: JobState) -> str:
+    if not state.is_recovered and (
+        upload := resuming.find_replacing_upload(state, recovery.read_disk_history(state))
+    ):
+        return resume.describe_risk(state, upload)
+    if state.is_recovered and _has_lost_update(state):
+        origin = f"saved step {state.saved_step}" if state.commit else "a new initial state"
+        return (
+            f"The job continues from {origin}, and abandons step "
+            f"{state.saved_step + 1}, which may have been saved."
+        )
+    epoch, commit = state.epoch, state.commit
+    if not state.is_recovered:
+        epoch = recovery.find_newest_epoch(state)
+        commit = recovery.find_newest_commit(state, epoch) if epoch else None
+    absent = [
+        group.id
+        for group in state.groups
+        if not state.is_responsive(group) or status.is_reconnecting(state, group)
+    ]
+    if epoch:
+        reports = state.recovery.get_latest_reports().items()
+        empty = {g for g, report in reports if not report.membership.has_participated}
+        absent = list({*absent, *empty.intersection(range(epoch.job.group_count))})
+        if not state.is_recovered:
+            ahead = {g for g, report in reports if find_lost_commit(report, epoch)}
+            absent = list({*absent, *ahead})
+    holders = format_groups(absent) if absent else "groups outside this service's --groups"
+    if epoch is None:
+        return f"A new job starts at step 0, and abandons any job on the disks of {holders}."
+    position = f"saved step {commit.value.step}" if commit else "its initial state"
+    if size := generations.find_forced_size(state, epoch.job, is_recovered=state.is_recovered):
+        position += f" with min_replicas={size.min_replicas} and groups={size.group_count}"
+    return (
+        f"Job {epoch.job.full_id} continues from epoch {epoch.number} and {position}, and may "
+        f"abandon any later saved step on the current or former disks of {holders}. "
+        "It gets a new id."
+    )
+
+
+def _start_new_job(state: JobState) -> CommandResult:
+    """Discards nothing: the job gets a new id, so it refuses a disk with any earlier history."""
+    if state.is_recovered or not recovery.is_empty_disk(state):
+        return CommandResult(False, "no new job was started: the service or a group has a job")
+    group_count = sum(group.has_reported for group in state.groups)
+    if group_count < (min_replicas := state.settings.min_replicas):
+        text = f"{group_count} groups have reported, below min_replicas={min_replicas}"
+        return CommandResult(False, f"no new job was started: {text}")
+    state.recovery.allow_new_job()
+    state.add_notice(text := f"starting a new job with {group_count} of {len(state.groups)} groups")
+    state.request_advance()
+    return CommandResult(True, text)
+
+
+def _start_without_group_zero(state: JobState, command: Recover, reason: str) -> CommandResult:
+    risk = "Step 0 becomes another group's initial state, without any checkpoint of group 0."
+    if not command.force or command.accepted_risk not in (None, risk):
+        return CommandResult(False, reason, risk=risk)
+    state.recovery.allow_any_initial_state()
+    state.add_notice(f"the operator forces the start. {risk}")
+    state.request_advance()
+    return CommandResult(True, "starting without the initial state of group 0", risk=risk)
+
+
+def handle_recover(state: JobState, command: Recover) -> CommandResult:
+    if command.new_job:
+        return _start_new_job(state)
+    stall = status.find_stall(state)
+    if stall and stall[0] == "below_minimum" and is_waiting_for_group_zero(state):
+        return _start_without_group_zero(state, command, stall[1])
+    has_lost_update = state.is_recovered and _has_lost_update(state)
+    lowers_minimum = _can_lower_minimum(state)
+    is_data_missing = stall is not None and stall[0] == "missing_data" and not has_lost_update
+    allows_rollback = is_data_missing and _is_force_required_for_rollback(state)
+    if stall is None or not (
+        stall[0] in ("recovering", "unconfirmed_epoch")
+        or has_lost_update
+        or lowers_minimum
+        or allows_rollback
+    ):
+        text = f"; the job is stalled for another reason: {stall[1]}" if stall else ""
+        return CommandResult(stall is None, f"no recovery is pending{text}")
+    if not state.recovery.reports:
+        return CommandResult(False, "no group has reported, so there is no history to adopt")
+    risk = _describe_risk(state)
+    if allows_rollback:
+        risk += " While that step's data is missing, it also needs `epochfence rollback`."
+    if not command.force:
+        return CommandResult(False, stall[1], risk=risk)
+    if command.accepted_risk not in (None, risk):
+        text = f"nothing was forced, because the consequences have changed: {risk}"
+        return CommandResult(False, text, risk=risk)
+    state.recovery.waive_proof()
+    state.add_incident("forced_recovery", risk, delays_step=False)
+    state.add_notice(f"the operator forces the recovery. {risk}")
+    if state.is_recovered:
+        generations.start_generation(state, was_recovered=True)
+    if has_lost_update:
+        state.history.adopt_step(None)
+        require_epoch_change(state, f"the operator dropped step {state.saved_step + 1}")
+    state.request_advance()
+    return CommandResult(True, f"continuing without proof ({stall[1]})", risk=risk)

@@ -1,0 +1,606 @@
+"""Every start is a recovery: adopt the newest history once no newer one can exist.
+
+An epoch starts only after `min_replicas` groups, one of them from the previous epoch, have synced
+its proposal. The proofs of `quorums` each guarantee a report from one of those groups. Every
+report adds to the history, but a proof counts only reports that held at one instant.
+"""
+
+from collections import Counter
+
+from msgspec.structs import replace
+
+from epochfence.protocol.adoption import find_adopted_step, has_epoch_end, refute_claims
+from epochfence.protocol.records import (
+    NO_STEP,
+    STRIPE_COPY_COUNT,
+    Claim,
+    CommitRecord,
+    Configuration,
+    EpochRecord,
+    JobRecord,
+    ScheduleRevision,
+    StepValue,
+    find_newest_revision,
+)
+from epochfence.protocol.service_messages import ConfirmReport, Report
+from epochfence.quorum.admission.layout_vote import (
+    choose_layouts,
+    describe_layout_tie,
+    is_vote_contested,
+)
+from epochfence.quorum.epochs.quorums import (
+    FORCE_COMMAND,
+    find_missing_reports,
+    get_predecessors,
+    has_lost_quorum,
+    has_proposing_log,
+)
+from epochfence.quorum.failover import ancestry
+from epochfence.quorum.failover.generations import assign_new_id, start_generation
+from epochfence.quorum.replication import restore_points, transfers
+from epochfence.quorum.state import JobState, format_groups
+from epochfence.quorum.store import coordinator as store
+from epochfence.quorum.store import resuming, witness
+from epochfence.quorum.store.resuming import DiskHistory
+
+NO_JOB_REASON = "no reporting group remembers a job, and a standby never creates one"
+COLD_START_SECONDS = 30.0
+
+
+def _get_all_reports(state: JobState) -> list[Report]:
+    late_reports = (report for _, report in state.recovery.evidence.late_reports)
+    return [*state.recovery.reports.values(), *late_reports]
+
+
+def knows_epoch(report: Report, epoch: EpochRecord) -> bool:
+    return report.membership.epoch is not None and report.membership.epoch.order == epoch.order
+
+
+def _is_same_history(known: EpochRecord | None, job: JobRecord) -> bool:
+    return known is not None and known.job.history_key == job.history_key
+
+
+def _is_in_history(commit: CommitRecord, known: EpochRecord | None, epoch: EpochRecord) -> bool:
+    """Return whether `epoch` allows for `commit`, from a disk whose newest epoch is `known`."""
+    if known is None or not _is_same_history(known, epoch.job):
+        return False
+    if commit.epoch < epoch.job.fork_epoch:
+        return commit == epoch.base_commit
+    if known.order == epoch.order and commit.epoch == epoch.number:
+        return True
+    return ancestry.is_ancestor(commit, known, epoch)
+
+
+def _find_revision(state: JobState, epoch: EpochRecord) -> ScheduleRevision | None:
+    reported = (report.membership.revision for report in _get_all_reports(state))
+    return find_newest_revision(epoch, [state.history.revision, *reported])
+
+
+def _has_newer_revision(state: JobState, report: Report) -> bool:
+    revisions = [state.history.revision, report.membership.revision]
+    return state.epoch is not None and find_newest_revision(state.epoch, revisions) != revisions[0]
+
+
+def find_newest_commit(state: JobState, epoch: EpochRecord) -> CommitRecord | None:
+    disks = [(r.progress.commit, r.membership.epoch) for r in _get_all_reports(state)]
+    if revision := _find_revision(state, epoch):
+        disks.append((revision.base_commit, epoch))
+    commits = [
+        commit
+        for commit, known in [(epoch.base_commit, epoch), *disks, (state.commit, state.epoch)]
+        if commit and _is_in_history(commit, known, epoch)
+    ]
+    return max(
+        commits,
+        key=lambda c: (
+            c.value.step,
+            c.epoch,
+            len(c.stages),
+            c.run_number,
+            c.is_final,
+            c.checkpoint.step,
+            c.has_head_checkpoint,
+        ),
+        default=None,
+    )
+
+
+def find_newest_epoch(state: JobState) -> EpochRecord | None:
+    """Return the newest started epoch of the service's job, else of the most reported job."""
+    epochs = [r.membership.epoch for r in _get_all_reports(state) if r.membership.epoch]
+    if state.epoch:
+        job_id = state.epoch.job.job_id
+        epochs.append(state.epoch)
+    elif epochs:
+        job_id = Counter(epoch.job.job_id for epoch in epochs).most_common(1)[0][0]
+    else:
+        return None
+    epochs += filter(None, [witness.find_witnessed_epoch(state, job_id)])
+    return max((e for e in epochs if e.job.job_id == job_id), key=lambda epoch: epoch.order)
+
+
+def is_empty_disk(state: JobState) -> bool:
+    """Return whether neither the service's log nor a reported disk belongs to a job."""
+    return find_newest_epoch(state) is None and not any(r.job_id for r in _get_all_reports(state))
+
+
+def _may_replace_step_zero(state: JobState, epoch: EpochRecord) -> bool:
+    """Return whether no record shows a saved step, and no operator has abandoned one."""
+    is_acknowledged = any(report.progress.acknowledgement for report in _get_all_reports(state))
+    is_claimed = epoch.adopted is not None and bool(epoch.adopted.claims)
+    return not (
+        is_acknowledged or is_claimed or epoch.job.generation or find_newest_commit(state, epoch)
+    )
+
+
+def _find_missing_proof(
+    state: JobState, epoch: EpochRecord | None, proposals: list[EpochRecord], groups: set[int]
+) -> str | None:
+    """Return what the recovery waits for, or None if the reports of `groups` are a proof."""
+    settings = state.settings
+    absent = set(range(settings.group_count)) - groups
+    if epoch is None and state.recovery.is_automatic:
+        return NO_JOB_REASON
+    if epoch is None:
+        # Ranks may bind their disks to a first epoch before their leader has synced its start.
+        new_job_ids = {None, *(p.job.job_id for p in proposals if p.base_commit is None)}
+        if bound := [
+            g for g, report in state.recovery.reports.items() if report.job_id not in new_job_ids
+        ]:
+            return (
+                f"the disks of {format_groups(bound)} belong to job "
+                f"{state.recovery.reports[bound[0]].job_id}, but no reporting group "
+                "remembers its history"
+            )
+        # A resize may have added groups that this service's options do not count.
+        reports = state.recovery.reports
+        stored = {report.stored_group for report in reports.values()}
+        known = stored.union(report.highest_group for report in reports.values())
+        added = {g for g in known if g is not None and g >= settings.group_count} - groups
+        moved = {g for g, report in reports.items() if g in stored and report.job_id is None}
+        absent |= added | moved
+        has_minimum = len(groups) >= settings.min_replicas
+        if not absent or (has_minimum and state.recovery.allows_new_job and is_empty_disk(state)):
+            return describe_layout_tie(state) or store.find_new_job_obstacle(state)
+        advice = (
+            ", or for `epochfence recover --new-job`"
+            if has_minimum and is_empty_disk(state)
+            else ""
+        )
+        if moved:
+            finders = [g for g, report in reports.items() if report.stored_group in moved]
+            return (
+                f"no reporting group remembers a job, but the machines of {format_groups(finders)} "
+                f"store one of {format_groups(moved)}; waiting for each member to start on the "
+                f"machine with its directory{advice}"
+            )
+        if added:
+            return (
+                "no reporting group remembers a job, but their launcher or data directory has a "
+                f"job of {format_groups(added)}; waiting for {format_groups(absent)}{advice}; a "
+                f"new job of that size needs a service with --groups {max(added) + 1}"
+            )
+        return (
+            f"no reporting group remembers a job, and a new job starts only once every group "
+            f"has reported; waiting for {format_groups(absent)}{advice}"
+        )
+    if conflict := ancestry.review_conflict(state, epoch, _get_all_reports(state)):
+        return conflict
+    commit = find_newest_commit(state, epoch)
+    records: list[EpochRecord | Configuration] = [epoch, *proposals]
+    for record in (*records, *get_predecessors(epoch, commit)):
+        if missing := find_missing_reports(
+            state.create_quorum_view(), record, epoch, groups, commit
+        ):
+            return f"a history newer than epoch {epoch.number} may exist: {missing}"
+    has_witness = any(report.knows_saved_step for report in _get_all_reports(state))
+    if has_witness and commit is None and _may_replace_step_zero(state, epoch):
+        awaited = f"; waiting for {format_groups(absent)}" if absent else ""
+        return f"a process has heard of a saved step that no reporting disk records{awaited}"
+    return None
+
+
+def _create_job(state: JobState, proposals: list[EpochRecord]) -> JobRecord:
+    layouts = choose_layouts(state)
+    # A first epoch may have started unnoticed, so its service's log and some disks have its job id.
+    first = max(
+        (p for p in proposals if p.base_commit is None), key=lambda p: p.order, default=None
+    )
+    job_id = first.job.job_id if first else f"{state.term.service_id:016x}"
+    if state.recovery.allows_new_job and is_empty_disk(state):
+        # An absent group may hold steps under an earlier id. A new id keeps it from being healed.
+        job_id = f"{state.term.service_id ^ state.term.counter:016x}"
+    return JobRecord(job_id, state.settings.group_count, state.settings.min_replicas, layouts)
+
+
+def _adopt_size(state: JobState, job: JobRecord) -> None:
+    state.adopt_size(job)
+    options = state.options
+    if (job.group_count, job.min_replicas) != (options.group_count, options.min_replicas):
+        state.add_notice(
+            f"job {job.full_id} continues with its recorded groups={job.group_count} and "
+            f"min_replicas={job.min_replicas}, not with this service's --groups "
+            f"{options.group_count} --min-replicas {options.min_replicas}; "
+            "`epochfence resize` changes them",
+            is_warning=True,
+        )
+
+
+def _adopt_history(state: JobState, epoch: EpochRecord, newer: list[EpochRecord]) -> None:
+    reports = {
+        group: report
+        for group, report in state.recovery.reports.items()
+        if _is_same_history(report.membership.epoch, epoch.job)
+    }
+    commit = find_newest_commit(state, epoch)
+    if epoch != state.epoch:
+        if epoch.job.log_id == (record := state.history.term_record).log_id != 0:
+            # This log is an old copy of the one that proposed `epoch`.
+            state.history.set_term_record(record := replace(record, log_id=state.term.service_id))
+            state.append_record(record)
+        # P4 holds in this log too: the newer epoch already ended these transfers.
+        transfers.abort_all_transfers(state, f"epoch {epoch.number} was recovered")
+        state.append_record(epoch)
+    revision = _find_revision(state, epoch)
+    state.history.set_revision(revision)
+    state.attempt.start_attempt(max(state.attempt.number, revision.attempt if revision else 0))
+    if commit and commit != state.commit:
+        state.append_record(commit)
+    state.history.recover_epoch(epoch, commit, newer, state.now)
+    state.checkpoints.adopt_checkpoint(commit.checkpoint if commit else None, needs_repair=True)
+    state.checkpoints.record_holders(epoch.holders)
+    restore_points.recover_points(state, epoch, _get_all_reports(state))
+    _adopt_size(state, epoch.job)
+    records = (
+        report.progress
+        for report in _get_all_reports(state)
+        if _is_same_history(report.membership.epoch, epoch.job)
+    )
+    adopted = find_adopted_step(epoch, state.saved_step, records, revision)
+    if adopted and not has_proposing_log(state.create_quorum_view(), epoch):
+        claims = tuple(replace(claim, is_log_missing=True) for claim in adopted.claims)
+        adopted = replace(adopted, claims=claims)
+    state.history.adopt_step(adopted)
+    for group_id, report in reports.items():
+        apply_evidence(state, group_id, report)
+        if knows_epoch(report, epoch) and report.attempt is not None:
+            state.attempt.start_attempt(max(state.attempt.number, report.attempt))
+    for group_id in epoch.groups:
+        state.groups[group_id].resume_membership()
+
+
+def _apply_epoch_end(state: JobState, report: Report) -> None:
+    """Drop the claim that `find_adopted_step` would not have created with `report`."""
+    epoch, adopted = state.epoch, state.adopted
+    if not (epoch and adopted and adopted.claims):
+        return
+    is_same_history = _is_same_history(report.membership.epoch, epoch.job)
+    if is_same_history and has_epoch_end(report.progress, epoch, state.saved_step):
+        carried = find_adopted_step(epoch, state.saved_step, [report.progress], None)
+        claims = tuple(claim for claim in adopted.claims if claim.epoch != epoch.number)
+        state.history.adopt_step(replace(carried, claims=claims) if carried else None)
+
+
+def _lacks_retained_step(state: JobState, report: Report) -> bool:
+    """Return whether `report` predates the adopted step, which a restore point shows as saved.
+
+    A group syncs a restore point at once, but a commit only with its next acknowledgement.
+    """
+    assert state.job is not None and state.adopted is not None
+    value, acknowledgement = state.adopted.value, report.progress.acknowledgement
+    if acknowledgement and acknowledgement.value.step >= value.step:
+        return False
+    # An epoch after that of a claim may have admitted an old disk.
+    has_later_epoch = any(c.epoch < report.membership.member_epoch for c in state.adopted.claims)
+    if (report.has_current_disk or report.attempt is not None) and not has_later_epoch:
+        return False
+    records = (each.membership.restore_points for each in _get_all_reports(state))
+    return any(claim.is_retained for claim in state.adopted.claims) or any(
+        record.points[-1].commit.value == value
+        for record in records
+        if record.points and record.history_key == state.job.history_key
+    )
+
+
+def apply_evidence(state: JobState, group: int, report: Report) -> None:
+    """Confirm the claims that `report` supports, and drop those that it contradicts."""
+    assert state.job is not None
+    _apply_epoch_end(state, report)
+    if state.adopted is None or not report.membership.has_participated_in(state.job, group):
+        return
+    if _lacks_retained_step(state, report):
+        # The recovery removes that restore point from the lists, so the claims keep the evidence.
+        claims = tuple(replace(claim, is_retained=True) for claim in state.adopted.claims)
+        state.history.adopt_step(replace(state.adopted, claims=claims))
+        return  # An old disk refutes no claim.
+    live_attempt = None if report.attempt is None else (report.epoch_number, report.attempt)
+    adopted = refute_claims(
+        state.adopted,
+        group,
+        report.membership.first_epoch,
+        report.progress.acknowledgement,
+        live_attempt,
+        may_be_old=not report.has_current_disk,
+        member_epoch=report.membership.member_epoch,
+        is_copy=report.has_copied_disk,
+    )
+    in_epoch = state.epoch.adopted if state.epoch else None
+    if adopted is None and in_epoch and in_epoch.value == state.adopted.value:
+        # The members are already acknowledging it; only an epoch change can drop it.
+        adopted = replace(state.adopted, claims=())
+    state.history.adopt_step(adopted)
+
+
+def _lacks_step_zero(report: Report, claim: Claim, value: StepValue) -> bool:
+    """An acknowledgement of an earlier epoch's abandoned step 0 is none of `value`."""
+    acknowledgement = report.progress.acknowledgement
+    if acknowledgement is None or report.membership.first_epoch > claim.epoch:
+        return True
+    return acknowledgement.epoch < claim.epoch and acknowledgement.value != value
+
+
+def is_step_zero_refuted(state: JobState, claim: Claim) -> bool:
+    """Return whether more groups lack the acknowledgement than can have lost their disks.
+
+    One empty disk refutes nothing, and all disks are empty until their first epoch.
+    """
+    assert state.epoch is not None and state.adopted is not None
+    lacking = {
+        group
+        for group in claim.groups
+        if (report := state.recovery.reports.get(group))
+        and _lacks_step_zero(report, claim, state.adopted.value)
+    }
+    holders = state.epoch.holders if claim.epoch == state.epoch.number else claim.groups
+    damaged = _find_damaged_groups(state, holders) if claim.epoch == state.epoch.number else ()
+    return len(lacking.union(damaged)) >= STRIPE_COPY_COUNT or lacking.issuperset(holders)
+
+
+def _find_damaged_groups(state: JobState, holders: tuple[int, ...]) -> list[int]:
+    """Return the `holders` that have lost one rank's disk, once a copy of step 0 has failed."""
+    snapshot = state.adopted.value.snapshot if state.adopted else None
+    if snapshot is None or all(group.heal.failed_snapshot != snapshot for group in state.groups):
+        return []
+    # The ranks of a leader that was a member may have joined it before the first epoch.
+    reports = state.recovery.reports.items()
+    return [g for g, r in reports if g in holders and r.has_empty_rank and not r.was_member]
+
+
+def _has_refuting_copy(state: JobState, claim: Claim) -> bool:
+    """Return whether a possible copy ends just before `claim`, and no disk is absent or empty.
+
+    A forced recovery has given up the empty disks, so they do not count.
+    """
+    step, has_refutation = state.saved_step, False
+    for report in map(state.recovery.reports.get, claim.groups):
+        if not (report and 0 < report.membership.first_epoch <= claim.epoch):
+            if report and state.recovery.is_forced:
+                continue
+            return False
+        if report.has_copied_disk or claim.is_log_missing:
+            last = record.order if (record := report.progress.acknowledgement) else (0, NO_STEP, 0)
+            has_previous_step = claim.is_first_step or last[:2] >= (claim.epoch, step)
+            has_refutation |= has_previous_step and last < (claim.epoch, step + 1, claim.attempt)
+    return has_refutation
+
+
+def _is_update_refuted(state: JobState, claim: Claim) -> bool:
+    """Return whether too many disks are lost for that of the refuting group to be old as well."""
+    assert state.epoch is not None
+    if claim.refuting_group is None and not _has_refuting_copy(state, claim):
+        return False
+    lacking = set() if claim.refuting_group is None else {claim.refuting_group}
+    order = (claim.epoch, state.saved_step + 1, claim.attempt)
+    for group in state.recovery.reports.keys() & claim.groups:
+        report = state.recovery.reports[group]
+        acknowledgement = report.progress.acknowledgement
+        if (
+            acknowledgement is None
+            or acknowledgement.order < order
+            or report.membership.first_epoch > claim.epoch
+            or (report.has_empty_rank and not report.was_member)
+        ):
+            lacking.add(group)
+    holders = state.epoch.holders if claim.epoch == state.epoch.number else claim.groups
+    return len(lacking) >= STRIPE_COPY_COUNT or lacking.issuperset(holders)
+
+
+def review_claims(state: JobState) -> None:
+    """Drop the claims on the adopted step that the reports refute together."""
+    if state.adopted and state.adopted.claims:
+        is_refuted = _is_update_refuted if state.commit else is_step_zero_refuted
+        claims = tuple(claim for claim in state.adopted.claims if not is_refuted(state, claim))
+        state.history.adopt_step(replace(state.adopted, claims=claims))
+
+
+def review_job_id(state: JobState) -> None:
+    """Give a job without a commit a new id, if its lost disks may have saved steps."""
+    epoch, job = state.epoch, state.job
+    if epoch is None or job is None or state.commit or job.id_offset != epoch.job.id_offset:
+        return
+    if has_lost_quorum(state.create_quorum_view(), epoch):
+        state.history.configure_job(assign_new_id(state, job))
+        state.change.add_cause("too few disks remember the start of the job")
+
+
+def _delay_cold_start(state: JobState, epoch: EpochRecord | None, reporters: set[int]) -> bool:
+    """Return whether to wait for the absent groups although `reporters` are a proof.
+
+    A proof tolerates one old disk. A rerun on the machines of an earlier run has many.
+    """
+    recovery = state.recovery
+    if epoch is None:
+        return False
+    group_count = epoch.job.group_count
+    if group_count < STRIPE_COPY_COUNT and not (epoch.job.resize_epoch or recovery.is_exclusive):
+        group_count = max(group_count, state.options.group_count)  # Its growth needs this option.
+    if epoch.job.min_replicas == group_count:
+        return False  # No epoch starts without them.
+    absent = set(range(group_count)) - reporters
+    if not absent or any(recovery.reports[group].has_current_disk for group in reporters):
+        return False
+    deadline = recovery.cold_start_deadline or state.now + COLD_START_SECONDS
+    if state.has_reached(deadline):
+        return False
+    reason = (
+        "all reporting groups have restarted, and may have the directories of an earlier run; "
+        f"waiting for {format_groups(absent)} for up to {COLD_START_SECONDS:g} s"
+    )
+    recovery.delay_until(deadline, f"{reason}, or for {FORCE_COMMAND}")
+    return True
+
+
+def _list_proposals(state: JobState, epoch: EpochRecord | None) -> list[EpochRecord]:
+    proposals = {
+        proposal.order: proposal
+        for report in _get_all_reports(state)
+        for proposal in report.membership.proposals
+        if epoch is None or (proposal.job.job_id == epoch.job.job_id)
+    }
+    return list(proposals.values())
+
+
+def read_disk_history(state: JobState) -> DiskHistory:
+    if (epoch := find_newest_epoch(state)) is None:
+        return DiskHistory(None, None, _list_proposals(state, None))
+    commit = find_newest_commit(state, epoch)
+    newer = (proposal for proposal in _list_proposals(state, epoch) if proposal.order > epoch.order)
+    return DiskHistory(epoch, commit, [p for p in newer if not _is_obsolete(p, epoch, commit)])
+
+
+def _find_missing_history(state: JobState, disks: DiskHistory, groups: set[int]) -> str | None:
+    missing_proof = _find_missing_proof(state, disks.epoch, disks.proposals, groups)
+    return resuming.describe_obstacle(state, disks, groups, missing_proof)
+
+
+def _find_obstacle(state: JobState, disks: DiskHistory, groups: set[int]) -> str | None:
+    state.store.set_awaited(False)
+    missing = _find_missing_history(state, disks, groups)
+    return missing or witness.find_missing_claim(state, disks.epoch, disks.proposals, groups)
+
+
+def try_recover(state: JobState) -> bool:
+    """Adopt the newest history if the reports prove it, or the operator forces it."""
+    if state.recovery.is_delayed and state.has_reached(state.recovery.cold_start_deadline or 0.0):
+        state.recovery.evidence.request_review()
+    reporters = state.recovery.evidence.take_changed_reporters(state.now)
+    confirmations = state.recovery.evidence.take_confirmed_groups()
+    if reporters is None and not confirmations and not state.recovery.is_forced:
+        return False
+    disks = read_disk_history(state)
+    epoch, newer = disks.epoch, disks.proposals
+    store.select_store(state, epoch.job if epoch else None, [epoch, *newer] if epoch else [])
+    groups = {group.id for group in state.groups if group.has_reported}
+    upload = resuming.select_upload(state, disks, groups)
+    if upload and _find_missing_history(state, disks, groups):
+        if resuming.claim_store(state, upload):
+            resuming.recover_from_upload(state, upload, disks)
+        return state.is_recovered
+    if epoch is None and state.recovery.is_forced and (text := store.find_new_job_obstacle(state)):
+        state.recovery.wait_for_proof(text)
+        return False
+    has_proof = False
+    for groups in confirmations:
+        missing_proof = _find_obstacle(state, disks, groups)
+        has_proof |= missing_proof is None
+        state.recovery.wait_for_proof(missing_proof or state.recovery.reason)
+    if not (has_proof or state.recovery.is_forced):
+        if reporters is not None:
+            missing_proof = _find_obstacle(state, disks, reporters)
+            state.recovery.wait_for_proof(
+                missing_proof or f"waiting for {format_groups(reporters)} to confirm their reports"
+            )
+            if missing_proof is None and not _delay_cold_start(state, epoch, reporters):
+                request = ConfirmReport(state.recovery.evidence.start_round(state.now))
+                state.send_message(state.groups, request)
+                state.send_to_voters(request)
+        return False
+
+    state.recovery.mark_complete(state.now)
+    state.history.reserve_epoch_numbers((epoch, *_list_proposals(state, epoch)))
+    if epoch is None:
+        state.history.configure_job(store.configure_new_job(state, _create_job(state, newer)))
+        state.change.add_cause("job started")
+        return True
+    _adopt_history(state, epoch, newer)
+    if state.recovery.is_forced:
+        start_generation(state)
+    elif newer:
+        state.change.add_cause("an earlier term left an epoch change unfinished")
+    review_job_id(state)
+    state.add_notice(f"recovered epoch {epoch.number} at saved step {state.saved_step}")
+    return True
+
+
+def _is_obsolete(proposal: EpochRecord, epoch: EpochRecord, commit: CommitRecord | None) -> bool:
+    """Return whether an older epoch has saved a step that `proposal` would have saved."""
+    if proposal.term < epoch.term:
+        return True  # Only its generation is newer: a later recovery has cancelled that force.
+    head = proposal.adopted or proposal.base_commit
+    saved_step = commit.value.step if commit else NO_STEP
+    key, step = proposal.job.history_key, head.value.step if head else NO_STEP
+    if (fork := proposal.job.fork) and fork.epoch == proposal.number:
+        key, step = (key[0], key[1], fork.parent_epoch), fork.parent_step
+    return key == epoch.job.history_key and saved_step > step
+
+
+def _get_logged_step(state: JobState) -> int:
+    commit = state.history.logged_commit
+    return commit.value.step if commit else NO_STEP
+
+
+def find_newer_history(state: JobState, report: Report) -> str | None:
+    """Name the record of a late `report` with which the recovery must be repeated."""
+    job, epoch = state.job, state.epoch
+    if job is None or not state.is_recovered:
+        return None
+
+    def is_newer(record: EpochRecord) -> bool:
+        is_of_other_term = record.job.job_id == job.job_id and record.term != state.term
+        return is_of_other_term and (epoch is None or record.order > epoch.order)
+
+    known, commit = report.membership.epoch, report.progress.commit
+    if known and is_newer(known):
+        return f"epoch {known.number}"
+    if epoch is None:
+        # A job that has no epoch yet yields to a stored one, once for each job id.
+        known_ids = {None, job.job_id, *(each.job_id for each in _get_all_reports(state))}
+        if report.job_id not in known_ids and not state.recovery.allows_new_job:
+            return f"job {report.job_id}"
+        return "no job and has another layout" if is_vote_contested(state, report) else None
+    if (
+        commit
+        and commit.value.step > _get_logged_step(state)
+        and _is_in_history(commit, known, epoch)
+    ):
+        return f"saved step {commit.value.step}"
+    if _has_newer_revision(state, report):
+        return f"a newer schedule of epoch {epoch.number}"
+    if state.recovery.is_forced:
+        return None  # The remaining cases only call for a proof, which the operator has waived.
+    if lost := ancestry.find_lost_commit(report, epoch):
+        return f"saved step {lost.value.step} of another history"
+    is_witness = report.knows_saved_step and not (state.commit or report.progress.acknowledgement)
+    if is_witness and _may_replace_step_zero(state, epoch):
+        return "a saved step"
+    for proposal in filter(is_newer, report.membership.proposals):
+        is_known = proposal in state.history.unresolved_proposals
+        if not (is_known or _is_obsolete(proposal, epoch, state.history.logged_commit)):
+            return f"a proposal of epoch {proposal.number}"
+    return None
+
+
+def find_conflict(state: JobState, group: int, report: Report) -> str | None:
+    """Return why `group` cannot join: a forced recovery has left it ahead of the job."""
+    assert state.job is not None
+    commit = report.progress.commit
+    if commit and commit.epoch < state.job.fork_epoch:
+        commit = None  # A rollback has kept or abandoned it.
+    step = commit.value.step if commit else NO_STEP
+    if report.epoch_number <= state.epoch_number and step <= _get_logged_step(state):
+        return None
+    return (
+        f"group {group} remembers epoch {report.epoch_number} and saved step "
+        f"{step if commit else None}, but the job was recovered without it and is at epoch "
+        f"{state.epoch_number}, step {state.saved_step}; export or move away its data directory"
+    )

@@ -1,0 +1,1 @@
+"""Detection of silent groups, hung groups and broken links."""

@@ -1,0 +1,1 @@
+"""Runs and stages: how they start and end, and how groups leave them."""

@@ -1,0 +1,1 @@
+"""Copies of the state: checkpoints, restore points and transfers."""

@@ -1,0 +1,1 @@
+"""State besides the tensors: parameter groups, schedulers and declared objects."""

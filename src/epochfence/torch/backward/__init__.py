@@ -1,0 +1,1 @@
+"""Moves the gradients of a backward pass to the core."""

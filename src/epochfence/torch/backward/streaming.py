@@ -1,0 +1,108 @@
+"""Hands gradients to the core while the backward pass finishes them."""
+
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import ExitStack
+from functools import partial
+
+import torch
+from torch import Tensor, nn
+
+from epochfence.errors import ConfigurationError
+from epochfence.member.replica import Replica as CoreReplica
+from epochfence.state.memory import Array, map_parallel
+from epochfence.torch.backward.gradients import Bucket, GradientBuckets
+from epochfence.torch.tensors import get_local_tensor
+
+
+def _get_versions(gradient: Tensor | None) -> tuple[int, int] | None:
+    return None if gradient is None else (gradient._version, get_local_tensor(gradient)._version)
+
+
+class GradientStream:
+    """A gradient can change after its hook, as under reentrant checkpointing of a shared layer.
+
+    Checksums reveal that. The parts are then withdrawn, and the bucket is no longer streamed.
+    """
+
+    def __init__(self, core: CoreReplica, model: nn.Module, gradients: GradientBuckets) -> None:
+        self._core, self._parameters = core, gradients.parameters
+        # DistributedDataParallel replaces every gradient at the end of the backward pass.
+        is_wrapped = any(
+            isinstance(m, nn.parallel.DistributedDataParallel) for m in model.modules()
+        )
+        self._buckets = {
+            bucket.key: bucket
+            for bucket in gradients.buckets
+            if len(bucket.parameters) == 1 and not is_wrapped
+        }
+        self._checksums: dict[Bucket, int] = {}
+        self._final_gradients: dict[str, tuple[Tensor | None, tuple[int, int] | None]] = {}
+
+    def begin_step(self) -> None:
+        self._checksums, self._final_gradients = {}, {}
+
+    def _submit_array(self, bucket: Bucket, array: Array) -> None:
+        if not bucket.wait_for_array():
+            return
+        # The checksum comes first, so that it also reveals a change during the copy.
+        checksum = bucket.compute_checksum(array)
+        self._core.submit_partial_gradients({bucket.key: array})
+        self._checksums[bucket] = checksum
+
+    def run_backward(self, loss: Tensor) -> None:
+        if self._final_gradients:
+            raise RuntimeError(
+                "replica.backward() is the last backward pass of a step; to accumulate gradients, "
+                "call loss.backward() for the earlier ones"
+            )
+        # This raises outside a step. Parts exist if an earlier call ended with an exception.
+        self._core.withdraw_partial_gradients()
+        self.begin_step()
+        copies: dict[str, Future[None]] = {}
+
+        def submit_bucket(bucket: Bucket, _: Tensor) -> None:
+            if bucket.key in copies:
+                self._buckets.pop(bucket.key, None)
+            elif (array := bucket.pack_if_local()) is not None:
+                copies[bucket.key] = copier.submit(self._submit_array, bucket, array)
+
+        with ThreadPoolExecutor(1, "epochfence-gradients") as copier, ExitStack() as hooks:
+            for bucket in self._buckets.values():
+                if (parameter := bucket.parameters[0]).requires_grad:
+                    hook = partial(submit_bucket, bucket)
+                    hooks.enter_context(parameter.register_post_accumulate_grad_hook(hook))  # type: ignore[no-untyped-call]
+            torch.autograd.backward(loss)
+        for copy in copies.values():
+            copy.result()
+        self._final_gradients = {
+            name: (parameter.grad, _get_versions(parameter.grad))
+            for name, parameter in self._parameters.items()
+        }
+
+    def check_unmodified(self) -> None:
+        for name, (gradient, versions) in self._final_gradients.items():
+            if self._parameters[name].grad is not gradient or _get_versions(gradient) != versions:
+                raise ConfigurationError(
+                    f"the gradient of {name!r} changed after replica.backward(); to edit "
+                    "gradients, call loss.backward() instead, and to clip, pass max_grad_norm"
+                )
+        self._final_gradients = {}
+
+    def withdraw_parts(self) -> None:
+        if self._checksums:
+            self._core.withdraw_partial_gradients()
+            self._checksums = {}
+
+    def select_remainder(self, contribution: dict[str, Array]) -> dict[str, Array]:
+        """Return the part of `contribution` that the core does not have."""
+        sent, self._checksums = self._checksums, {}
+        arrays = {bucket.key: contribution[bucket.key] for bucket in sent}
+        byte_count = sum(array.nbytes for array in arrays.values())
+        checksums = map_parallel(lambda b: b.compute_checksum(arrays[b.key]), [*sent], byte_count)
+        changed = [b.key for b, value in zip(sent, checksums, strict=True) if sent[b] != value]
+        if not changed:
+            return {key: array for key, array in contribution.items() if key not in arrays}
+        for key in changed:
+            self._buckets.pop(key, None)
+        self._core.withdraw_partial_gradients()
+        return contribution

@@ -1,0 +1,1 @@
+"""Refuses state that no heal, resume or rollback would restore."""

@@ -1,0 +1,1 @@
+"""Loads batches by their global index, from datasets, samplers and streams."""

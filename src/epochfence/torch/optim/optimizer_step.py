@@ -1,0 +1,84 @@
+"""One optimizer's part of an update."""
+
+from collections.abc import Mapping
+from contextlib import nullcontext
+from typing import Any
+
+from torch import Tensor, nn
+from torch.optim import Optimizer
+
+from epochfence.state.memory import Array
+from epochfence.torch.auxiliary.hyperparameters import PROPOSAL_KEY
+from epochfence.torch.auxiliary.requires_grad import REQUIRES_GRAD_KEY
+from epochfence.torch.backward.sparse_support import SparseSupport
+from epochfence.torch.checks.unsaved_state import UnsavedStateGuard
+from epochfence.torch.determinism import (
+    derive_seed,
+    has_original_step,
+    is_elementwise,
+    is_thread_invariant,
+    isolate_update,
+    keeps_gradients_unmodified,
+    limit_threads,
+    use_exact_square_roots,
+)
+from epochfence.torch.model.parameters import MODEL_PREFIX
+from epochfence.torch.optim.optimizer_probe import validate_optimizer
+from epochfence.torch.optim.optimizer_state import OptimizerState
+from epochfence.torch.optim.shard_generators import ShardGenerators, find_shard_addresses
+
+SEED_KEY = "job_seed"
+
+
+def derive_update_seed(update: Mapping[str, Any], step_index: int, optimizer_index: int) -> int:
+    seed = derive_seed("update", step_index)
+    if SEED_KEY not in update:
+        return seed
+    return derive_seed(seed, update[SEED_KEY].item().decode(), optimizer_index)
+
+
+class OptimizerStep:
+    def __init__(
+        self, model: nn.Module, optimizer: Optimizer, parameters: dict[str, Tensor], index: int
+    ) -> None:
+        validate_optimizer(optimizer)
+        self._optimizer, self._index = optimizer, index
+        self._trainable = trainable = {n: p for n, p in parameters.items() if p.requires_grad}
+        self.sparse = SparseSupport(model, optimizer, trainable)
+        self.state = OptimizerState(optimizer, trainable, self.sparse.list_sparse_inputs(), index)
+        self._is_single_threaded = not is_thread_invariant(optimizer)
+        self._unsaved_state = UnsavedStateGuard(model, optimizer)
+
+    def predict_changes(self, rows: Mapping[str, Array]) -> dict[str, Array]:
+        """Return what the next step writes, given the `rows` of each parameter's gradient."""
+        changed: dict[str, Array] = {}
+        for name in (
+            rows.keys() & self._trainable.keys() if rows and self.sparse.is_row_wise() else ()
+        ):
+            # A step that creates the state writes an initial value to every row.
+            has_state = bool(self._optimizer.state.get(self._trainable[name]))
+            state_names = self.state.row_array_names[name] if has_state else []
+            changed |= dict.fromkeys([MODEL_PREFIX + name, *state_names], rows[name])
+        return changed
+
+    def runs_user_code(self) -> bool:
+        """A program may register hooks between the Replica's creation and the loop."""
+        return not (is_elementwise(self._optimizer) and has_original_step(self._optimizer))
+
+    def run_step(self, update: Mapping[str, Any], step_index: int) -> None:
+        """The keys of `update` select the arithmetic of the version that has logged it."""
+        optimizer, is_current_format = self._optimizer, REQUIRES_GRAD_KEY in update
+        square_roots = use_exact_square_roots(optimizer, uses_native_adam=PROPOSAL_KEY in update)
+        seed, shards = derive_update_seed(update, step_index, self._index), {}
+        if SEED_KEY in update:
+            shards = find_shard_addresses(optimizer) if self.runs_user_code() else {}
+        if keeps_gradients_unmodified(optimizer):  # That is Adam, with no hook that sees the state.
+            self.state.create_zero_entries()
+        with (
+            limit_threads(is_single_threaded=self._is_single_threaded),
+            isolate_update(seed, runs_user_code=self.runs_user_code()),
+            ShardGenerators(shards, seed) if shards else nullcontext(),
+            square_roots if is_current_format else nullcontext(),
+            self._unsaved_state.check_step() if is_current_format else nullcontext(),
+        ):
+            optimizer.step()

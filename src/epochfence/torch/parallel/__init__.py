@@ -1,0 +1,1 @@
+"""Parallelism and sharding among the ranks of one group."""
