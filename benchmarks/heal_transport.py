@@ -27,7 +27,10 @@ from healing_cluster import GRADIENT_SIZE, JOB_ID, Member, apply_gradients, crea
 
 from epochfence.protocol.rank_messages import Heal
 from epochfence.protocol.records import Address, StepValue, Stripe
-from epochfence.state import GradientBuffer, Shard, Update, UpdateLink
+from epochfence.state.gradients import GradientBuffer
+from epochfence.state.manifest import UpdateLink
+from epochfence.state.shard import Shard
+from epochfence.state.update import Update
 from epochfence.storage import DiskStore
 
 REPLY_TIMEOUT_SECONDS = 300

@@ -29,12 +29,14 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests" / "healing"))
 
 from healing_cluster import JOB_ID, TOKEN, Member
 
-from epochfence.healing.fetcher import Fetcher, FetchScope, Transfer
+from epochfence.healing.download import Transfer
+from epochfence.healing.fetcher import Fetcher, FetchScope
 from epochfence.healing.messages import TransferTag
-from epochfence.state import ChunkSet, GradientBuffer, Update, UpdateLink
+from epochfence.state.gradients import GradientBuffer
 from epochfence.state.layout import Layout
-from epochfence.state.manifest import split_chunks
+from epochfence.state.manifest import ChunkSet, UpdateLink, split_chunks
 from epochfence.state.saved_copy import Staging
+from epochfence.state.update import Update
 
 POLL_SECONDS = 0.002
 

@@ -39,7 +39,7 @@ def run_worker(arguments: argparse.Namespace) -> None:
     os.sched_setaffinity(0, {cores[index % len(cores)] for index in own_indexes})
     import torch
 
-    from epochfence.state import Shard
+    from epochfence.state.shard import Shard
     from epochfence.torch import Replica
     from epochfence.torch.training_state import TrainingState
 

@@ -18,7 +18,8 @@ from epochfence.quorum.replication import transfers
 from epochfence.quorum.state import Counter, Group, JobState
 from epochfence.quorum.steps import commit
 from epochfence.rank.state_worker import StateWorker
-from epochfence.state import GradientBuffer, Shard
+from epochfence.state.gradients import GradientBuffer
+from epochfence.state.shard import Shard
 
 
 def wrap_function(owner: object, name: str, wrapper: Callable[..., Any]) -> None:

@@ -13,7 +13,10 @@ import numpy as np
 from epochfence.healing import ChunkServer, Healer
 from epochfence.protocol.rank_messages import Heal, RankPosition
 from epochfence.protocol.records import Address, Snapshot, StepValue, Stripe
-from epochfence.state import GradientBuffer, Shard, Update, UpdateLink
+from epochfence.state.gradients import GradientBuffer
+from epochfence.state.manifest import UpdateLink
+from epochfence.state.shard import Shard
+from epochfence.state.update import Update
 from epochfence.storage import DiskStore
 from epochfence.transport.listener import accept_clients
 from epochfence.transport.sockets import create_listener

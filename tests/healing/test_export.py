@@ -14,14 +14,15 @@ from safetensors import safe_open
 from safetensors.numpy import load_file
 
 from epochfence.checkpoint import export
-from epochfence.checkpoint.file import ExportInfo, write_rank_file
+from epochfence.checkpoint.file import write_rank_file
+from epochfence.checkpoint.info import ExportInfo
 from epochfence.errors import ConfigurationError, ReplayMismatchError, StorageError
 from epochfence.protocol import records
 from epochfence.protocol.discovery import ServiceInfo
 from epochfence.protocol.records import Term
 from epochfence.protocol.schedule import truncate_schedule
 from epochfence.protocol.service_messages import SnapshotGrant
-from epochfence.state import Shard
+from epochfence.state.shard import Shard
 from epochfence.storage import DiskStore, RecordFile
 from epochfence.transport.encryption import SecureSocket
 from epochfence.transport.framing import encode_frame

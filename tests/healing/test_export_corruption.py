@@ -4,15 +4,10 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from epochfence.checkpoint.file import (
-    ExportInfo,
-    find_export_info,
-    get_rank_path,
-    read_export,
-    write_rank_file,
-)
+from epochfence.checkpoint.file import find_export_info, get_rank_path, read_export, write_rank_file
+from epochfence.checkpoint.info import ExportInfo
 from epochfence.errors import StorageError
-from epochfence.state import Shard
+from epochfence.state.shard import Shard
 
 
 @pytest.fixture

@@ -12,10 +12,11 @@ from jobs.job import Job
 from monitoring.monitored_job import run_command
 
 from epochfence.checkpoint import export
-from epochfence.checkpoint.file import ExportInfo, get_rank_path, read_export, write_rank_file
+from epochfence.checkpoint.file import get_rank_path, read_export, write_rank_file
+from epochfence.checkpoint.info import ExportInfo
 from epochfence.errors import StorageError
 from epochfence.protocol.records import Address
-from epochfence.state import Shard
+from epochfence.state.shard import Shard
 from epochfence.storage import files
 from epochfence.transport.sockets import create_listener
 

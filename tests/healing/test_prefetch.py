@@ -14,7 +14,7 @@ from epochfence.healing.fetcher import Fetcher
 from epochfence.healing.messages import Request, TransferTag
 from epochfence.healing.provisional import ReductionOutput, create_provisional_manifest
 from epochfence.protocol.records import Address
-from epochfence.state import GradientBuffer
+from epochfence.state.gradients import GradientBuffer
 
 CHUNK_ELEMENTS = 4096
 CHUNK_COUNT = 64

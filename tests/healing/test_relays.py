@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from epochfence.healing import download, session
 from epochfence.protocol.service_messages import TransferFailed
-from epochfence.state import GradientBuffer
+from epochfence.state.gradients import GradientBuffer
 
 
 def test_first_request_for_a_snapshot_has_one_chunk(create_job):

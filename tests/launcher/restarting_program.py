@@ -15,8 +15,8 @@ import numpy as np
 
 from epochfence import Replica
 from epochfence.healing.download import Download
-from epochfence.state import Shard
 from epochfence.state.layout import Layout
+from epochfence.state.shard import Shard
 
 TENSOR_BYTES = 16 << 20
 CHUNK_BYTES = 2 * TENSOR_BYTES // 128

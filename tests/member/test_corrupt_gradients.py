@@ -7,7 +7,7 @@ from jobs.trainer import Trainer
 from epochfence import Replica, SparseGradient
 from epochfence.rank.submission import Submission
 from epochfence.rank.trainer import Trainer as RankTrainer
-from epochfence.state import GradientBuffer
+from epochfence.state.gradients import GradientBuffer
 
 
 class CorruptingTrainer(Trainer):

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from jobs.trainer import Trainer
 
-from epochfence.state import GradientBuffer
+from epochfence.state.gradients import GradientBuffer
 
 
 class FaultyTrainer(Trainer):

@@ -9,7 +9,7 @@ from jobs.trainer import Trainer
 
 from epochfence import ConfigurationError, Replica
 from epochfence.rank.effects import VerificationEnded
-from epochfence.state import Shard
+from epochfence.state.shard import Shard
 
 
 class PipelineTrainer(Trainer):

@@ -9,8 +9,8 @@ import pytest
 from state.test_store import flip_bit, read_valid_chunks
 
 from epochfence.protocol.records import Stripe
-from epochfence.state import Shard
 from epochfence.state.manifest import MIN_CHUNK_BYTES, get_stripe_chunks
+from epochfence.state.shard import Shard
 from epochfence.storage import DiskStore, files
 
 CHUNK_COUNT, CHANGED_COUNT = 33, 2

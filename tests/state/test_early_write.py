@@ -12,7 +12,8 @@ from state.test_store import create_saved_shard, read_valid_chunks
 
 from epochfence.protocol.records import Stripe
 from epochfence.rank.stripe_writer import StripeWriter
-from epochfence.state import GradientBuffer, UpdateLink, get_stripe_chunks
+from epochfence.state.gradients import GradientBuffer
+from epochfence.state.manifest import UpdateLink, get_stripe_chunks
 from epochfence.storage import DiskStore, files
 
 ELEMENT_COUNT = 1_000_003

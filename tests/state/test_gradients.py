@@ -5,7 +5,8 @@ import numpy as np
 import pytest
 
 from epochfence.errors import ConfigurationError
-from epochfence.state import GradientBuffer, UpdateLink
+from epochfence.state.gradients import GradientBuffer
+from epochfence.state.manifest import UpdateLink
 
 
 def create_gradients():

@@ -16,7 +16,7 @@ from state.test_store import create_saved_shard, read_valid_chunks
 
 from epochfence.protocol.records import Stripe
 from epochfence.rank.stripe_writer import StripeWriter
-from epochfence.state import GradientBuffer
+from epochfence.state.gradients import GradientBuffer
 from epochfence.storage import DiskStore, files
 
 MIB = 1 << 20

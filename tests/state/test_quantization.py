@@ -9,10 +9,12 @@ import numpy as np
 import pytest
 from xxhash import xxh3_64_hexdigest
 
-from epochfence.state import GradientBuffer, Update, UpdateLink, quantization
-from epochfence.state.gradients import BLOCK_BYTES, describe_gradients
+from epochfence.state import quantization
+from epochfence.state.gradients import BLOCK_BYTES, GradientBuffer, describe_gradients
+from epochfence.state.manifest import UpdateLink
 from epochfence.state.memory import BufferPool
 from epochfence.state.quantization import QUANTIZED_ENCODINGS, UNIT_LENGTH
+from epochfence.state.update import Update
 
 MAX_ERRORS = {"int8": 0.012, "int4": 0.11, "int2": 0.37}
 """Relative to the norm of normally distributed values, for one quantization."""

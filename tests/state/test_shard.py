@@ -4,7 +4,9 @@ import pytest
 
 from epochfence.errors import ConfigurationError
 from epochfence.protocol.records import Stripe
-from epochfence.state import Shard, get_stripe_chunks, saved_copy
+from epochfence.state import saved_copy
+from epochfence.state.manifest import get_stripe_chunks
+from epochfence.state.shard import Shard
 
 PADDED = np.dtype([("flag", "u1"), ("value", "f8"), ("pair", "i2", (2,))], align=True)
 

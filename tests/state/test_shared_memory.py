@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from epochfence.launcher.saved_copies import SavedCopyFile
-from epochfence.state import Shard
+from epochfence.state.shard import Shard
 from epochfence.state.shared_memory import open_saved_buffer
 
 BYTE_COUNT = (4 << 20) + 100

@@ -9,9 +9,10 @@ import pytest
 
 from epochfence.errors import ConfigurationError
 from epochfence.rank.submission import Submission
-from epochfence.state import GradientBuffer, UpdateLink, _small_tensors
+from epochfence.state import _small_tensors
+from epochfence.state.gradients import GradientBuffer
 from epochfence.state.guard import StateGuard
-from epochfence.state.manifest import compute_digests, split_chunks
+from epochfence.state.manifest import UpdateLink, compute_digests, split_chunks
 from epochfence.state.shard import Shard
 
 LINK = UpdateLink(1, "", "", 1)

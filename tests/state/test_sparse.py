@@ -9,11 +9,13 @@ from jobs.support import wait_for_result
 
 from epochfence import ConfigurationError, SparseGradient
 from epochfence.protocol.records import Stripe
-from epochfence.state import GradientBuffer, Shard, Update, UpdateLink, _rows
-from epochfence.state.gradients import describe_gradients
-from epochfence.state.manifest import decode_manifest
+from epochfence.state import _rows
+from epochfence.state.gradients import GradientBuffer, describe_gradients
+from epochfence.state.manifest import UpdateLink, decode_manifest
 from epochfence.state.memory import BufferPool
 from epochfence.state.saved_copy import ROW_REFRESH_PERIOD_SAVES, RowChanges
+from epochfence.state.shard import Shard
+from epochfence.state.update import Update
 from epochfence.storage import DiskStore
 
 LINK = UpdateLink(1, "base", "", 1)

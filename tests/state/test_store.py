@@ -10,7 +10,9 @@ import pytest
 
 from epochfence.errors import StorageError
 from epochfence.protocol.records import Stripe
-from epochfence.state import GradientBuffer, Shard, UpdateLink
+from epochfence.state.gradients import GradientBuffer
+from epochfence.state.manifest import UpdateLink
+from epochfence.state.shard import Shard
 from epochfence.storage import DiskStore, RecordFile, files
 from epochfence.storage.record_file import MIN_REGION_BYTES
 

@@ -10,7 +10,9 @@ import pytest
 
 from epochfence.protocol.records import Stripe
 from epochfence.rank.stripe_writer import MAX_PAUSE_SECONDS, StripeWriter
-from epochfence.state import GradientBuffer, Shard, UpdateLink
+from epochfence.state.gradients import GradientBuffer
+from epochfence.state.manifest import UpdateLink
+from epochfence.state.shard import Shard
 from epochfence.storage import DiskStore
 
 TIMEOUT_SECONDS = 120

@@ -8,9 +8,10 @@ import torch
 from torch import nn
 
 from epochfence import GROUP_SUM_KEY
-from epochfence.state import GradientBuffer, Shard
+from epochfence.state.gradients import GradientBuffer
 from epochfence.state.layout import Layout
 from epochfence.state.saved_copy import RowChanges
+from epochfence.state.shard import Shard
 from epochfence.torch.optim.square_root import ExactSquareRoots
 from epochfence.torch.training_state import TrainingState
 

@@ -7,7 +7,7 @@ from torch import nn, optim
 from torch_adapter.local_member import LocalMember
 
 from epochfence import ConfigurationError
-from epochfence.state import GradientBuffer
+from epochfence.state.gradients import GradientBuffer
 from epochfence.torch.model.buffers import ModelBuffers
 
 

@@ -8,7 +8,7 @@ from torch import nn, optim
 from torch_adapter.local_member import LocalMember, run_plain_step
 from torch_adapter.test_buffer_reduction import create_member
 
-from epochfence.state import GradientBuffer
+from epochfence.state.gradients import GradientBuffer
 from epochfence.state.metrics import MAX_WEIGHT, scale_gradients
 from epochfence.torch.auxiliary.hyperparameters import PROPOSAL_KEY
 from epochfence.torch.backward.gradients import FORMAT_KEY

@@ -10,7 +10,7 @@ from torch_adapter.test_loader import create_loader
 
 from epochfence import ConfigurationError, RefusedError, Step
 from epochfence.checkpoint.export import export_from_service
-from epochfence.checkpoint.file import ExportInfo
+from epochfence.checkpoint.info import ExportInfo
 from epochfence.checkpoint.loaded import record_loaded_export
 from epochfence.testing.cluster import Cluster
 from epochfence.torch import Replica, load_export

@@ -8,8 +8,9 @@ import torch
 from torch import nn
 
 from epochfence import ConfigurationError
-from epochfence.checkpoint.file import ExportInfo, write_rank_file
-from epochfence.state import Shard
+from epochfence.checkpoint.file import write_rank_file
+from epochfence.checkpoint.info import ExportInfo
+from epochfence.state.shard import Shard
 from epochfence.torch import load_export
 from epochfence.torch.training_state import TrainingState
 

@@ -9,8 +9,8 @@ import pytest
 from epochfence.objectstore.chunks import UploadedShard
 from epochfence.objectstore.client import DirectoryStore, StoreError
 from epochfence.protocol.uploads import UploadLocation
-from epochfence.state import Shard
 from epochfence.state.manifest import split_chunks
+from epochfence.state.shard import Shard
 
 WEIGHTS = np.arange(100_000, dtype=np.float32)
 

@@ -7,10 +7,11 @@ import numpy as np
 import pytest
 
 from epochfence.checkpoint import export
-from epochfence.checkpoint.file import ExportInfo, read_export, write_rank_file, write_rank_header
+from epochfence.checkpoint.file import read_export, write_rank_file, write_rank_header
+from epochfence.checkpoint.info import ExportInfo
 from epochfence.errors import StorageError
-from epochfence.state import Shard
 from epochfence.state.manifest import split_chunks
+from epochfence.state.shard import Shard
 from epochfence.storage.export_file import ExportFile, get_rank_path
 
 

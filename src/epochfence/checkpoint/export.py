@@ -18,7 +18,6 @@ from msgspec.structs import replace
 
 from epochfence.checkpoint import uploaded
 from epochfence.checkpoint.file import (
-    ExportInfo,
     create_tensor_views,
     find_any_rank_info,
     find_export_info,
@@ -28,6 +27,7 @@ from epochfence.checkpoint.file import (
     write_rank_file,
     write_rank_header,
 )
+from epochfence.checkpoint.info import ExportInfo
 from epochfence.checkpoint.stopped_job import StoppedJob, open_stopped_job
 from epochfence.errors import (
     ConfigurationError,
@@ -36,9 +36,9 @@ from epochfence.errors import (
     ReplayMismatchError,
     StorageError,
 )
-from epochfence.healing.download import DownloadCancelledError
+from epochfence.healing.download import DownloadCancelledError, Transfer
 from epochfence.healing.environment import describe_environment
-from epochfence.healing.fetcher import Fetcher, FetchScope, MissingDataError, Transfer
+from epochfence.healing.fetcher import Fetcher, FetchScope, MissingDataError
 from epochfence.healing.history import History
 from epochfence.healing.messages import TransferTag
 from epochfence.protocol.records import Address, Snapshot, format_job_id, get_lineage_id
@@ -50,11 +50,11 @@ from epochfence.protocol.service_messages import (
 )
 from epochfence.protocol.stripe_sources import select_sources
 from epochfence.protocol.uploads import ExportLocation, SharedExportResult, UploadLocation
-from epochfence.state import Manifest, Shard
-from epochfence.state.manifest import split_chunks
+from epochfence.state.manifest import Manifest, split_chunks
 from epochfence.state.memory import Array, allocate_buffer
 from epochfence.state.metrics import separate_metrics
 from epochfence.state.saved_copy import Staging
+from epochfence.state.shard import Shard
 from epochfence.storage import files
 from epochfence.system.directory_lock import LOCK_FILE_NAME, DirectoryLock, DirectoryLockedError
 from epochfence.system.paths import parse_local_path

@@ -3,15 +3,13 @@
 import weakref
 from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import TYPE_CHECKING
 
-if TYPE_CHECKING:
-    from epochfence.checkpoint.file import ExportInfo
+from epochfence.checkpoint.info import ExportInfo
 
 
 @dataclass(frozen=True)
 class LoadedExport:
-    info: "ExportInfo"
+    info: ExportInfo
     destinations: list[weakref.ref[object]]
     """The arrays or modules that it was loaded into."""
 
@@ -27,11 +25,11 @@ class LoadedExport:
 _loaded_exports: list[LoadedExport] = []
 
 
-def record_loaded_export(info: "ExportInfo", destinations: Iterable[object]) -> None:
+def record_loaded_export(info: ExportInfo, destinations: Iterable[object]) -> None:
     _loaded_exports.append(LoadedExport(info, list(map(weakref.ref, destinations))))
 
 
-def add_destinations(owners: list[object], arrays: list[object]) -> list["ExportInfo"]:
+def add_destinations(owners: list[object], arrays: list[object]) -> list[ExportInfo]:
     """Record that the exports loaded into one of `owners` are in `arrays` too, and return them."""
     exports = [export for export in _loaded_exports if export.may_be_source_of(owners)]
     for export in exports:

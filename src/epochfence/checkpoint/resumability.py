@@ -6,7 +6,7 @@ from pathlib import Path
 from epochfence.checkpoint.stopped_job import StoppedJob, open_stopped_job
 from epochfence.errors import ConfigurationError, StorageError
 from epochfence.healing.fetcher import Fetcher
-from epochfence.state import Manifest
+from epochfence.state.manifest import Manifest
 
 
 def _find_complete_manifest(fetcher: Fetcher, checksum: str) -> Manifest | None:

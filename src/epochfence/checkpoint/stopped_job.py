@@ -7,7 +7,7 @@ from contextlib import ExitStack, closing
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from epochfence.checkpoint.file import ExportInfo
+from epochfence.checkpoint.info import ExportInfo
 from epochfence.errors import ConfigurationError, StorageError
 from epochfence.protocol.adoption import find_adopted_step, refute_claims
 from epochfence.protocol.records import (

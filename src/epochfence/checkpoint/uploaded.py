@@ -4,12 +4,8 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from epochfence.checkpoint.file import (
-    ExportInfo,
-    create_tensor_views,
-    locate_weights,
-    write_rank_file,
-)
+from epochfence.checkpoint.file import create_tensor_views, locate_weights, write_rank_file
+from epochfence.checkpoint.info import ExportInfo
 from epochfence.errors import ConfigurationError
 from epochfence.objectstore.chunks import REQUEST_TIMEOUT_SECONDS, UploadedShard, transfer_chunks
 from epochfence.objectstore.client import open_store

@@ -6,7 +6,9 @@ from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from epochfence.healing.provisional import FinishedSpans, ReductionOutput
-from epochfence.state import ChunkSet, Manifest, Shard, Update
+from epochfence.state.manifest import ChunkSet, Manifest
+from epochfence.state.shard import Shard
+from epochfence.state.update import Update
 from epochfence.storage import StripeSource
 from epochfence.storage.stripe_file import StripeFile
 

@@ -9,18 +9,16 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from queue import Empty, Queue
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from epochfence.healing.exchange import Exchange
-from epochfence.healing.messages import MAX_REQUEST_CHUNK_COUNT, Request, expand_ranges
+from epochfence.healing.messages import MAX_REQUEST_CHUNK_COUNT, Request, TransferTag, expand_ranges
 from epochfence.healing.pacing import LinkEstimate, RateLimiter
+from epochfence.healing.receive_window import ReceiveWindow
 from epochfence.protocol.records import Address
 from epochfence.state.layout import copy_memory
 from epochfence.state.manifest import Manifest, decode_manifest
 from epochfence.state.saved_copy import Staging
-
-if TYPE_CHECKING:
-    from epochfence.healing.fetcher import Fetcher, Transfer
 
 LOCAL_RETRY_SECONDS = 1.0
 TICK_SECONDS = 0.005
@@ -41,6 +39,28 @@ _generator = random.Random()
 
 class DownloadCancelledError(Exception):
     """The caller cancelled the download, or its staging buffer was revoked."""
+
+
+@dataclass(frozen=True, eq=False)
+class Transfer:
+    tag: TransferTag
+    addresses: tuple[Address, ...]
+
+
+class DownloadContext(Protocol):
+    """The connections, local disks and counters that all downloads of one fetcher share."""
+
+    transfer: Transfer | None
+    client_id: int
+    useful_addresses: frozenset[Address]
+    missing: dict[str, str]
+    window: ReceiveWindow
+
+    def is_remote(self, address: Address) -> bool: ...
+    def start_exchange(self, exchange: Exchange, on_done: Callable[[Exchange], None]) -> None: ...
+    def count_received(self, manifest: Manifest, byte_count: int, rejected_count: int) -> None: ...
+    def read_local_manifest(self, checksum: str) -> Manifest | None: ...
+    def read_local_chunks(self, staging: Staging) -> None: ...
 
 
 @dataclass(eq=False)
@@ -87,7 +107,7 @@ class Download:
 
     def __init__(
         self,
-        fetcher: "Fetcher",
+        fetcher: DownloadContext,
         checksum: str,
         cancelled: threading.Event,
         report_missing: Callable[[set[int] | None], None],

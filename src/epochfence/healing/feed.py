@@ -10,8 +10,9 @@ from epochfence.healing.fetcher import Fetcher, FetchScope
 from epochfence.healing.history import History
 from epochfence.healing.provisional import count_dense_bytes
 from epochfence.healing.spool import Spool
-from epochfence.state import Manifest, Update
+from epochfence.state.manifest import Manifest
 from epochfence.state.saved_copy import Staging
+from epochfence.state.update import Update
 
 FETCH_THREAD_COUNT = 8
 """An update takes two round trips. The spool's budget allows fewer fetches of large ones."""

@@ -9,19 +9,18 @@ from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from queue import Empty, Queue
 
-from epochfence.healing.download import Download, DownloadCancelledError
+from epochfence.healing.download import Download, DownloadCancelledError, Transfer
 from epochfence.healing.exchange import ConnectionPool, Exchange
-from epochfence.healing.messages import TransferTag
 from epochfence.healing.pacing import MIN_BATCH_BYTES, LinkEstimate, RateLimiter
 from epochfence.healing.provisional import count_dense_bytes, create_provisional_manifest
 from epochfence.objectstore.chunks import UploadedShard, transfer_chunks
 from epochfence.objectstore.client import StoreError
 from epochfence.protocol.records import Address
-from epochfence.state import Manifest, Update
-from epochfence.state.manifest import group_ranges
+from epochfence.state.manifest import Manifest, group_ranges
 from epochfence.state.memory import BufferPool, map_parallel
 from epochfence.state.saved_copy import Staging
 from epochfence.state.sparse import split_specs
+from epochfence.state.update import Update
 from epochfence.storage import StripeSource, files
 from epochfence.storage.stripe_file import StripeFile
 from epochfence.transport.credentials import Token
@@ -33,12 +32,6 @@ MAX_LISTED_RANGE_COUNT = 8
 
 class MissingDataError(Exception):
     """No source offers a part of an object."""
-
-
-@dataclass(frozen=True, eq=False)
-class Transfer:
-    tag: TransferTag
-    addresses: tuple[Address, ...]
 
 
 @dataclass(frozen=True)

@@ -7,15 +7,17 @@ from concurrent.futures import Future
 from contextlib import closing
 from typing import Any
 
-from epochfence.healing.download import DownloadCancelledError
-from epochfence.healing.fetcher import Fetcher, FetchScope, Transfer
+from epochfence.healing.download import DownloadCancelledError, Transfer
+from epochfence.healing.fetcher import Fetcher, FetchScope
 from epochfence.healing.messages import TransferTag
 from epochfence.healing.server import ChunkServer
 from epochfence.healing.session import HealSession, Learner
 from epochfence.protocol.rank_messages import Heal, RankReply
 from epochfence.protocol.records import NO_STEP, Address, HealProgress, StepValue
-from epochfence.state import Manifest, Shard, Update
+from epochfence.state.manifest import Manifest
 from epochfence.state.saved_copy import Staging
+from epochfence.state.shard import Shard
+from epochfence.state.update import Update
 from epochfence.storage import CheckpointStore
 from epochfence.transport.credentials import Token
 

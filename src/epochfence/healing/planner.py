@@ -6,7 +6,8 @@ from dataclasses import dataclass
 
 from epochfence.healing.fetcher import Fetcher, FetchScope, MissingDataError
 from epochfence.healing.history import HistoryEntry
-from epochfence.state import Manifest, Shard
+from epochfence.state.manifest import Manifest
+from epochfence.state.shard import Shard
 from epochfence.storage.stripe_file import StripeFile
 
 StateVersion = tuple[int, str]

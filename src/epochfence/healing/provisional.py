@@ -10,10 +10,16 @@ from collections import Counter
 from collections.abc import Sequence
 from functools import cached_property
 
-from epochfence.state import ChunkSet, Manifest, Update, UpdateLink
-from epochfence.state.manifest import DIGEST_BYTES, TensorSpec, choose_chunk_bytes
+from epochfence.state.manifest import (
+    DIGEST_BYTES,
+    ChunkSet,
+    Manifest,
+    TensorSpec,
+    UpdateLink,
+    choose_chunk_bytes,
+)
 from epochfence.state.sparse import split_specs
-from epochfence.state.update import Packing
+from epochfence.state.update import Packing, Update
 
 FinishedSpans = Sequence[tuple[int, int, int, int]]
 """Segment index, first element, element count and checksum. The spans are disjoint."""

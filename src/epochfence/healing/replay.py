@@ -5,7 +5,8 @@ from collections.abc import Callable
 
 from epochfence.healing.feed import UpdateFeed
 from epochfence.healing.history import History
-from epochfence.state import Shard, Update
+from epochfence.state.shard import Shard
+from epochfence.state.update import Update
 
 BATCH_SECONDS = 0.5
 """A learner that is behind hashes its state, and yields the training thread, this often."""

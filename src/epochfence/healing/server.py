@@ -21,11 +21,12 @@ from epochfence.healing.messages import (
     TransferTag,
 )
 from epochfence.healing.uploads import UploadScheduler
-from epochfence.state import ChunkSet, Manifest, Pin, Shard, Update
 from epochfence.state.layout import copy_memory
-from epochfence.state.manifest import MAX_CHUNK_BYTES, group_ranges
+from epochfence.state.manifest import MAX_CHUNK_BYTES, ChunkSet, Manifest, group_ranges
 from epochfence.state.memory import allocate_buffer, shorten_switch_interval
-from epochfence.state.saved_copy import Staging
+from epochfence.state.saved_copy import Pin, Staging
+from epochfence.state.shard import Shard
+from epochfence.state.update import Update
 from epochfence.storage import CheckpointStore, files
 from epochfence.storage.stripe_file import StripeFile
 from epochfence.storage.stripe_index import StripeIndex

@@ -12,10 +12,10 @@ from typing import Any, TypeVar
 
 from epochfence.errors import ReplayMismatchError
 from epochfence.healing.catalog import Catalog
-from epochfence.healing.download import DownloadCancelledError
+from epochfence.healing.download import DownloadCancelledError, Transfer
 from epochfence.healing.environment import describe_differences
 from epochfence.healing.feed import UpdateFeed
-from epochfence.healing.fetcher import Fetcher, FetchScope, MissingDataError, Transfer
+from epochfence.healing.fetcher import Fetcher, FetchScope, MissingDataError
 from epochfence.healing.history import ForeignBaseError, History
 from epochfence.healing.messages import TransferTag
 from epochfence.healing.planner import HealPlan, StateVersion, choose_plan
@@ -26,8 +26,10 @@ from epochfence.objectstore.client import StoreError
 from epochfence.protocol.rank_messages import Heal, RankPosition, RankReply
 from epochfence.protocol.records import NO_STEP, Address, HealProgress, Snapshot, StepValue
 from epochfence.protocol.service_messages import TransferFailed
-from epochfence.state import ChunkSet, Manifest, Shard, Update
+from epochfence.state.manifest import ChunkSet, Manifest
 from epochfence.state.saved_copy import Staging
+from epochfence.state.shard import Shard
+from epochfence.state.update import Update
 from epochfence.storage import CheckpointStore
 from epochfence.transport.credentials import Token
 

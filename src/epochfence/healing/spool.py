@@ -8,9 +8,9 @@ from contextlib import suppress
 from pathlib import Path
 from typing import IO, NamedTuple
 
-from epochfence.state import ChunkSet, Manifest, Update
-from epochfence.state.manifest import compute_digests, decode_manifest
+from epochfence.state.manifest import ChunkSet, Manifest, compute_digests, decode_manifest
 from epochfence.state.memory import BufferPool
+from epochfence.state.update import Update
 from epochfence.storage import files
 
 MIN_MEMORY_BYTES = 32 << 20

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping
 
 import numpy as np
 
-from epochfence.checkpoint.file import ExportInfo
+from epochfence.checkpoint.info import ExportInfo
 from epochfence.checkpoint.loaded import take_loaded_exports
 from epochfence.errors import ConfigurationError
 from epochfence.protocol.inputs import (

@@ -9,8 +9,8 @@ from collections.abc import Mapping
 import numpy as np
 
 from epochfence.errors import RefusedError
-from epochfence.state import Shard
 from epochfence.state.memory import Array, allocate_buffer
+from epochfence.state.shard import Shard
 
 
 def _copy_to_mapping(state: Mapping[str, Array]) -> dict[str, Array]:

@@ -7,9 +7,10 @@ from xxhash import xxh3_64_hexdigest
 
 from epochfence.collective.reduction import InputProgress, ResultSpan, Segment
 from epochfence.rank.effects import ReduceGradient
-from epochfence.state import GradientBuffer, Update
+from epochfence.state.gradients import GradientBuffer
 from epochfence.state.memory import Array, ArrayChecksum
 from epochfence.state.sparse import SparseGradient
+from epochfence.state.update import Update
 
 ROW_PHASE = 1
 

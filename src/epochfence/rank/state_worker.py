@@ -17,11 +17,12 @@ from epochfence.rank.initial_state import InitialState
 from epochfence.rank.stripe_writer import EarlyWrite, StripeWriter
 from epochfence.rank.threads import RankThreads
 from epochfence.rank.update_worker import HeldUpdate
-from epochfence.state import Manifest, Update, UpdateLink
 from epochfence.state.backend import HostBackend, StateBackend
 from epochfence.state.gradients import Gradients, describe_gradients
+from epochfence.state.manifest import Manifest, UpdateLink
 from epochfence.state.saved_copy import RowChanges
 from epochfence.state.sparse import ChangedRows
+from epochfence.state.update import Update
 
 logger = logging.getLogger(__name__)
 MAX_APPLICATION_COUNT = 4

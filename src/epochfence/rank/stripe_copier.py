@@ -6,14 +6,14 @@ from collections.abc import Callable
 from contextlib import closing
 from dataclasses import dataclass, field
 
-from epochfence.healing.download import DownloadCancelledError
-from epochfence.healing.fetcher import Fetcher, FetchScope, MissingDataError, Transfer
+from epochfence.healing.download import DownloadCancelledError, Transfer
+from epochfence.healing.fetcher import Fetcher, FetchScope, MissingDataError
 from epochfence.healing.messages import TransferTag
 from epochfence.protocol.member_settings import MemberSettings
 from epochfence.protocol.rank_messages import CopyStripe, EnterEpoch, KeepStripes, RankReply
 from epochfence.protocol.records import STRIPE_COPY_COUNT, Snapshot, Stripe
 from epochfence.protocol.service_messages import StripeCopied
-from epochfence.state import ChunkSet, Manifest
+from epochfence.state.manifest import ChunkSet, Manifest
 from epochfence.state.memory import allocate_buffer
 from epochfence.state.saved_copy import Pin, Staging
 from epochfence.storage import CheckpointStore

@@ -13,8 +13,10 @@ from epochfence.protocol.rank_messages import RankPosition, RankReply
 from epochfence.protocol.records import Snapshot, Stripe
 from epochfence.protocol.service_messages import StorageFailed
 from epochfence.rank.threads import RankThreads
-from epochfence.state import Manifest, Shard, Update, UpdateLink
+from epochfence.state.manifest import Manifest, UpdateLink
 from epochfence.state.saved_copy import CorruptPinError
+from epochfence.state.shard import Shard
+from epochfence.state.update import Update
 from epochfence.storage import CheckpointStore
 from epochfence.storage.interface import WrittenChunks
 from epochfence.storage.space_reserve import FULL_DISK_ERRNOS, ReserveExhaustedError

@@ -23,11 +23,12 @@ from epochfence.rank.submission import GradientProgress, Submission
 from epochfence.rank.threads import RankThreads
 from epochfence.repair.download import ResultDownload
 from epochfence.repair.server import AttemptKey, Results, ResultServer
-from epochfence.state import GradientBuffer, Manifest, Update, UpdateLink
 from epochfence.state.encodings import FLOAT64_ENCODING
-from epochfence.state.gradients import Gradients
+from epochfence.state.gradients import GradientBuffer, Gradients
+from epochfence.state.manifest import Manifest, UpdateLink
 from epochfence.state.memory import Array
 from epochfence.state.sparse_buffer import BITMAP_ENCODING
+from epochfence.state.update import Update
 from epochfence.transport.credentials import Token
 
 logger = logging.getLogger(__name__)

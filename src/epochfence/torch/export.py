@@ -9,7 +9,7 @@ from torch import nn
 from torch.optim.lr_scheduler import LRScheduler
 
 from epochfence.checkpoint import file as export_file
-from epochfence.checkpoint.file import ExportInfo
+from epochfence.checkpoint.info import ExportInfo
 from epochfence.checkpoint.loaded import record_loaded_export
 from epochfence.errors import ConfigurationError
 from epochfence.protocol.inputs import describe_conflicts, find_conflicts

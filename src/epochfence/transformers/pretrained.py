@@ -9,7 +9,8 @@ import transformers
 from transformers.utils import GENERATION_CONFIG_NAME
 from transformers.utils.hub import cached_file
 
-from epochfence.checkpoint.file import ExportInfo, read_metadata
+from epochfence.checkpoint.file import read_metadata
+from epochfence.checkpoint.info import ExportInfo
 from epochfence.errors import ConfigurationError
 from epochfence.frameworks.work_directory import sync_parents, sync_tree
 from epochfence.torch.export import load_export

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable
 
-from epochfence.checkpoint.file import ExportInfo
+from epochfence.checkpoint.info import ExportInfo
 from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.protocol.steps import Step
 from epochfence.torch.data.loader import BatchLoader

@@ -7,7 +7,8 @@ import numpy as np
 import xxhash
 from torch import Tensor
 
-from epochfence.checkpoint.file import ExportInfo, read_export
+from epochfence.checkpoint.file import read_export
+from epochfence.checkpoint.info import ExportInfo
 from epochfence.errors import ConfigurationError
 from epochfence.state.memory import Array
 from epochfence.torch.model.parameters import MODEL_PREFIX, strip_wrappers
