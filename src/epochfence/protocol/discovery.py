@@ -34,6 +34,8 @@ class ServiceInfo(Message, frozen=True):
     run_id: str = ""
     saved_position: SavedPosition | None = None
     """That of its log. A recovered, working service omits it, since each step changes it."""
+    epoch_number: int = 0
+    """Only the active service's answer to GetServiceInfo has the number of its epoch."""
 
     @property
     def preference(self) -> tuple[bool, bool, Term]:

@@ -16,6 +16,7 @@ from epochfence.protocol.service_messages import CommandResult, FromService, Hel
 from epochfence.protocol.status import Status
 from epochfence.protocol.stripe_sources import OfferStripes
 from epochfence.quorum.effects import (
+    Append,
     Close,
     Effect,
     Fenced,
@@ -316,6 +317,7 @@ class ServiceMachine:
         if isinstance(self._role, Election):
             self.job_id = info.job_id or self.job_id
             self._role.adopt_settings(info)
+            self._effects += map(Append, self._role.abort_superseded_transfers(info.epoch_number))
         elif info.term > self._role.state.term and not self._is_working:
             self._become_standby(f"the service at {address} works with term {info.term.counter}")
 
@@ -343,7 +345,9 @@ class ServiceMachine:
         if type(message) is GetServiceInfo:
             if message.address and not self._is_foreign(message.job_id):
                 self._peers.record_query(message.address, now)
-            self._send_reply(connection, self.create_info(), is_last=False)
+            epoch_number = self.state.epoch_number if self.state else 0
+            info = replace(self.create_info(), epoch_number=epoch_number)
+            self._send_reply(connection, info, is_last=False)
         elif type(message) is MachineReport or type(message) is CordonMachine:
             self._handle_pool_message(connection, message)
         elif isinstance(self._role, Election):

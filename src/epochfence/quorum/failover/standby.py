@@ -16,7 +16,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from epochfence.protocol.discovery import SavedPosition, ServiceInfo
-from epochfence.protocol.records import NO_STEP, EpochRecord, LogRecord, Term
+from epochfence.protocol.records import NO_STEP, EpochRecord, LogRecord, Term, TransferRecord
 from epochfence.protocol.service_messages import Hello, Redirect, Report, Vote
 from epochfence.quorum.admission import sessions, voters
 from epochfence.quorum.epochs.quorums import FORCE_COMMAND, find_missing_confirmation
@@ -136,6 +136,22 @@ class Election:
         """Copy those of a working service. The job's record overrides them at a takeover."""
         values: dict[str, Any] = {**info.settings, "run_id": info.run_id or self.options.run_id}
         self.options, self._knows_settings = dataclasses.replace(self.options, **values), True
+
+    def abort_superseded_transfers(self, epoch_number: int) -> list[TransferRecord]:
+        """Return the records that end the log's open transfers from before `epoch_number`.
+
+        The service of that epoch may never hear of them: a superseded service opens transfers
+        until it is fenced, and a pool stops their learners before they report.
+        """
+        transfers = {r.transfer_id: r for r in self.log if isinstance(r, TransferRecord)}
+        reason = f"another service has started epoch {epoch_number}"
+        aborted = [
+            replace(transfer, state="aborted", reason=reason)
+            for transfer in transfers.values()
+            if transfer.state == "open" and transfer.epoch < epoch_number
+        ]
+        self.log = [*self.log, *aborted] if aborted else self.log
+        return aborted
 
     def request_vote(self, connection: int, hello: Hello, now: float) -> EpochRecord | None:
         """Expect a vote on `connection`, and return the record that it may omit."""
