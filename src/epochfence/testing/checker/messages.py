@@ -62,6 +62,7 @@ class Job(Record, frozen=True):
     layouts: tuple[str, ...]
     generation: int = 0
     fork: Fork | None = None
+    inputs: dict[str, str] = msgspec.field(default_factory=dict)
 
 
 class FailedBatch(Record, frozen=True):
