@@ -1,6 +1,8 @@
 """Measures the step time of a fixed global batch: without a group, reproducible and audited.
 
 python benchmarks/fixed_batch.py --groups 4 --list-length 8 --megabytes 64
+
+In the variants `early_exit` and `late_exit`, a group exits before or after its list of one step.
 """
 
 import argparse
@@ -17,10 +19,11 @@ import numpy as np
 from epochfence import Replica
 from epochfence.testing.cluster import Cluster
 
-STEP_COUNT = 12
+STEP_COUNT, EXIT_STEP = 12, 4
 VARIANTS: dict[str, dict[str, object]] = {
     "plain": {},
-    "absent": {},
+    "early_exit": {},
+    "late_exit": {},
     "reproducible": {"reproducible": True},
     "audited": {"audit_interval": 1},
 }
@@ -29,26 +32,31 @@ VARIANTS: dict[str, dict[str, object]] = {
 def run_member(arguments: argparse.Namespace) -> None:
     gradient = np.random.default_rng(0).normal(size=arguments.megabytes << 18).astype(np.float32)
     state, times = {"weights": np.zeros_like(gradient)}, []
-    if arguments.member == "absent" and os.environ["EPOCHFENCE_GROUP"] == "1":
-        final_step = 1
-    else:
-        final_step = STEP_COUNT
+
+    def exit_if_due(variant: str, step_index: int) -> None:
+        is_due = (arguments.member, step_index) == (variant, EXIT_STEP)
+        if is_due and os.environ["EPOCHFENCE_GROUP"] == "1":
+            os._exit(1)
 
     def apply_update(state: dict, gradients: dict, _: int) -> None:
         state["weights"] -= gradients["weights"]
 
     with Replica(state, apply_update, on_saved=lambda _: times.append(time.monotonic())) as replica:
         for step in replica.iter_steps(STEP_COUNT, accumulate=True):
-            if step.index > final_step:
-                os._exit(1)
             for _ in step.batch_indexes:
                 time.sleep(arguments.batch_seconds)
+                exit_if_due("early_exit", step.index)
                 replica.accumulate_gradients({"weights": gradient})
+            exit_if_due("late_exit", step.index)
             replica.submit_gradients()
-    print("seconds", statistics.median(b - a for a, b in pairwise(times[4:-1])))
+    durations = [b - a for a, b in pairwise(times[-STEP_COUNT:-1])]
+    result = f"{statistics.median(durations[EXIT_STEP:]):.3f} s"
+    if arguments.member.endswith("exit"):
+        result += f" (the exit's step {durations[EXIT_STEP - 2]:.3f} s)"
+    print("result:", result)
 
 
-def measure_variant(arguments: argparse.Namespace, variant: str) -> float:
+def measure_variant(arguments: argparse.Namespace, variant: str) -> str:
     options = {
         "batches_per_step": arguments.groups * arguments.list_length,
         "heartbeat_timeout": 10,
@@ -64,7 +72,7 @@ def measure_variant(arguments: argparse.Namespace, variant: str) -> float:
     ):
         cluster.start_all()
         cluster.wait_for_exit(node := cluster.get_members(0)[0], timeout=600)
-        return float(node.read_log().rpartition("seconds ")[2].split()[0])
+        return node.read_log().rpartition("result: ")[2].splitlines()[0]
 
 
 if __name__ == "__main__":
@@ -79,5 +87,5 @@ if __name__ == "__main__":
     if arguments.member:
         run_member(arguments)
     for _ in range(0 if arguments.member else arguments.repeats):
-        results = (f"{name} {measure_variant(arguments, name):.3f} s" for name in VARIANTS)
+        results = (f"{name} {measure_variant(arguments, name)}" for name in VARIANTS)
         print(", ".join(results), flush=True)
