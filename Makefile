@@ -8,12 +8,17 @@ TEST_WORKERS ?= $(shell cores=$$(env -u OMP_NUM_THREADS nproc); echo $$((cores <
 
 BUILD_INPUTS := pyproject.toml setup.py $(wildcard src/epochfence/*/*.[ch])
 
-.PHONY: demo test lint setup
+# The tests of s3:// URLs start this server, and are skipped without it.
+MINIO := $(VENV)/s3-server/bin/minio
+MINIO_VERSION := 2025.01.20.14.49.07
+
+.PHONY: demo test lint setup s3-server
 
 demo: $(VENV)/.installed
 	$(BIN)/epochfence demo $(DEMO_ARGS)
 
 test: $(VENV)/.installed-test
+	@test -x $(MINIO) || command -v minio >/dev/null || echo 'The S3 tests are skipped. Run `make s3-server` to include them.'
 	$(BIN)/python -m pytest -n $(TEST_WORKERS) --dist worksteal --maxfail=20 $(TEST_ARGS)
 
 lint: $(VENV)/.installed-test
@@ -23,6 +28,12 @@ lint: $(VENV)/.installed-test
 	$(BIN)/lint-imports --no-cache
 
 setup: $(VENV)/.installed-test
+
+s3-server: $(MINIO)
+
+$(MINIO): | $(BIN)/python
+	@command -v micromamba >/dev/null || { echo 'Install micromamba, or put minio on PATH.' >&2; exit 1; }
+	micromamba create --yes --quiet --prefix $(abspath $(VENV))/s3-server --channel conda-forge minio-server=$(MINIO_VERSION)
 
 $(BIN)/python:
 	@$(PYTHON) -c 'import sys; sys.version_info >= (3, 11) or sys.exit("Python 3.11 or newer is required; pass PYTHON=")'

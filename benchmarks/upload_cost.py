@@ -1,6 +1,6 @@
 """Measures the training time that an upload or an export costs on saturated links.
 
-Each group has a host whose link tc limits, and computes nothing. The store is moto on the bridge of
+Each group has a host whose link tc limits, and computes nothing. The store is MinIO, in
 a private network. For comparison, a process on the first host fetches the same bytes from the
 groups, as a weights-only export does. Prints one JSON object.
 
@@ -17,8 +17,7 @@ import subprocess
 import sys
 import tempfile
 import time
-import urllib.request
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from itertools import pairwise
 from pathlib import Path
 
@@ -28,7 +27,10 @@ import numpy as np
 from epochfence.protocol.records import parse_addresses
 from epochfence.transport.client import fetch_status
 
-QUORUM, ENDPOINT = f"{limited_links.BRIDGE_HOST}:7000", f"http://{limited_links.BRIDGE_HOST}:7001"
+sys.path.insert(0, str(Path(__file__).parents[1] / "tests" / "uploads"))
+from minio_server import MinioServer, get_client_environment
+
+QUORUM, STORE_PORT = f"{limited_links.BRIDGE_HOST}:7000", 7001
 COMMAND = (sys.executable, "-m", "epochfence")
 TIMEOUT_SECONDS = 180
 STEADY_STEP_COUNT = 8
@@ -76,16 +78,10 @@ class Job(ExitStack):
         os.environ |= {
             "EPOCHFENCE_TOKEN": os.urandom(32).hex(),
             "EPOCHFENCE_RUN_ID": "upload-cost",
-            "AWS_ENDPOINT_URL": ENDPOINT,
-            "AWS_ACCESS_KEY_ID": "benchmark",
-            "AWS_SECRET_ACCESS_KEY": "benchmark",
-            "AWS_ALLOW_HTTP": "true",
-            "NO_PROXY": limited_links.BRIDGE_HOST,
+            **get_client_environment(limited_links.BRIDGE_HOST, STORE_PORT),
         }
-        moto = [sys.executable, "-m", "moto.server", "-H", limited_links.BRIDGE_HOST, "-p", "7001"]
-        self._start_process(moto, stderr=subprocess.DEVNULL)
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        wait_until(lambda: opener.open(urllib.request.Request(f"{ENDPOINT}/bucket", method="PUT")))
+        minio = MinioServer(self.directory / "minio", limited_links.BRIDGE_HOST, STORE_PORT)
+        self.enter_context(closing(minio)).create_bucket("bucket")
         options = [f"--groups={arguments.groups}", f"--listen={QUORUM}", "--retained-checkpoints=0"]
         options += ["--checkpoint-url=s3://bucket/job", "--retained-uploads=1"]
         options += [f"--upload-interval={arguments.upload_interval}", "--heartbeat-timeout=10"]

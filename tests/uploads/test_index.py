@@ -4,7 +4,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from msgspec.structs import replace
-from uploads.stores import ACCESS_KEY_ID, SESSION_TOKEN
+from uploads.minio_server import ACCESS_KEY_ID
+from uploads.stores import SESSION_TOKEN
 
 from epochfence import ConfigurationError
 from epochfence.objectstore import index as store_index
@@ -78,12 +79,24 @@ def test_deletion_keeps_published_and_later_uploads(store):
     assert set(store.list_names("uploads")) == {names[0], *names[2:], "notes"}
 
 
-def test_store_without_conditional_writes_is_refused(s3_server):
+@pytest.mark.parametrize("fault", ["ignored", "not atomic"])
+def test_store_without_conditional_writes_is_refused(s3_server, fault):
     store = open_store(s3_server.create_bucket(), 60)
-    store_index.check_conditional_writes(store)
-    s3_server.ignores_conditions = True
+    check = store_index.ConditionalWriteCheck()
+    check.check_store(store, is_index_new=True)
+    assert store.list_names(store_index.PROBES_PREFIX) == []
+    s3_server.condition_fault = fault
     with pytest.raises(StoreError, match="does not support conditional writes"):
-        store_index.check_conditional_writes(store)
+        check.check_store(store, is_index_new=True)
+
+
+def test_store_that_rarely_races_is_refused_and_stays_refused(s3_server, monkeypatch):
+    store, check = open_store(s3_server.create_bucket(), 60), store_index.ConditionalWriteCheck()
+    success_counts = iter([1] * 9 + [2] + [1] * 40 + [2])
+    monkeypatch.setattr(store_index, "_count_successful_probes", lambda _: next(success_counts))
+    for _ in range(2):
+        with pytest.raises(StoreError, match="does not support conditional writes"):
+            check.check_store(store, is_index_new=True)
 
 
 def test_errors_name_their_cause_and_no_credential(s3_server):

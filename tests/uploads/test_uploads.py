@@ -6,9 +6,11 @@ from contextlib import closing
 from pathlib import Path
 
 import numpy as np
+import pytest
 from jobs.support import wait_for_result
 from launcher.commands import Workspace, create_program_command, wait_for_steps
-from uploads.stores import ACCESS_KEY_ID, SECRET_KEY, SESSION_TOKEN
+from uploads.minio_server import ACCESS_KEY_ID, SECRET_KEY
+from uploads.stores import SESSION_TOKEN
 
 from epochfence.checkpoint.export import load_export
 from epochfence.objectstore.client import open_store
@@ -36,6 +38,12 @@ def export_weight(workspace, url, *options, rank=0):
     workspace.run_command("export", f"--checkpoint-url={url}", f"--output={output}", *options)
     state = {"weights": np.zeros(16, np.float32)}
     return load_export(output, rank, state), state["weights"][0]
+
+
+def assert_no_credential_is_stored(workspace):
+    for path in filter(Path.is_file, workspace.directory.rglob("*")):
+        content = path.read_bytes() if path.stat().st_size < 1 << 24 else b""
+        assert not any(s.encode() in content for s in (ACCESS_KEY_ID, SECRET_KEY, SESSION_TOKEN))
 
 
 def test_upload_interval_and_retained_uploads_leave_exportable_steps(workspace, checkpoint_url):
@@ -93,20 +101,57 @@ def test_failed_last_upload_is_an_error_that_the_repeated_command_repairs(worksp
     s3_server.refused_text = None
     workspace.run_command(*list_run_arguments(url, steps=5))
     assert list_uploaded_steps(url) == [5]
-    for path in filter(Path.is_file, workspace.directory.rglob("*")):
-        content = path.read_bytes() if path.stat().st_size < 1 << 24 else b""
-        assert not any(s.encode() in content for s in (ACCESS_KEY_ID, SECRET_KEY, SESSION_TOKEN))
+    assert_no_credential_is_stored(workspace)
+
+
+@pytest.mark.parametrize(
+    ("variable", "code"),
+    [
+        ("AWS_ACCESS_KEY_ID", "InvalidAccessKeyId"),
+        ("AWS_SECRET_ACCESS_KEY", "SignatureDoesNotMatch"),
+        ("AWS_SESSION_TOKEN", "InvalidTokenId"),
+    ],
+)
+def test_wrong_credential_is_named_by_its_error_and_loses_nothing(
+    workspace, s3_server, variable, code
+):
+    url, environment = s3_server.create_bucket(), {variable: SESSION_TOKEN}
+    workspace.run_command(*list_run_arguments(url, steps=3))
+    launcher = workspace.start_command(*list_run_arguments(url, steps=6), **environment)
+    launcher.wait_for_matches(f"stalled: .*waiting for the store .*{code}")
+    quorum = f"--quorum={launcher.wait_for_address()}"
+    assert code in workspace.run_command("status", quorum, "--json").stdout
+    workspace.run_command("incidents", quorum, "--json")
+    export = ("export", f"--checkpoint-url={url}", "-o", "out")
+    assert code in workspace.run_command(*export, exit_code=5, **environment).stderr
+    launcher.process.terminate()
+    launcher.wait_for_exit()
+    workspace.run_command(*list_run_arguments(url, steps=6))
+    assert export_weight(workspace, url)[1] == -6
+    assert_no_credential_is_stored(workspace)
+
+
+@pytest.mark.parametrize("fault", ["conflict", "lost response"])
+def test_job_repeats_index_writes_that_fail_or_lose_their_response(workspace, s3_server, fault):
+    """The library repeats a write after status 500, and then conflicts with its own object."""
+    url = s3_server.create_bucket()
+    for steps in (3, 6):
+        s3_server.index_faults = [fault, None] * 20
+        workspace.run_command(*list_run_arguments(url, directory=f"data-{steps}", steps=steps))
+        assert len(s3_server.index_faults) < 38
+        assert read_index(open_store(url, 60)).is_sealed
+        assert export_weight(workspace, url)[1] == -steps
 
 
 def test_new_job_waits_for_a_store_that_refuses_it(workspace, s3_server):
     url = s3_server.create_bucket()
-    s3_server.refused_text, s3_server.ignores_conditions = "", True
+    s3_server.refused_text, s3_server.condition_fault = "", "ignored"
     launcher = workspace.start_command(*list_run_arguments(url, steps=5))
     launcher.wait_for_matches("stalled: .*waiting for the store .*SignatureDoesNotMatch")
     s3_server.refused_text = None
     launcher.wait_for_matches("stalled: .*does not support conditional writes")
     assert get_status(launcher.wait_for_address()).saved_step is None
-    s3_server.ignores_conditions = False
+    s3_server.condition_fault = None
     assert launcher.wait_for_exit() == 0
 
 

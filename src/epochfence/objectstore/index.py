@@ -5,20 +5,27 @@ conditional write which S3, Google Cloud Storage and network file systems all ha
 """
 
 import re
+import threading
+import uuid
 from collections.abc import Collection
 from contextlib import suppress
 
 import msgspec
 import xxhash
 
-from epochfence.objectstore.client import ObjectStore, StoreError
+from epochfence.objectstore.client import DirectoryStore, ObjectStore, StoreError
 from epochfence.protocol.records import Record
 from epochfence.protocol.uploads import StoreIndex, parse_upload_order
 
 FORMAT_VERSION = 1
 INDEX_PREFIX = "index"
 UPLOADS_PREFIX = "uploads"
-PROBE_KEY = "conditional-write-probe"
+PROBES_PREFIX = "probes"
+PROBE_WRITER_COUNT = 8
+NEW_INDEX_ROUND_COUNT = 12
+"""A real server with that race passed 58% of single rounds."""
+SUSPECT_STORE_ROUND_COUNT = 48
+"""A store that has failed is tested again and again, and must not pass by chance."""
 RETAINED_VERSION_COUNT = 8
 """A listing is not atomic, and must not miss every recent version."""
 READ_ATTEMPT_COUNT = 3
@@ -67,13 +74,53 @@ def read_index(store: ObjectStore) -> StoreIndex | None:
     raise StoreError(f"{store.url} lists {key}, but does not return it")
 
 
-def check_conditional_writes(store: ObjectStore) -> None:
-    """Some S3-compatible servers ignore If-None-Match, and overwrite the object."""
-    if store.create_object(PROBE_KEY, b"probe") and store.create_object(PROBE_KEY, b"probe"):
-        raise StoreError(
-            f"{store.url} does not support conditional writes (If-None-Match), so two services "
-            "could overwrite each other's uploads; use another store, or a file:// URL"
-        )
+def _count_successful_probes(store: ObjectStore) -> int:
+    """Return how many concurrent writers have created the same object."""
+    key = f"{PROBES_PREFIX}/{uuid.uuid4().hex}"
+    results: list[bool] = []
+    errors: list[StoreError] = []
+
+    def create_probe() -> None:
+        try:
+            results.append(store.create_object(key, b"probe"))
+        except StoreError as error:  # A store may limit the rate of writes to one key.
+            errors.append(error)
+
+    # A pool's threads would keep the process from exiting while the store hangs.
+    threads = [
+        threading.Thread(target=create_probe, daemon=True) for _ in range(PROBE_WRITER_COUNT)
+    ]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    if len(results) < 2:
+        raise errors[0]
+    with suppress(StoreError):
+        store.delete_objects([key])
+    return sum(results)
+
+
+class ConditionalWriteCheck:
+    """Some S3-compatible servers ignore If-None-Match, or test it apart from the write."""
+
+    def __init__(self) -> None:
+        self._suspect_urls: set[str] = set()
+
+    def check_store(self, store: ObjectStore, *, is_index_new: bool) -> None:
+        """One round suffices for an existing index, since a recovery may be waiting for it."""
+        round_count = 1
+        if store.url in self._suspect_urls:
+            round_count = SUSPECT_STORE_ROUND_COUNT
+        elif is_index_new and not isinstance(store, DirectoryStore):
+            round_count = NEW_INDEX_ROUND_COUNT
+        if any(_count_successful_probes(store) > 1 for _ in range(round_count)):
+            self._suspect_urls.add(store.url)
+            raise StoreError(
+                f"{store.url} does not support conditional writes (If-None-Match): it let several "
+                "writers create one object, so two services could both save a step; use another "
+                "store, or a file:// URL"
+            )
 
 
 def get_marker_key(index_id: str) -> str:

@@ -21,6 +21,7 @@ class StoreWorker:
 
     def __init__(self, handle_result: Callable[[IndexResult], None]) -> None:
         self._handle_result = handle_result
+        self._check = store_index.ConditionalWriteCheck()
         self._prepared_indexes: set[tuple[str, str]] = set()
         self._deletion: threading.Thread | None = None
         self._requests: SimpleQueue[AccessIndex] = SimpleQueue()
@@ -48,7 +49,7 @@ class StoreWorker:
         store = open_store(request.url, REQUEST_TIMEOUT_SECONDS)
         if request.index is not None:
             if (key := (request.url, request.index.index_id)) not in self._prepared_indexes:
-                store_index.check_conditional_writes(store)
+                self._check.check_store(store, is_index_new=request.expected is None)
                 store.write_object(store_index.get_marker_key(request.index.index_id), b"marker")
                 self._prepared_indexes.add(key)
             if store_index.write_index(store, request.expected, request.index):
