@@ -56,6 +56,7 @@ from epochfence.torch.device.backend import DeviceBackend
 from epochfence.torch.device.generators import fork_torch_generators
 from epochfence.torch.device.selection import validate_member_device
 from epochfence.torch.heap import HeapTrimmer, disable_heap_trimming
+from epochfence.torch.local_training import LocalTraining
 from epochfence.torch.loop_phase import LoopPhase
 from epochfence.torch.model.accumulation import Accumulation
 from epochfence.torch.model.buffer_reductions import BufferReductions
@@ -110,6 +111,7 @@ class Replica:
         on_rollback: Callable[[JobRollback], object] | None = None,
         environment: Mapping[str, str] | None = None,
         stage: str | None = None,
+        _local_training: LocalTraining | None = None,
         **settings: Unpack[SettingKeywords],
     ) -> None:
         for name, callback in {"on_saved": on_saved, "on_rollback": on_rollback}.items():
@@ -127,6 +129,7 @@ class Replica:
             objects=state,
             buffer_reductions=buffer_reductions,
             group=self.settings.group,
+            fragments=_local_training.fragments if _local_training else (),
         )
         optimizers = self._optimizers = [
             *training.optimizers.members,
@@ -165,7 +168,7 @@ class Replica:
             self._apply_update,
             weighted=training.gradients.list_gradient_keys(),
             rounded_means=training.gradients.list_bfloat16_keys(),
-            compressible=[b.key for b in training.gradients.buckets if len(b.parameters) == 1],
+            compressible=training.gradients.list_compressible_keys(),
             on_saved=self._announce_saved_step if on_saved else None,
             on_rollback=self._announce_rollback,
             compute_summand=training.compute_summand
@@ -217,6 +220,10 @@ class Replica:
         self._is_reproducible = False
         self._accumulation: Accumulation | None = None
         self._optimizer_guard = StepCallGuard(optimizers, lambda: training.is_updating)
+        self._local_training = _local_training
+        self._optimizer_guard.local_optimizers = (
+            _local_training.optimizers if _local_training else ()
+        )
         self._resources = ExitStack()
         self._resources.callback(self._close_loaders)
         checks_masks = partition.count < stage_size and not allow_shared_dropout_masks
@@ -415,6 +422,8 @@ class Replica:
             if not (is_discarded or is_continued):
                 self._constructor_values.assign_overrides(step.index)
             is_batch_fixed = bool(self._core._get_unsubmitted_step().fixed_batch_count)
+            if self._local_training:
+                self._local_training.check_command(self._core._get_unsubmitted_step())
             self._loaders.begin_step(step, is_discarded=is_discarded, is_batch_fixed=is_batch_fixed)
             is_inside_loop = self._ended_final_step + 1 < step.index and not is_continued
             record = self._find_saved_batch_record() if step.index <= final_step else ""

@@ -19,6 +19,7 @@ from epochfence.torch.auxiliary.assignments import read_scalars
 from epochfence.torch.auxiliary.hyperparameters import Hyperparameters
 from epochfence.torch.auxiliary.loaded_values import ExportedFlag
 from epochfence.torch.auxiliary.requires_grad import REQUIRES_GRAD_KEY, RequiresGradFlags
+from epochfence.torch.backward.fragments import DeviceFragmentBuckets, FragmentBuckets, Fragments
 from epochfence.torch.backward.gradients import FORMAT_KEY, GradientBuckets
 from epochfence.torch.data.batch_digests import verify_batch_records
 from epochfence.torch.data.stateful_streams import CURSORS_KEY
@@ -56,6 +57,7 @@ class TrainingState:
         objects: Mapping[str, Any] | None = None,
         group: int = 0,
         buffer_reductions: BufferReductions | None = None,
+        fragments: Fragments = (),
     ) -> None:
         if not (max_grad_norm is None or callable(max_grad_norm) or max_grad_norm > 0):
             raise ConfigurationError(f"max_grad_norm={max_grad_norm} is not a positive number")
@@ -83,12 +85,17 @@ class TrainingState:
             for index, each in enumerate(self.optimizers.outermost)
         ]
         self._is_on_device = self.parameters.device.type != "cpu"
-        self.gradients = (DeviceGradientBuckets if self._is_on_device else GradientBuckets)(
-            trainable,
-            group_size,
-            frozenset(name for step in self._steps for name in step.sparse.names),
-            {name for step in self._steps for name in step.sparse.masked_names},
-        )
+        self.gradients: GradientBuckets
+        if fragments:
+            buckets_type = DeviceFragmentBuckets if self._is_on_device else FragmentBuckets
+            self.gradients = buckets_type(trainable, fragments)
+        else:
+            self.gradients = (DeviceGradientBuckets if self._is_on_device else GradientBuckets)(
+                trainable,
+                group_size,
+                frozenset(name for step in self._steps for name in step.sparse.names),
+                {name for step in self._steps for name in step.sparse.masked_names},
+            )
         tensors = {k: v for step in self._steps for k, v in step.state.tensors.items()}
         tensor_arrays, self.mirror = create_state_arrays(self.parameters.tensors | tensors)
         optimizer_arrays = {k: v for step in self._steps for k, v in step.state.arrays.items()}

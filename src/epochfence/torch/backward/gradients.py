@@ -232,6 +232,9 @@ class GradientBuckets:
     def list_gradient_keys(self) -> list[str]:
         return [bucket.key for bucket in self.buckets] + [each.key for each in self._sparse]
 
+    def list_compressible_keys(self) -> list[str]:
+        return [bucket.key for bucket in self.buckets if len(bucket.parameters) == 1]
+
     def list_bfloat16_keys(self) -> list[str]:
         keys = [b.key for b in self.buckets if b.parameters[0].dtype == torch.bfloat16]
         return keys + [each.key for each in self._sparse if each.parameter.dtype == torch.bfloat16]

@@ -2,7 +2,7 @@
 
 import inspect
 import threading
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager
 from functools import partial
 from typing import Any, cast
@@ -257,6 +257,8 @@ class StepCallGuard:
         self._optimizers, self._is_updating = optimizers, is_updating
         self.loop_thread: threading.Thread | None = None
         """None outside the loop, and while user code evaluates a saved state."""
+        self.local_optimizers: Collection[Optimizer] = ()
+        """They train a local copy of the model, and may step inside the loop."""
         self._hook_ids: list[int] | None = None
 
     def check_hooks(self) -> None:
@@ -279,6 +281,8 @@ class StepCallGuard:
 
     def check_optimizer(self, other: Optimizer, *_: object) -> None:
         if other in self._optimizers or threading.current_thread() is not self.loop_thread:
+            return
+        if other in self.local_optimizers and not self._is_updating():
             return
         owners = {
             id(p): each

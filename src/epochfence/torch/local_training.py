@@ -1,0 +1,27 @@
+"""What a Replica must know about a step that trains a local copy of its model."""
+
+from collections.abc import Collection
+from dataclasses import dataclass
+
+from torch.optim import Optimizer
+
+from epochfence.errors import ProgramRefusedError
+from epochfence.protocol.rank_messages import Compute
+from epochfence.torch.backward.fragments import Fragments
+
+
+@dataclass(frozen=True)
+class LocalTraining:
+    optimizers: Collection[Optimizer] = ()
+    """These may step inside the loop, and their state is not saved."""
+    fragments: Fragments = ()
+    """If it is not empty, it partitions the trainable parameters, and a step trains one part."""
+
+    @staticmethod
+    def check_command(command: Compute) -> None:
+        if command.fixed_batch_count or command.is_reproducible:
+            raise ProgramRefusedError(
+                "DiLoCo cannot run with --batches-per-step or --reproducible, which let "
+                "any group compute a batch, since a result depends on the group's inner optimizer "
+                "state; omit these options, or train with epochfence.torch.Replica"
+            )
