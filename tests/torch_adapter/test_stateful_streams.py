@@ -228,3 +228,13 @@ def test_numpy_loader_resumes_from_its_cursors(cluster):
     train_until(300)
     assert train_until(301) == [600, 603]
     assert CountingStream.read_count <= 2 * 19
+
+
+@pytest.mark.parametrize(("stream_count", "is_logged"), [(12, False), (16, True)])
+def test_more_than_two_reads_per_item_are_logged(caplog, stream_count, is_logged):
+    """The process has the first 4 of 12 batches per step."""
+    loader = epochfence.StreamLoader(CountingStream, 2, stream_count=stream_count)
+    for step_index in range(200):
+        for offset in range(4):
+            loader.load_batch(12 * step_index + offset)
+    assert ("for each that it uses" in caplog.text) == is_logged

@@ -25,7 +25,8 @@ logger = logging.getLogger(__name__)
 TABLE_BYTES = 48 << 10
 MAX_IDLE_ROUNDS = 8
 """A reader is closed once the job has passed over its stream this often without this process."""
-MAX_READS_PER_PART = 4
+MAX_READS_PER_PART = 2
+"""A higher average is logged as a warning."""
 SIZE_MARGIN_BYTES = 24
 """A later cursor of any stream may exceed that of the trial by this much, or by half."""
 
@@ -101,12 +102,14 @@ class StreamSet:
             self._requested_count + 1,
             self._read_count + count,
         )
-        round_count = 2 * CURSOR_INTERVAL + self.settings.block_part_count
+        # In this many rounds, a joiner's seek and the rest of its last block stay below the limit.
+        round_count = 2 * (CURSOR_INTERVAL + self.settings.block_part_count)
         is_due = self._requested_count == round_count * self.layout.count_per_rank
         if is_due and self._read_count > MAX_READS_PER_PART * self._requested_count:
             logger.warning(
-                "this process reads %.0f batches of its streams for each that it uses; pass a "
-                "stream_count that is a multiple of the job's --batches-per-step",
+                "this process reads %.1f batches of its streams for each that it uses; pass a "
+                "stream_count that is a multiple of the job's --batches-per-step, or else of each "
+                "number of groups that it runs with",
                 self._read_count / self._requested_count,
             )
 
