@@ -11,7 +11,6 @@ import statistics
 import sys
 import tempfile
 import time
-from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
@@ -31,7 +30,7 @@ VARIANTS: dict[str, dict[str, object]] = {
 
 def run_member(arguments: argparse.Namespace) -> None:
     gradient = np.random.default_rng(0).normal(size=arguments.megabytes << 18).astype(np.float32)
-    state, times = {"weights": np.zeros_like(gradient)}, []
+    state, submit_times = {"weights": np.zeros_like(gradient)}, {}
 
     def exit_if_due(variant: str, step_index: int) -> None:
         is_due = (arguments.member, step_index) == (variant, EXIT_STEP)
@@ -41,18 +40,20 @@ def run_member(arguments: argparse.Namespace) -> None:
     def apply_update(state: dict, gradients: dict, _: int) -> None:
         state["weights"] -= gradients["weights"]
 
-    with Replica(state, apply_update, on_saved=lambda _: times.append(time.monotonic())) as replica:
+    with Replica(state, apply_update) as replica:
         for step in replica.iter_steps(STEP_COUNT, accumulate=True):
             for _ in step.batch_indexes:
                 time.sleep(arguments.batch_seconds)
                 exit_if_due("early_exit", step.index)
                 replica.accumulate_gradients({"weights": gradient})
             exit_if_due("late_exit", step.index)
+            submit_times[step.index] = time.monotonic()
             replica.submit_gradients()
-    durations = [b - a for a, b in pairwise(times[-STEP_COUNT:-1])]
-    result = f"{statistics.median(durations[EXIT_STEP:]):.3f} s"
+    durations = {i: submit_times[i] - submit_times[i - 1] for i in range(2, STEP_COUNT + 1)}
+    later_durations = (seconds for index, seconds in durations.items() if index > EXIT_STEP)
+    result = f"{statistics.median(later_durations):.3f} s"
     if arguments.member.endswith("exit"):
-        result += f" (the exit's step {durations[EXIT_STEP - 2]:.3f} s)"
+        result += f" (the exit's step {durations[EXIT_STEP]:.3f} s)"
     print("result:", result)
 
 

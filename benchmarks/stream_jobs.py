@@ -1,7 +1,7 @@
 """Trains on stateful streams through faults, and reports the final weights and the reads.
 
 python benchmarks/stream_jobs.py --group-size 2 --source hugging_face
-python benchmarks/stream_jobs.py --interface numpy --steps 10400 --cases joins
+python benchmarks/stream_jobs.py --interface numpy --steps 11000 --cases joins
 
 It exits with an error unless all cases end with the same weights.
 """
@@ -100,10 +100,10 @@ def run_slow_group(cluster: Cluster, arguments: argparse.Namespace) -> dict[str,
 
 
 def run_joins(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, Any]:
-    """Group 3 joins with an empty disk from step 100 on, and from 400 steps before the end."""
+    """Group 3 joins with an empty disk several times after each of `--join-steps`."""
     start_groups(cluster, *range(4))
     nodes, joins = cluster.get_members(3), []
-    for first_step in (100, arguments.steps - 400):
+    for first_step in arguments.join_steps:
         cluster.wait_for_step(first_step, TIMEOUT_SECONDS)
         for _ in range(arguments.join_count):
             cluster.kill(*nodes)
@@ -202,6 +202,7 @@ def main() -> None:
     parser.add_argument("--reproducible", action=argparse.BooleanOptionalAction, default=True)
     parser.add_argument("--audit-interval", type=int, default=100)
     parser.add_argument("--batch-delay-seconds", type=float, default=0.05)
+    parser.add_argument("--join-steps", type=int, nargs="+", default=[100, 10_000])
     parser.add_argument("--join-count", type=int, default=3)
     parser.add_argument("--keep-directory", action="store_true")
     arguments = parser.parse_args()
