@@ -1,7 +1,8 @@
 """Trains on stateful streams through faults, and reports the final weights and the reads.
 
 python benchmarks/stream_jobs.py --group-size 2 --source hugging_face
-python benchmarks/stream_jobs.py --interface numpy --steps 11000 --cases joins
+python benchmarks/stream_jobs.py --interface numpy --steps 11000 --cases joins \
+    --batches-per-step 4 --stream-count 4 --width 8
 
 It exits with an error unless all cases end with the same weights.
 """
@@ -19,6 +20,7 @@ from typing import Any
 
 import numpy as np
 import stream_member
+from real_jobs import SERVICE_WITHOUT_BACKOFF
 
 from epochfence.testing.checker import check_history
 from epochfence.testing.cluster import Cluster, Node
@@ -154,8 +156,10 @@ def summarize_job(cluster: Cluster) -> dict[str, Any]:
     nodes = cluster.get_members(2)
     saved_steps = read_records(nodes[0], "saved_step")
     report = check_history(cluster.history_directory)
-    if report.verdict == "failed" or cluster.unexpected_exits:
-        raise SystemExit(f"{report.list_failures()[:3]} {cluster.unexpected_exits}")
+    for node, exit_code in cluster.unexpected_exits:
+        raise SystemExit(f"{node.name} exited with code {exit_code}:\n{node.read_log()[-2000:]}")
+    if report.verdict == "failed":
+        raise SystemExit(report.list_failures()[:3])
     read_count = sum(
         np.fromfile(path, np.int64).sum() for path in cluster.directory.glob("reads-*")
     )
@@ -180,6 +184,7 @@ def run_case(arguments: argparse.Namespace, root: Path, case: str) -> dict[str, 
         group_size=arguments.group_size,
         command=[sys.executable, stream_member.__file__, *options],
         environment={"OMP_NUM_THREADS": "1", "HF_HUB_OFFLINE": "1", "HF_HOME": str(root / "cache")},
+        service_command=SERVICE_WITHOUT_BACKOFF,
         service_options={
             "batches_per_step": arguments.batches_per_step,
             "reproducible": arguments.reproducible,

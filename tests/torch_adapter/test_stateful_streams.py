@@ -17,6 +17,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 import epochfence
 from epochfence import ConfigurationError
 from epochfence.streams import table
+from epochfence.streams.items import ItemHandler
 
 
 class CountingStream(IterableDataset):
@@ -238,3 +239,13 @@ def test_more_than_two_reads_per_item_are_logged(caplog, stream_count, is_logged
         for offset in range(4):
             loader.load_batch(12 * step_index + offset)
     assert ("for each that it uses" in caplog.text) == is_logged
+
+
+def test_numpy_loader_compares_tensors_by_value():
+    def create_stream(index, count):
+        return StatefulDataLoader(CountingStream(index, count), batch_size=2)
+
+    loader = epochfence.StreamLoader(create_stream, 1, stream_count=2)
+    assert [loader.load_batch(index)[0].tolist() for index in (80, 70)] == [[160, 162], [140, 142]]
+    compute_digest = ItemHandler().compute_digest
+    assert compute_digest([torch.zeros(2)]) != compute_digest([torch.ones(2)])

@@ -22,6 +22,14 @@ def derive_seed(*keys: int | str) -> int:
     return xxhash.xxh32_intdigest(",".join(map(str, keys)).encode())
 
 
+class _ValuePickler(pickle.Pickler):
+    def reducer_override(self, value: Any) -> Any:
+        """A tensor's own pickle contains the address of its storage."""
+        if hasattr(type(value), "__dlpack__") and not isinstance(value, np.ndarray):
+            return np.asarray, (np.asarray(value),)
+        return NotImplemented
+
+
 class ItemHandler:
     def seed_generators(self, seed: int) -> None:
         random.seed(seed)
@@ -47,7 +55,7 @@ class ItemHandler:
         return copy.deepcopy
 
     def compute_digest(self, items: list[Any]) -> str:
-        pickler = pickle.Pickler(output := io.BytesIO(), protocol=5)
+        pickler = _ValuePickler(output := io.BytesIO(), protocol=5)
         pickler.fast = True  # The memo depends on object identities.
         try:
             pickler.dump(items)
