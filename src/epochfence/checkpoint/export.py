@@ -7,7 +7,7 @@ import shutil
 import threading
 import time
 import uuid
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from queue import Empty, SimpleQueue
@@ -23,12 +23,19 @@ from epochfence.checkpoint.file import (
     find_export_info,
     list_incomplete_ranks,
     load_export,
-    locate_weights,
+    select_exported_tensors,
     write_rank_file,
     write_rank_header,
 )
 from epochfence.checkpoint.info import ExportInfo
 from epochfence.checkpoint.stopped_job import StoppedJob, open_stopped_job
+from epochfence.checkpoint.weights import (
+    count_tensor_bytes,
+    derive_weights_checksum,
+    list_boundary_chunks,
+    list_chunks,
+    locate_weights,
+)
 from epochfence.errors import (
     ConfigurationError,
     EpochfenceError,
@@ -49,13 +56,19 @@ from epochfence.protocol.service_messages import (
     SnapshotGrant,
 )
 from epochfence.protocol.stripe_sources import select_sources
-from epochfence.protocol.uploads import ExportLocation, SharedExportResult, UploadLocation
+from epochfence.protocol.uploads import (
+    ExportLocation,
+    ExportPhase,
+    SharedExportResult,
+    UploadLocation,
+)
 from epochfence.state.manifest import Manifest, split_chunks
 from epochfence.state.memory import Array, allocate_buffer
 from epochfence.state.metrics import separate_metrics
 from epochfence.state.saved_copy import Staging
 from epochfence.state.shard import Shard
 from epochfence.storage import files
+from epochfence.storage.export_file import get_block_bytes, get_staging_path
 from epochfence.system.directory_lock import LOCK_FILE_NAME, DirectoryLock, DirectoryLockedError
 from epochfence.system.paths import parse_local_path
 from epochfence.transport.client import connect_service
@@ -78,6 +91,8 @@ MIN_WRITE_BYTES_PER_SECOND = 5e6
 """A write that takes `timeout` longer than this rate allows is blocked, and sends no heartbeat."""
 MIN_SHARED_EXPORT_BYTES = 64 << 20
 """The exporter fetches a smaller state itself, since that needs fewer requests."""
+MAX_SHARED_BLOCK_BYTES = 256 << 20
+"""The exporter fetches a state with a larger block, which a member would have to hold in memory."""
 ApplyUpdate = Callable[[dict[str, Array], dict[str, Array], int], Any]
 _PERIODIC_NAME = re.compile(r"(?:step|weights)-(?:r\d{10,}-)?\d{10,}")
 
@@ -153,6 +168,18 @@ def _create_atomically(output: Path) -> Iterator[Path]:
         shutil.rmtree(temporary, ignore_errors=True)
 
 
+def _fetch_chunks(
+    fetcher: Fetcher, manifest: Manifest, indexes: Container[int], step: int, scope: FetchScope
+) -> Array:
+    """Return a buffer for the whole state. Only the chunks at `indexes` occupy memory."""
+    buffer = allocate_buffer(manifest.byte_count)
+    staging = Staging(manifest, split_chunks(buffer.data, manifest.chunk_bytes))
+    # A fetch skips the chunks that are present.
+    staging.chunks.update((i, t) for i, t in enumerate(staging.targets) if i not in indexes)
+    fetcher.fetch_state(staging, step, scope)
+    return buffer
+
+
 def _fetch_state(
     fetcher: Fetcher,
     snapshot: Snapshot,
@@ -163,17 +190,10 @@ def _fetch_state(
 ) -> tuple[dict[str, Array], Manifest]:
     checksum = snapshot.checksums[rank]
     (manifest,) = fetcher.fetch_manifests(checksum, snapshot.step, scope, is_update=False)
-    buffer = allocate_buffer(manifest.byte_count)
-    staging = Staging(manifest, split_chunks(buffer.data, manifest.chunk_bytes))
-    tensors, extent = manifest.tensors, slice(None)
+    tensors, extent = manifest.tensors, slice(0, manifest.byte_count)
     if is_weights_only:
         tensors, extent = locate_weights(tensors)
-        needed = range(
-            extent.start // manifest.chunk_bytes, -(-extent.stop // manifest.chunk_bytes)
-        )
-        # A fetch skips the chunks that are present.
-        staging.chunks.update((i, t) for i, t in enumerate(staging.targets) if i not in needed)
-    fetcher.fetch_state(staging, snapshot.step, scope)
+    buffer = _fetch_chunks(fetcher, manifest, list_chunks(manifest, extent), snapshot.step, scope)
     return create_tensor_views(tensors, buffer[extent]), manifest
 
 
@@ -298,10 +318,14 @@ class _Lease:
                 return self._results.get(timeout=POLL_SECONDS).error
         return f"they have not finished within {timeout:.0f} s"
 
+    def _fetch_weights_checksum(self, rank: int, manifest: Manifest, step: int) -> str:
+        indexes = list_boundary_chunks(manifest)
+        with self._fetch_from(rank):
+            buffer = _fetch_chunks(self._fetcher, manifest, indexes, step, self._scope)
+        return derive_weights_checksum(manifest, buffer.data)
+
     def export_by_holders(self, directory: Path, info: ExportInfo) -> bool:
         """Have each holder write its share of the files. Return False if they cannot."""
-        if info.is_weights_only:
-            return False  # Its checksum needs all weights in one process.
         manifests: list[Manifest] = []
         for rank, checksum in enumerate(info.checksums):
             with self._fetch_from(rank):
@@ -309,22 +333,36 @@ class _Lease:
                     checksum, info.step, self._scope, is_update=False
                 )
             manifests.append(fetched[0])
-        byte_count = sum(manifest.byte_count for manifest in manifests)
-        has_other_order = any(spec.axes for manifest in manifests for spec in manifest.tensors)
-        if has_other_order or byte_count < MIN_SHARED_EXPORT_BYTES:
+        specs = [
+            spec for each in manifests for spec in select_exported_tensors(each.tensors, info)[0]
+        ]
+        byte_count, block_bytes = (
+            count_tensor_bytes(specs),
+            max(map(get_block_bytes, specs), default=1),
+        )
+        if byte_count < MIN_SHARED_EXPORT_BYTES or block_bytes > MAX_SHARED_BLOCK_BYTES:
             return False
         timeout = self._timeout + byte_count / MIN_WRITE_BYTES_PER_SECOND
-        self._write_deadline = time.monotonic() + timeout
         for rank, manifest in enumerate(manifests):
-            write_rank_header(directory, rank, manifest, info)
+            checksum = ""
+            if info.is_weights_only:
+                checksum = self._fetch_weights_checksum(rank, manifest, info.step)
+            self._write_deadline = time.monotonic() + timeout
+            write_rank_header(directory, rank, manifest, info, checksum)
         # Some file systems lose one of two machines' writes to a file, so all precede the reads.
-        for is_verification in (False, True):
-            location = ExportLocation(str(directory), is_verification)
-            if error := self._request_holders(location, timeout):
-                logger.info(
-                    "fetching step %d, since its holders cannot write it: %s", info.step, error
-                )
-                return False
+        phases: list[ExportPhase] = ["write", "verify"]
+        with ExitStack() as stack:
+            if block_bytes > 1:
+                phases.insert(0, "stage")
+                for rank in range(len(manifests)):
+                    (path := get_staging_path(directory, rank)).touch(0o600)
+                    stack.callback(path.unlink)
+            for phase in phases:
+                if error := self._request_holders(ExportLocation(str(directory), phase), timeout):
+                    logger.info(
+                        "fetching step %d, since its holders cannot write it: %s", info.step, error
+                    )
+                    return False
         return True
 
     def export_rank(self, directory: Path, rank: int, info: ExportInfo) -> None:

@@ -5,7 +5,6 @@ import math
 import os
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
-from itertools import accumulate
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -16,6 +15,12 @@ import xxhash
 
 from epochfence.checkpoint.info import ExportInfo
 from epochfence.checkpoint.loaded import record_loaded_export
+from epochfence.checkpoint.weights import (
+    WEIGHTS_PREFIX,
+    compute_weights_checksum,
+    count_tensor_bytes,
+    locate_weights,
+)
 from epochfence.errors import ConfigurationError, StorageError
 from epochfence.protocol.schedule import BatchRanges
 from epochfence.state.layout import Layout
@@ -33,12 +38,11 @@ from epochfence.storage.export_file import METADATA_KEY, HeaderEntry, get_rank_p
 from epochfence.system.paths import parse_local_path
 
 FORMAT_VERSION = "2"
-WEIGHTS_FORMAT_VERSION = "3"
-"""Holds only the tensors with WEIGHTS_PREFIX, which `weights_checksum` covers."""
 SKIPPING_FORMAT_VERSION = "4"
 """Format 2 or 3 with `skipped_batches`, which their readers would ignore."""
-WEIGHTS_PREFIX = "model."
-READABLE_VERSIONS = ("1", FORMAT_VERSION, WEIGHTS_FORMAT_VERSION, SKIPPING_FORMAT_VERSION)
+WEIGHTS_FORMAT_VERSION = "5"
+"""Holds only the weights. In formats 3 and 4, `weights_checksum` is one hash of them in C order."""
+READABLE_VERSIONS = ("1", FORMAT_VERSION, "3", SKIPPING_FORMAT_VERSION, WEIGHTS_FORMAT_VERSION)
 """Version 1 has no header checksum."""
 _CHECKSUM_PLACEHOLDER = b"0" * 32
 """The value of `header_checksum` while the header is hashed."""
@@ -83,23 +87,6 @@ def create_tensor_views(tensors: tuple[TensorSpec, ...], buffer: Array) -> dict[
     return views
 
 
-def locate_weights(tensors: tuple[TensorSpec, ...]) -> tuple[tuple[TensorSpec, ...], slice]:
-    """Return the weights and their bytes in the state. Name order makes them contiguous."""
-    indexes = [index for index, spec in enumerate(tensors) if spec.name.startswith(WEIGHTS_PREFIX)]
-    if not indexes:
-        raise ConfigurationError(
-            f"a weights-only export needs tensors whose names start with {WEIGHTS_PREFIX!r}, but "
-            f"the state's begin with {[spec.name for spec in tensors[:3]]}"
-        )
-    offsets = [0, *accumulate(math.prod(spec.shape) * spec.item_bytes for spec in tensors)]
-    start, end = indexes[0], indexes[-1] + 1
-    return tensors[start:end], slice(offsets[start], offsets[end])
-
-
-def _compute_weights_checksum(state: Mapping[str, Array], tensors: tuple[TensorSpec, ...]) -> str:
-    return compute_digest(_get_bytes(state[spec.name]) for spec in tensors).hex()
-
-
 def _get_bytes(array: Array) -> memoryview:
     return np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
 
@@ -108,8 +95,23 @@ def _order_by_alignment(tensors: tuple[TensorSpec, ...]) -> list[TensorSpec]:
     return sorted(tensors, key=lambda spec: -spec.item_bytes if spec.dtype in _DTYPE_CODES else 0)
 
 
+def _get_weights_chunks(tensors: tuple[TensorSpec, ...]) -> tuple[int, int]:
+    """Return the offset of the weights in the state of `tensors`, and the size of its chunks."""
+    chunk_bytes = choose_chunk_bytes(count_tensor_bytes(tensors), is_update=False)
+    return locate_weights(tensors)[1].start, chunk_bytes
+
+
+def select_exported_tensors(
+    tensors: tuple[TensorSpec, ...], info: ExportInfo
+) -> tuple[tuple[TensorSpec, ...], slice]:
+    """Return those of a state's `tensors` that the export holds, and their bytes in the state."""
+    if info.is_weights_only:
+        return locate_weights(tensors)
+    return tensors, slice(0, count_tensor_bytes(tensors))
+
+
 def _encode_header(
-    rank: int, tensors: tuple[TensorSpec, ...], info: ExportInfo, weights_checksum: str = ""
+    rank: int, tensors: tuple[TensorSpec, ...], info: ExportInfo, weights_checksum: str
 ) -> bytes:
     """A dtype that safetensors lacks is stored as U8 with one more dimension."""
     if any(spec.name == METADATA_KEY for spec in tensors):
@@ -125,14 +127,16 @@ def _encode_header(
         "pending_batch_indexes": msgspec.json.encode(info.pending_batch_indexes).decode(),
         "quarantined_batch_indexes": msgspec.json.encode(info.quarantined_batch_indexes).decode(),
         "inputs": msgspec.json.encode(info.inputs, order="sorted").decode(),
-        "tensors": msgspec.json.encode(tensors).decode(),
     }
-    if info.is_weights_only:
-        metadata["epochfence_format"] = WEIGHTS_FORMAT_VERSION
-        metadata["weights_checksum"] = weights_checksum
     if info.skipped_batches:
         metadata["epochfence_format"] = SKIPPING_FORMAT_VERSION
         metadata["skipped_batches"] = msgspec.json.encode(info.skipped_batches).decode()
+    if info.is_weights_only:
+        metadata["epochfence_format"] = WEIGHTS_FORMAT_VERSION
+        metadata["weights_checksum"] = weights_checksum
+        metadata["weights_chunks"] = msgspec.json.encode(_get_weights_chunks(tensors)).decode()
+        tensors, _ = locate_weights(tensors)
+    metadata["tensors"] = msgspec.json.encode(tensors).decode()
     header: dict[str, object] = {METADATA_KEY: metadata}
     offset = 0
     for spec in _order_by_alignment(tensors):
@@ -167,23 +171,29 @@ def write_rank_file(
     tensors: tuple[TensorSpec, ...],
     info: ExportInfo,
 ) -> None:
-    weights_checksum = ""
+    exported, weights_checksum = select_exported_tensors(tensors, info)[0], ""
     if info.is_weights_only:
-        tensors, _ = locate_weights(tensors)
-        weights_checksum = _compute_weights_checksum(state, tensors)
+        views = (
+            _get_bytes(state[spec.name].transpose(spec.axes or list(range(len(spec.shape)))))
+            for spec in exported
+        )
+        weights_checksum = compute_weights_checksum(views, *_get_weights_chunks(tensors))
     header = _encode_header(rank, tensors, info, weights_checksum)
     with _create_file(directory, rank) as file:
         file.write(header)
-        for spec in _order_by_alignment(tensors):
+        for spec in _order_by_alignment(exported):
             file.write(_get_bytes(state[spec.name]))
 
 
-def write_rank_header(directory: Path, rank: int, manifest: Manifest, info: ExportInfo) -> None:
+def write_rank_header(
+    directory: Path, rank: int, manifest: Manifest, info: ExportInfo, weights_checksum: str = ""
+) -> None:
     """Create the file with its full size, for the holders of the state to fill."""
-    header = _encode_header(rank, manifest.tensors, info)
+    header = _encode_header(rank, manifest.tensors, info, weights_checksum)
+    exported, _ = select_exported_tensors(manifest.tensors, info)
     with _create_file(directory, rank) as file:
         file.write(header)
-        file.truncate(len(header) + manifest.byte_count)
+        file.truncate(len(header) + count_tensor_bytes(exported))
 
 
 class _Header(msgspec.Struct):
@@ -262,7 +272,7 @@ def find_any_rank_info(directory: Path) -> ExportInfo | None:
 
 def _check_file_size(descriptor: int, header_bytes: int, tensors: tuple[TensorSpec, ...]) -> int:
     """Return the byte count of `tensors`."""
-    byte_count = sum(math.prod(spec.shape) * spec.item_bytes for spec in tensors)
+    byte_count = count_tensor_bytes(tensors)
     if 8 + header_bytes + byte_count != (file_bytes := os.fstat(descriptor).st_size):
         raise ValueError(f"it has {file_bytes} bytes, expected {8 + header_bytes + byte_count}")
     return byte_count
@@ -299,8 +309,12 @@ def _read_rank_file(path: Path, rank: int) -> tuple[dict[str, Array], ExportInfo
             files.read_at(descriptor, offset, [array.reshape(-1).view(np.uint8).data])
             if array is not view:
                 view[...] = array
-    if info.is_weights_only:
-        checksum = _compute_weights_checksum(views, tensors)
+    if metadata["epochfence_format"] == WEIGHTS_FORMAT_VERSION:
+        chunks = msgspec.json.decode(metadata["weights_chunks"], type=tuple[int, int])
+        checksum = compute_weights_checksum([buffer.data], *chunks)
+        expected = metadata["weights_checksum"]
+    elif info.is_weights_only:
+        checksum = compute_digest(_get_bytes(views[spec.name]) for spec in tensors).hex()
         expected = metadata["weights_checksum"]
     else:
         chunk_bytes = choose_chunk_bytes(byte_count, is_update=False)

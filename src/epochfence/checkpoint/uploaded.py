@@ -4,8 +4,9 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from epochfence.checkpoint.file import create_tensor_views, locate_weights, write_rank_file
+from epochfence.checkpoint.file import create_tensor_views, select_exported_tensors, write_rank_file
 from epochfence.checkpoint.info import ExportInfo
+from epochfence.checkpoint.weights import list_chunks
 from epochfence.errors import ConfigurationError
 from epochfence.objectstore.chunks import REQUEST_TIMEOUT_SECONDS, UploadedShard, transfer_chunks
 from epochfence.objectstore.client import open_store
@@ -44,17 +45,14 @@ def describe_upload(upload: Upload, *, is_weights_only: bool) -> ExportInfo:
 def _write_rank(location: UploadLocation, rank: int, info: ExportInfo, directory: Path) -> None:
     shard = UploadedShard(location, rank, info.checksums[rank])
     manifest = shard.read_manifest()
-    tensors, extent = manifest.tensors, slice(0, manifest.byte_count)
-    if info.is_weights_only:
-        tensors, extent = locate_weights(tensors)
+    tensors, extent = select_exported_tensors(manifest.tensors, info)
     buffer, chunk_bytes = allocate_buffer(manifest.byte_count), manifest.chunk_bytes
 
     def read_chunk(index: int) -> None:
         data = shard.read_chunk(manifest, index)
         buffer.data[index * chunk_bytes : index * chunk_bytes + len(data)] = data
 
-    indexes = range(extent.start // chunk_bytes, -(-extent.stop // chunk_bytes))
-    transfer_chunks(read_chunk, indexes, threading.Event())
+    transfer_chunks(read_chunk, list_chunks(manifest, extent), threading.Event())
     state = create_tensor_views(tensors, buffer[extent])
     write_rank_file(directory, rank, state, manifest.tensors, info)
 

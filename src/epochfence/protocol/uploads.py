@@ -1,6 +1,7 @@
 """The records in a job's object store, and the messages by which holders upload a checkpoint."""
 
 import re
+from typing import Literal
 from urllib.parse import urlsplit
 
 from epochfence.errors import ConfigurationError
@@ -16,6 +17,8 @@ from epochfence.protocol.records import (
 )
 
 URL_SCHEMES = ("file", "s3", "gs")
+ExportPhase = Literal["stage", "write", "verify"]
+"""The holders exchange chunks of transposed tensors, fill the files, and then read them back."""
 _UPLOAD_NAME = re.compile(r"step-\d+-term-(\d+)-([0-9a-f]+)-(\d+)")
 
 
@@ -65,8 +68,7 @@ class ExportLocation(Message, frozen=True):
     """
 
     directory: str
-    is_verification: bool = False
-    """The holders only read their chunks, after all of them have been written."""
+    phase: ExportPhase = "write"
 
 
 class SharedExportResult(Message, frozen=True):

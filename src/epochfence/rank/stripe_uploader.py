@@ -13,7 +13,7 @@ from epochfence.protocol.rank_messages import RankReply
 from epochfence.protocol.uploads import StripeUploaded, UploadLocation, UploadStripe
 from epochfence.state.manifest import get_first_copy_chunks
 from epochfence.storage import CheckpointStore, files
-from epochfence.storage.export_file import ExportFile, get_rank_path
+from epochfence.storage.export_file import ExportFile
 
 MAX_PAUSE_SECONDS = 1.0
 """A chunk waits this long for a running all-reduce, so that an upload ends on a saturated link."""
@@ -70,7 +70,7 @@ class StripeUploader:
         entries = self._store.find_stripe_files(checksum)
         offsets = [(entry.path, entry.get_chunk_offsets(manifest)) for entry in entries]
 
-        def load_chunk(index: int) -> bytes:
+        def find_chunk(index: int) -> bytes | None:
             self._store.background_gate.wait_until_open()
             for path, by_index in offsets:
                 if index in by_index:
@@ -80,7 +80,12 @@ class StripeUploader:
                         )
                     if manifest.verify_chunk(index, memoryview(data)):
                         return data
-            raise StorageError(f"{self._store.directory} lacks chunk {index} of step {step}")
+            return None
+
+        def load_chunk(index: int) -> bytes:
+            if (data := find_chunk(index)) is None:
+                raise StorageError(f"{self._store.directory} lacks chunk {index} of step {step}")
+            return data
 
         location, wait_for_link = command.location, partial(self._wait_for_link, cancelled)
         indexes = get_first_copy_chunks(manifest.chunk_count, command.stripe)
@@ -91,17 +96,15 @@ class StripeUploader:
             if command.stripe.index == 0 and not cancelled.is_set():
                 shard.write_manifest(manifest)
             return
-        file = ExportFile(get_rank_path(Path(location.directory), self._rank), manifest)
+        file = ExportFile(Path(location.directory), self._rank, manifest, find_chunk)
+        if location.phase == "stage":
+            transfer, indexes = file.stage_chunk, file.select_staged_chunks(indexes)
+        else:
+            transfer = file.write_chunk if location.phase == "write" else file.verify_chunk
+            indexes = file.select_written_chunks(indexes)
 
-        def write_chunk(index: int) -> None:
-            data = load_chunk(index)
+        def transfer_chunk(index: int) -> None:
             wait_for_link()
-            file.write_chunk(index, data)
+            transfer(index)
 
-        def verify_chunk(index: int) -> None:
-            wait_for_link()
-            file.verify_chunk(index)
-
-        transfer_chunks(
-            verify_chunk if location.is_verification else write_chunk, indexes, cancelled
-        )
+        transfer_chunks(transfer_chunk, indexes, cancelled)
