@@ -1,12 +1,8 @@
 """The simulated operator forces, and the timeouts grow, only where a documented limit applies."""
 
 import pytest
-from msgspec.structs import replace
 from scenarios.runner import ScenarioRunner
 
-from epochfence.protocol.service_messages import Refusal
-from epochfence.testing.simulator.data_model import Disk
-from epochfence.testing.simulator.invariants import InvariantError
 from epochfence.testing.simulator.supervision import get_hang_detection_delay, wait_for_steps
 
 
@@ -65,22 +61,3 @@ def test_only_a_long_hang_before_hung_batches_extends_the_timeout(
     job = start_runner(f"job group_count=1 min_replicas=1\nbad-batches 9 {fault}").job
     job.longest_hang_seconds = hang_seconds
     assert get_hang_detection_delay(job) == expected_seconds
-
-
-def test_operator_empties_a_conflicting_disk_only_if_it_is_of_a_lost_job():
-    job = start_runner("""
-        job group_count=4 min_replicas=1
-        start A,0,1,2,3
-        save-steps A 0,1,2,3
-        lose-disk 0,1,2
-    """).job
-    job.operator.destroyed_groups.update((0, 1, 2))
-    refusal = Refusal("group 3 remembers epoch 7, but the job was recovered without it")
-    with pytest.raises(InvariantError, match="P6: group 3"):
-        job.operator.handle_refusal(3, refusal)
-    disk = job.disks[3][0]
-    epoch = disk.membership.epoch
-    epoch = replace(epoch, job=replace(epoch.job, job_id="lost job"))
-    disk.membership = replace(disk.membership, epoch=epoch)
-    job.operator.handle_refusal(3, refusal)
-    assert job.disks[3] == [Disk()]

@@ -189,8 +189,11 @@ def compare_layouts(
 
 def check_report(state: JobState, group: Group, report: Report) -> str | None:
     assert state.job is not None
-    if reason := _check_job_id(state, group.id, report.job_id):
-        return reason
+    # A disk that no epoch has admitted reports no job id, but has its job's epoch record.
+    known = report.membership.epoch
+    for job_id in (report.job_id, known.job.job_id if known else None):
+        if reason := _check_job_id(state, group.id, job_id):
+            return reason
     if reason := _check_group_size(state, len(report.layouts)):
         return reason
     if reason := compare_layouts("state", group, report.layouts, state.job.layouts):

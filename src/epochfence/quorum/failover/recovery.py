@@ -367,15 +367,10 @@ def _find_damaged_groups(state: JobState, holders: tuple[int, ...]) -> list[int]
 
 
 def _has_refuting_copy(state: JobState, claim: Claim) -> bool:
-    """Return whether a possible copy ends just before `claim`, and no disk is absent or empty.
-
-    A forced recovery has given up the empty disks, so they do not count.
-    """
+    """Return whether a possible copy ends just before `claim`, and no disk is absent or empty."""
     step, has_refutation = state.saved_step, False
     for report in map(state.recovery.reports.get, claim.groups):
         if not (report and 0 < report.membership.first_epoch <= claim.epoch):
-            if report and state.recovery.is_forced:
-                continue
             return False
         if report.has_copied_disk or claim.is_log_missing:
             last = record.order if (record := report.progress.acknowledgement) else (0, NO_STEP, 0)

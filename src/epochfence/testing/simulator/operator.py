@@ -22,7 +22,6 @@ if TYPE_CHECKING:
 IRREPRODUCIBLE_REASON = "no group reproduces its checksum"
 LOST_UPDATE_RISK = "which may have been saved"
 FOREIGN_DATA_REASON = "belongs to job"
-CONFLICT_REASON = "the job was recovered without it"
 OUTSIDE_REASON = re.compile(r"group=(\d+) is outside 0\.\.")
 
 
@@ -87,19 +86,11 @@ class Operator(Process):
         self._job.reductions.clear()  # The numbers of abandoned epochs may be used again.
         self._send_command(service, Recover(True, accepted_risk), count_result)
 
-    def _is_foreign_disk_refusal(self, group: int, refusal: Refusal) -> bool:
-        """A disk that no epoch has admitted reports no job id, but has its job's epoch record."""
-        known, epoch = self._job.disks[group][0].membership.epoch, self._job.invariants.last_epoch
-        is_foreign = bool(known and epoch and known.job.job_id != epoch.job.job_id)
-        return FOREIGN_DATA_REASON in refusal.reason or (
-            is_foreign and CONFLICT_REASON in refusal.reason
-        )
-
     def handle_refusal(self, group: int, refusal: Refusal) -> None:
         """Delete the remains of a job that lost more disks than it tolerates and was replaced."""
         job = self._job
         is_job_lost = self.destroyed_groups and job.invariants.disk_losses.tolerated_count < 0
-        if is_job_lost and self._is_foreign_disk_refusal(group, refusal):
+        if is_job_lost and FOREIGN_DATA_REASON in refusal.reason:
             job.power_off_group(group)
             job.disks[group][:] = [Disk() for _ in range(job.group_size)]
         elif not OUTSIDE_REASON.match(refusal.reason):  # `check_sent_refusal` has accepted it.
