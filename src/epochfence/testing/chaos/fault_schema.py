@@ -135,6 +135,7 @@ class SecondService(Fault, frozen=True, kw_only=True):
 
 class ForceRecovery(Fault, frozen=True, kw_only=True):
     target: Literal["service"] = "service"
+    drops_incomplete_step: bool = False
 
 
 class Resize(Fault, frozen=True, kw_only=True):

@@ -17,6 +17,7 @@ from epochfence.testing.cluster import Node
 from epochfence.transport.client import send_command
 
 COMMAND_TIMEOUT_SECONDS = 60.0
+INCOMPLETE_STEP_REASON = "may have been saved, but the epoch's groups lack parts of its update"
 _IMPAIRING_KINDS = (
     schema.Pause, schema.Terminate, schema.Drain, schema.Hang, schema.HoldGil,
     schema.NonFiniteGradient, schema.FullDisk, schema.BrokenDisk, schema.Partition,
@@ -67,7 +68,7 @@ class Injector:
                 groups = testbed.find_groups(nodes)
                 return self._expect_departure(self._send_commands([Drain(g) for g in groups]))
             case schema.ForceRecovery():
-                return Injection(self._send_commands([Recover(force=True)]))
+                return Injection(self._force_recovery(fault))
             case schema.Resize():
                 return Injection(operations.start_resize(testbed, fault))
             case schema.Rollback():
@@ -150,6 +151,20 @@ class Injector:
             return True
 
         return have_succeeded
+
+    def _force_recovery(self, fault: schema.ForceRecovery) -> Callable[[], bool]:
+        """With `drops_incomplete_step`, a stall for a partly written update gets one more force."""
+        commands = [self._send_commands([Recover(force=True)])]
+
+        def has_resumed() -> bool:
+            status = self.testbed.cluster.get_service_status(self.testbed.service)
+            if not commands[-1]() or status is None:
+                return False
+            if len(commands) == 1 and INCOMPLETE_STEP_REASON in (status.stall_reason or ""):
+                commands.append(self._send_commands([Recover(force=True)]))
+            return status.counters["commits"] > 0
+
+        return has_resumed if fault.drops_incomplete_step else commands[0]
 
     def _start_duplicates(self, fault: schema.Duplicate) -> Injection:
         duplicates = []
