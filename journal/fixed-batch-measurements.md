@@ -1,0 +1,24 @@
+# The fixed global batch and the streams, measured end to end
+
+**Problem.** Unit tests covered each part, but no job had measured a joiner's load at step 10,000, the reads per item, or the step in which a
+group exits. `benchmarks/stream_jobs.py` and `benchmarks/fixed_batch.py` now do. The results are in docs/global-batch.md and docs/data.md.
+
+| Finding | Cause | Decision |
+|---|---|---|
+| The checker reported P6 for every NumPy job with a `StreamLoader`, and for every job whose lists were rebalanced. | Both start an epoch of the same processes, by design. | It accepts such an epoch only if the record's inputs or shares differ. It does not read the service's stated cause. |
+| The NumPy loader refused a `StatefulDataLoader` as unrepeatable. | Its digest was a pickle, and a tensor's pickle contains an address. | Tensors are compared by value. |
+| With 16 streams and 12 batches per step, each item was read 3.08 times, without a warning. | The warning's limit was 4. | The limit is 2. |
+
+**Not built.** The service could keep a stream on one group for any stream count. It would have to know that count, and the lists would have
+unequal lengths in most steps. A stream count that is a multiple of the batches per step costs nothing.
+
+**Wrong measurements.** Timed by `on_saved`, the step of an exit seemed to take 0.45 s, which is less than a step without a fault, probably because the callback
+of the step before was delayed. It is now timed by the submissions. Six joins of one group also triggered the service's backoff, and the job
+ended before the last one, so the benchmark disables the backoff.
+
+**Worse runs.** The documented step times are from a machine with a load average of 10. At 30 to 90, two runs gave the following.
+
+| Gradient | All groups | One absent | Step of the exit (one run) | Reproducible | Audited |
+|---|---|---|---|---|---|
+| 1 MB | 0.85 to 0.89 s | 1.13 to 1.17 s | 1.14 to 1.17 s | 0.84 to 0.85 s | 0.93 to 0.96 s |
+| 32 MB | 1.00 to 1.01 s | 1.23 to 1.38 s | 1.33 to 1.39 s | 0.99 to 1.29 s | 1.03 to 1.12 s |
