@@ -197,7 +197,8 @@ def train_accelerate(run):
     if run.batches:
         accelerator = accelerate.Accelerator(**arguments)
     else:
-        accelerator = Accelerator(**arguments, epochfence=run.options)
+        options = run.options | {"batch_independent_metrics": ["eval_loss", "epoch"]}
+        accelerator = Accelerator(**arguments, epochfence=options)
     model, counter, step_count, losses = run.create_model(), EvaluationCounter(), 0, []
     optimizer = run.create_optimizer(model)
     scheduler = torch.optim.lr_scheduler.LinearLR(optimizer, 1, 0.1, 35 * accelerator.num_processes)

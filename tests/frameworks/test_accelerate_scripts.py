@@ -21,11 +21,12 @@ from epochfence.accelerate import Accelerator
 
 
 class Training:
-    def __init__(self, script, step_count=10, optimizer_count=1, **keywords):
+    def __init__(self, script, step_count=10, optimizer_count=1, options=None, **keywords):
         if script.group is None:
             self.accelerator = accelerate.Accelerator(cpu=True, **keywords)
         else:
-            self.accelerator = Accelerator(cpu=True, epochfence=script.options, **keywords)
+            options = {"best_effort_main_process": True} | script.options | (options or {})
+            self.accelerator = Accelerator(cpu=True, epochfence=options, **keywords)
         self.iter_epochs = getattr(self.accelerator, "iter_epochs", range)
         self.model = torch.nn.Linear(1, 1, bias=optimizer_count > 1)
         prepare, sample_count = self.accelerator.prepare, self.accelerator.num_processes
@@ -667,7 +668,8 @@ def read_gradients_after_step(script):
     def record_gradient(_):
         gradients.setdefault(training.weight, training.model.weight.grad.item())
 
-    training, gradients, factors = Training(script), {}, [torch.nan] * (script.group is not None)
+    training = Training(script, options={"gradient_independent_state": True})
+    gradients, factors = {}, [torch.nan] * (script.group is not None)
     training.model.weight.register_hook(corrupt_gradient)
     for _ in training.iter_epochs(1):
         training.run_epoch(run_after_step=record_gradient)

@@ -458,7 +458,7 @@ def log_epoch_start(script):
 
     module = CountingModule()
     module.register_buffer("epoch_count", torch.zeros(()))
-    trainer = fit_module(script, module, max_epochs=3)
+    trainer = fit_module(script, module, options={"idempotent_start_hooks": True}, max_epochs=3)
     return {
         name: value.item()
         for name, value in trainer.logged_metrics.items()
@@ -487,6 +487,7 @@ def log_gradients(script, batches_per_group):
 
     gradients, arguments = {}, {"logger": RecordingLogger("logs"), "log_every_n_steps": 1}
     arguments["accumulate_grad_batches"] = batches_per_group
+    arguments["options"] = {"gradient_independent_state": True}
     fit_module(script, module := GradientModule(), 20, max_epochs=1, **arguments)
     return module.weight.item(), sorted(gradients.values(), reverse=True)
 

@@ -4,9 +4,30 @@ import os
 import signal
 from pathlib import Path
 
+import pytest
 from frameworks.script_job import ScriptJob, wait_for_file
 from frameworks.test_accelerate_scripts import Training, wait_for_start
 from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
+
+from epochfence import ConfigurationError
+
+
+def read_main_process(script):
+    training = Training(script, step_count=2, options={"best_effort_main_process": False})
+    accelerator = training.accelerator
+    assert accelerator.is_main_process
+    for epoch in training.iter_epochs(2):
+        training.run_epoch()
+        with accelerator.main_process_first():
+            accelerator.save_state("state")
+        if epoch == 0:
+            with pytest.raises(ConfigurationError, match="best_effort_main_process=True"):
+                print(accelerator.is_main_process)
+    return accelerator.is_main_process
+
+
+def test_undeclared_read_is_refused_only_inside_the_loop(tmp_path):
+    assert ScriptJob(tmp_path, read_main_process, 2).run_groups() == [True, False]
 
 
 def write_on_main_process(script, is_lost):

@@ -28,7 +28,7 @@ class Model(torch.nn.Module):
         return {"loss": -self.weight if self.training else self.compute_error(self.weight) * 1}
 
 
-def create_trainer(script, model, samples=({"labels": 0.0},) * 10, **overrides):
+def create_trainer(script, model, samples=({"labels": 0.0},) * 10, options=None, **overrides):
     arguments = {
         "num_train_epochs": 4,
         "per_device_train_batch_size": 1,
@@ -51,7 +51,7 @@ def create_trainer(script, model, samples=({"labels": 0.0},) * 10, **overrides):
     }
     if script.group is None:
         return transformers.Trainer(model, **keywords)
-    return Trainer(model, **keywords, epochfence=script.options)
+    return Trainer(model, **keywords, epochfence=script.options | (options or {}))
 
 
 def list_checkpoints():
@@ -409,7 +409,8 @@ def pair_step_hooks(script, max_steps):
             assert vars(self).pop("previous_step") == state.global_step - 1
 
     (model := Model()).register_buffer("step_count", torch.zeros(()))
-    trainer = create_trainer(script, model, load_best_model_at_end=False, max_steps=max_steps)
+    arguments = {"load_best_model_at_end": False, "max_steps": max_steps}
+    trainer = create_trainer(script, model, options={"idempotent_start_hooks": True}, **arguments)
     trainer.add_callback(PairingCallback)
     trainer.train()
     saved = [load_file(f"before-{index}/model.safetensors") for index in range(max_steps)]
@@ -431,7 +432,8 @@ def log_gradients(script):
         def on_step_end(self, *_, **__):
             assert model.weight.grad is None
 
-    trainer = create_trainer(script, model := Model(), max_steps=6, max_grad_norm=0.5)
+    model, options = Model(), {"gradient_independent_state": True}
+    trainer = create_trainer(script, model, options=options, max_steps=6, max_grad_norm=0.5)
     trainer.add_callback(GradientCallback)
     trainer.train()
     return sorted({round(e["gradient"], 3) for e in trainer.state.log_history if "gradient" in e})
@@ -504,7 +506,8 @@ def assign_buffer_from_table(script):
             model.temperature = table[int(model.weight)]
 
     (model := Model()).register_buffer("temperature", torch.zeros(()))
-    trainer, table = create_trainer(script, model, max_steps=8), torch.arange(8.0)
+    trainer = create_trainer(script, model, options={"idempotent_start_hooks": True}, max_steps=8)
+    table = torch.arange(8.0)
     trainer.add_callback(ScheduleCallback)
     trainer.train()
     return table.tolist()

@@ -22,10 +22,10 @@ from epochfence.accelerate.logged_values import RepeatedLogFilter
 from epochfence.accelerate.main_writes import MainProcessWrites
 from epochfence.accelerate.partial_epoch import PartialEpochGuard
 from epochfence.accelerate.wrappers import PreparedLoader, TrainingIteration
-from epochfence.errors import ConfigurationError
+from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.frameworks.devices import assign_member_device
 from epochfence.frameworks.loop import FrameworkLoop, write_output
-from epochfence.frameworks.options import JobOptions
+from epochfence.frameworks.options import JobOptions, pop_flag
 from epochfence.frameworks.output import OutputWriter
 from epochfence.frameworks.work_directory import WORK_DIRECTORY_NAME
 from epochfence.member.replica import MAX_STEP
@@ -54,6 +54,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
     ) -> None:
         options = dict(epochfence or {})
         self._log_filter = RepeatedLogFilter(options.pop("batch_independent_metrics", ()))
+        self._allows_main_in_loop = pop_flag(options, "best_effort_main_process")
         self._options = JobOptions(options)
         self._driver: EpochDriver | None = None
         self._training_loader: PreparedLoader | None = None
@@ -114,7 +115,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
 
     @contextmanager
     def main_process_first(self) -> Iterator[None]:
-        if not (is_main := self.is_main_process):
+        if not (is_main := self._elect_main_process()):
             self.wait_for_everyone()
         previous, self._is_main_in_block = self._is_main_in_block, is_main if self._driver else None
         try:
@@ -164,6 +165,26 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
     @property
     def is_main_process(self) -> bool:
         """True for all groups before the loop, and then for a saved step's lowest contributor."""
+        if not (self._allows_main_in_loop or self._is_writing) and self._may_be_replaced():
+            raise create_unsaved_change_error(
+                "is_main_process is read inside the training loop, but the job continues without a "
+                "lost or paused main process, whose writes are then missing or late; call log, "
+                "save, save_model and save_state on all groups, or if such an output is "
+                "harmless, set the option best_effort_main_process=True"
+            )
+        return self._elect_main_process()
+
+    def _may_be_replaced(self) -> bool:
+        """Return whether the job can save further steps without this process."""
+        driver = self._driver
+        if driver is None or driver.loop.step is None or driver.phase is BodyPhase.ABANDONED:
+            return False
+        if self.num_processes > 1:
+            return True
+        epoch = self._options.read_stored_epoch()
+        return epoch is not None and len(epoch.groups) > 1
+
+    def _elect_main_process(self) -> bool:
         if (driver := self._driver) is None or self._is_writing:
             return True
         if not driver.loop.is_loop_thread:
@@ -296,7 +317,6 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
                     self._has_evaluated, self._evaluation_key = True, key
                     loader.training_iteration = None
                     if self._driver:
-                        self._driver.record_evaluation_batch()
                         modes = self._list_modes() if torch.is_grad_enabled() else None
                         self._open_iterations[key] = modes
                     yield batch

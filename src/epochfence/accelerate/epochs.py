@@ -88,7 +88,6 @@ class EpochDriver:
         self._index_before_jump: int | None = None
         self.has_dry_run_values = False
         """Whether the latest batch of the script's epoch belongs to no saved step."""
-        self._is_in_inner_loop = False
         self._position: ScriptPosition = (loop.completed_index, 0, 0)
         self._barrier = ScriptBarrier(loop.replica, self._get_position)
 
@@ -221,11 +220,9 @@ class EpochDriver:
 
     def iter_batches(self, dataset_epoch: int | None) -> Iterator[Any]:
         self.loop.begin_epoch(self._epoch if dataset_epoch is None else dataset_epoch)
-        self._is_in_inner_loop = True
         try:
             yield from self._iter_epoch_batches()
         finally:
-            self._is_in_inner_loop = False
             is_inside_epoch = self.loop.completed_index % self._epoch_step_count != 0
             self._partial_epoch_guard.record_state(is_inside_epoch=is_inside_epoch)
 
@@ -257,10 +254,6 @@ class EpochDriver:
                     "batch; to accumulate, pass gradient_accumulation_steps to the Accelerator"
                 )
         self._complete_epoch()
-
-    def record_evaluation_batch(self) -> None:
-        """What a script logs after its inner loop and an evaluation is that evaluation's result."""
-        self.has_dry_run_values &= self._is_in_inner_loop
 
     def _complete_epoch(self) -> None:
         self._is_epoch_complete = True

@@ -23,6 +23,7 @@ from torch.utils.data import DataLoader
 from epochfence.errors import ConfigurationError, ProgramRefusedError, create_unsaved_change_error
 from epochfence.frameworks.abandoned_outputs import withdraw_abandoned_outputs
 from epochfence.frameworks.gradient_guard import ClippingGuard, GradientGuard
+from epochfence.frameworks.gradient_reads import forbid_reads
 from epochfence.frameworks.options import WORLD_SIZE_INPUT, JobOptions
 from epochfence.frameworks.output import OutputWriter
 from epochfence.frameworks.output_directories import OutputDirectories
@@ -370,16 +371,19 @@ class FrameworkLoop:
             copies = self.replica._state.gradients.copy_unless_disowned([*means.values()])
             self._mean_gradients = list(zip(means, copies, strict=True))
 
-    def _expose_gradients(self, gradients: Iterable[tuple[Tensor, Tensor]]) -> None:
+    def _expose_gradients(
+        self, gradients: Iterable[tuple[Tensor, Tensor]], *, is_undone: bool = False
+    ) -> None:
         """Set `grad` for the hooks after the optimizer's step, until the next `load_batches`."""
+        is_readable = is_undone or self._options.allows_gradient_reads
         for parameter, gradient in gradients:
-            parameter.grad = gradient
+            parameter.grad = gradient if is_readable else forbid_reads(gradient)
         self._has_exposed_gradients = True
 
-    def expose_zero_gradients(self) -> None:
+    def expose_zero_gradients(self, *, is_undone: bool = False) -> None:
         """No gradient is saved, but hooks also read `grad` after a repeated or undone step."""
         mask = self.values.get(GRADIENT_MASK_KEY, "")
-        self._expose_gradients(self._zero_gradients.create_gradients(mask))
+        self._expose_gradients(self._zero_gradients.create_gradients(mask), is_undone=is_undone)
 
     def clear_exposed_gradients(self) -> None:
         """Also clears those of the parameters that are in no optimizer."""
@@ -426,7 +430,7 @@ class FrameworkLoop:
         gradients, self._mean_gradients = self._mean_gradients, []
         if step.is_warmup or self.is_warmup or not is_next:
             self.clear_exposed_gradients()
-            self.expose_zero_gradients()
+            self.expose_zero_gradients(is_undone=True)
             raise StepUndoneError
         self._expose_gradients(gradients)
         self.gradient_norm = self.replica.gradient_norm
@@ -464,7 +468,7 @@ class FrameworkLoop:
             self.clear_exposed_gradients()
             self.replica.submit_gradients(weight=0)  # The step in progress is discarded too.
             self._begin_step()
-            self.expose_zero_gradients()
+            self.expose_zero_gradients(is_undone=True)
             raise StepUndoneError
 
     def extend_deadline(self) -> AbstractContextManager[object]:

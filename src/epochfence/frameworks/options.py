@@ -40,9 +40,17 @@ def _check_batch_count(status: Status) -> None:
         )
 
 
+def pop_flag(options: dict[str, Any], name: str) -> bool:
+    """Remove and return an option that is False by default."""
+    if not isinstance(value := options.pop(name, False), bool):
+        raise ConfigurationError(f"{name}={value!r} is neither True nor False")
+    return value
+
+
 class JobOptions:
     def __init__(self, keywords: Mapping[str, Any]) -> None:
         self.replica_keywords = dict(keywords)
+        self.allows_gradient_reads = pop_flag(self.replica_keywords, "gradient_independent_state")
         timeout = self.replica_keywords.pop("evaluation_timeout", EVALUATION_TIMEOUT_SECONDS)
         if not (isinstance(timeout, int | float) and timeout > 0):
             raise ConfigurationError(f"evaluation_timeout={timeout!r} is not a positive number")

@@ -13,9 +13,9 @@ from typing import Any
 from lightning.pytorch.callbacks import ModelCheckpoint, Timer
 from torch.utils.data import DataLoader
 
-from epochfence.frameworks.hook_writes import StartHookGuard
 from epochfence.frameworks.loop import FrameworkLoop, StepUndoneError
 from epochfence.frameworks.options import JobOptions
+from epochfence.frameworks.start_hooks import guard_start_hooks
 from epochfence.lightning import checkpoints
 from epochfence.lightning.callback_states import CallbackStates
 from epochfence.lightning.logged_values import LoggedNames, LoggedValues, select_callback_metrics
@@ -32,7 +32,7 @@ class FitDriver:
         trainer: Any,
         options: JobOptions,
         seed: int,
-        hook_guard: StartHookGuard,
+        guards_hooks: bool,
         batch_independent_metrics: Collection[str],
     ) -> None:
         self._trainer, self._fit_loop = trainer, trainer.fit_loop
@@ -51,7 +51,7 @@ class FitDriver:
         self._micro_batch_count: int = trainer.accumulate_grad_batches
         self._optimizers = list(trainer.optimizers)
         self._callback_states = CallbackStates(trainer, self.loop)
-        self._hook_guard = hook_guard
+        self._guards_hooks = guards_hooks
         self.batch_start_guard = ExitStack()
         """It is open from the fetch of a batch until its `on_train_batch_start` hooks have run."""
         self._batches: list[Any] = []
@@ -96,9 +96,7 @@ class FitDriver:
 
     def _guard_hooks(self, hook_name: str) -> AbstractContextManager[None]:
         owners = [*self._trainer.callbacks, self._trainer.lightning_module]
-        return self._hook_guard.guard_hooks(
-            hook_name, owners, self._optimizers, is_repeated=self.is_batch_discarded
-        )
+        return guard_start_hooks(hook_name, owners if self._guards_hooks else (), self._optimizers)
 
     def _load_callback_metrics(self) -> None:
         saved_metrics = copy.deepcopy(self.loop.values.get("callback_metrics", {}))

@@ -18,20 +18,15 @@ from torch import Tensor
 from torch.utils._pytree import tree_unflatten
 from torch.utils.data import DataLoader
 
-from epochfence.errors import ConfigurationError
-from epochfence.frameworks.hook_writes import (
-    StartHookGuard,
-    skip_repeated_writes,
-    suspend_hook_guard,
-)
 from epochfence.frameworks.loop import write_output
 from epochfence.frameworks.metric_names import validate_metric_names
-from epochfence.frameworks.options import JobOptions
+from epochfence.frameworks.options import JobOptions, pop_flag
 from epochfence.frameworks.output import OutputWriter
+from epochfence.frameworks.start_hooks import suspend_hook_guard
 from epochfence.lightning import checkpoints
 from epochfence.lightning.fit_loop import FitDriver
-from epochfence.lightning.gradient_reads import guard_gradient_reads
 from epochfence.lightning.refusals import refuse_feature, validate_trainer
+from epochfence.lightning.repeated_writes import skip_repeated_writes
 from epochfence.torch.device.selection import select_device
 
 
@@ -77,27 +72,14 @@ class EpochfenceStrategy(SingleDeviceStrategy):
 
     strategy_name = "epochfence"
 
-    def __init__(
-        self,
-        *,
-        batch_independent_metrics: Collection[str] = (),
-        idempotent_start_hooks: bool = False,
-        gradient_independent_state: bool = False,
-        **options: Any,
-    ) -> None:
-        """The named keywords declare that a hook gives the same result when a fault repeats it.
+    def __init__(self, *, batch_independent_metrics: Collection[str] = (), **options: Any) -> None:
+        """`batch_independent_metrics` may be logged with `on_epoch` after the optimizer's step.
 
-        `batch_independent_metrics` are names that a hook logs with `on_epoch` after the optimizer's
-        step, and whose values depend on no batch, output or gradient. `idempotent_start_hooks` lets
-        the hooks at the start of an epoch or a batch both read the weights and write files.
-        `gradient_independent_state` lets `on_train_batch_end` change state after reading gradients.
+        Their values must depend on no batch, output or gradient.
         """
         super().__init__("cpu")
         self._batch_independent_metrics = validate_metric_names(batch_independent_metrics)
-        self._hook_guard = StartHookGuard(idempotent_start_hooks)
-        if not isinstance(gradient_independent_state, bool):
-            raise ConfigurationError(f"{gradient_independent_state=} is neither True nor False")
-        self._guards_gradient_reads = not gradient_independent_state
+        self._guards_hooks = not pop_flag(options, "idempotent_start_hooks")
         self._options = JobOptions(options)
         self._sources: list[DataLoader[Any]] = []
         self._driver: FitDriver | None = None
@@ -150,7 +132,6 @@ class EpochfenceStrategy(SingleDeviceStrategy):
                 logger._name = os.path.join(logger.name, f"group_{self._options.settings.group}")
             vars(logger)["log_metrics"] = partial(self._log_metrics, logger.log_metrics)
 
-    @suspend_hook_guard()
     def _log_metrics(
         self, log: Callable[..., None], metrics: Any, *arguments: Any, **keywords: Any
     ) -> None:
@@ -199,14 +180,13 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         fit_loop.on_run_start()
         seed = int(os.environ.get("PL_GLOBAL_SEED", 0))
         driver = self._driver = FitDriver(
-            self._trainer, self._options, seed, self._hook_guard, self._batch_independent_metrics
+            self._trainer, self._options, seed, self._guards_hooks, self._batch_independent_metrics
         )
         vars(self.precision_plugin).update(
             clip_grad_by_norm=lambda _, max_norm: driver.loop.clip_mean_gradient(max_norm, ()),
             clip_grad_by_value=lambda *_: refuse_feature(True, "clipping by value", "clip by norm"),
         )
-        with guard_gradient_reads(self._trainer) if self._guards_gradient_reads else nullcontext():
-            driver.run_job(self._sources[0])
+        driver.run_job(self._sources[0])
         fit_loop.on_run_end()
 
     def on_train_batch_start(self, batch: Any, batch_idx: int) -> None:
@@ -217,7 +197,7 @@ class EpochfenceStrategy(SingleDeviceStrategy):
     def training_step(self, *arguments: Any, **keywords: Any) -> Any:
         assert self._driver is not None
         is_discarded = self._driver.is_batch_discarded
-        with skip_repeated_writes("training_step") if is_discarded else nullcontext():
+        with skip_repeated_writes() if is_discarded else nullcontext():
             return super().training_step(*arguments, **keywords)
 
     def backward(self, closure_loss: Tensor, optimizer: Any, *args: Any, **kwargs: Any) -> Tensor:
@@ -253,6 +233,11 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         )
         return tensor
 
+    @suspend_hook_guard()
+    def optimizer_state(self, optimizer: Any) -> dict[str, Tensor]:
+        return super().optimizer_state(optimizer)
+
+    @suspend_hook_guard()
     def lightning_module_state_dict(self) -> dict[str, Any]:
         """Between two micro-batches, the module has buffers that no step has saved."""
         state = super().lightning_module_state_dict()

@@ -17,11 +17,10 @@ from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, has_length
 
 from epochfence.errors import ConfigurationError, MemberReleased
 from epochfence.frameworks.devices import assign_member_device
-from epochfence.frameworks.hook_writes import StartHookGuard, suspend_hook_guard
 from epochfence.frameworks.loop import FrameworkLoop, StepUndoneError, write_output
-from epochfence.frameworks.options import JobOptions
+from epochfence.frameworks.options import JobOptions, pop_flag
 from epochfence.frameworks.output import OutputWriter, read_record
-from epochfence.frameworks.records import NO_JOB_ID
+from epochfence.frameworks.start_hooks import guard_start_hooks, suspend_hook_guard
 from epochfence.frameworks.work_directory import WORK_DIRECTORY_NAME, lock_path
 from epochfence.member.replica import MAX_STEP
 from epochfence.system.paths import parse_local_path
@@ -60,7 +59,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         self, *arguments: Any, epochfence: Mapping[str, Any] | None = None, **keywords: Any
     ) -> None:
         options = dict(epochfence or {})
-        self._hook_guard = StartHookGuard(options.pop("idempotent_start_hooks", False))
+        self._guards_hooks = not pop_flag(options, "idempotent_start_hooks")
         self._options = JobOptions(options)
         self._loop: FrameworkLoop | None = None
         self._had_best_checkpoint = False
@@ -116,16 +115,15 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         """The base class calls this hook before the Replica exists."""
         del self.callback_handler.on_epoch_begin
         self._previous_buffers = {buffer: buffer.detach() for buffer in self.model.buffers()}
-        # The processes that created the job have made the original call.
-        with self._guard_hooks("on_epoch_begin", self._options.lineage_id != NO_JOB_ID):
+        with self._guard_hooks("on_epoch_begin"):
             return self.callback_handler.on_epoch_begin(*arguments, **keywords)
 
-    def _guard_hooks(self, event: str, is_repeated: bool) -> AbstractContextManager[None]:
-        if event not in ("on_epoch_begin", "on_step_begin"):
+    def _guard_hooks(self, event: str) -> AbstractContextManager[None]:
+        if not self._guards_hooks or event not in ("on_epoch_begin", "on_step_begin"):
             return nullcontext()
         callbacks = self.callback_handler.callbacks
         optimizers: list[Any] = [getattr(self.optimizer, "optimizer", self.optimizer)]
-        return self._hook_guard.guard_hooks(event, callbacks, optimizers, is_repeated=is_repeated)
+        return guard_start_hooks(event, callbacks, optimizers)
 
     def _run_epoch(
         self,
@@ -237,7 +235,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
 
     def _call_callbacks(self, event: str) -> None:
         method = getattr(self.callback_handler, event)
-        with self._guard_hooks(event, self._is_dry_run):
+        with self._guard_hooks(event):
             self.control: TrainerControl = method(self.args, self.state, self.control)
         if self._loop and self._loop.is_undone:
             self._loop.wait_until_saved()
