@@ -15,4 +15,4 @@ No gradient is saved, so a repeated or undone step has zeros, and the frameworks
 
 **Saved statistics.** A callback that put the gradient into its `state_dict` saved the zeros of a repeated hook. The replayed update could
 supply the gradient, but not after a restart from a checkpoint of that step. NaN instead of zeros would miss a comparison such as `norm > limit`.
-So a hook that reads a gradient and then changes saved state is refused in its first call, unless `gradient_independent_state` is set.
+The first refusal covered only a change of saved state within the same call. [A later decision](framework-declared-reads.md) refuses the read itself.

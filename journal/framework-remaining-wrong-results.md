@@ -36,6 +36,8 @@ a file whose modification time precedes its read of `is_main_process`. Only that
 
 **Not measured.** The step time of the Accelerate changes. They add one tensor hook per parameter and batch, and one request to the service for each file of the main process in the loop.
 
+**Correction.** [A later decision](framework-declared-reads.md) replaces the two rows on hooks, and the end of the log filter after an evaluation.
+
 **Limits.** [The guarantees](../docs/guarantees.md#safety) list what remains: writes and values whose origin no call shows, and code that only a lost process runs.
 
 **Tests.** `test_accelerate_{logs,main_writes,run_ends}.py`, `test_hook_writes.py` and `test_overwritten_outputs.py` in `tests/frameworks`, and `tests/torch_adapter/test_containers.py`.

@@ -71,6 +71,7 @@ Its other writes (a truncating `open`, a rename, safetensors) are refused in the
 torch's private `_open_zipfile_writer` is wrapped.
 
 **Correction.** This entry first took appends, threads and subprocesses for a limit. In [a later decision](framework-remaining-wrong-results.md), appends are
-skipped, and the start of a thread or a process is refused. Writes to those that existed before the call, and of other native code, are not seen.
+skipped, and the start of a thread or a process is refused. Writes to those that existed before the call, and of other native code, were not seen.
+So [the read itself is now refused](framework-declared-reads.md), and the interception of start hooks is deleted.
 
 **Test.** `tests/frameworks/test_hook_writes.py`.

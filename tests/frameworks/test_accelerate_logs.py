@@ -32,9 +32,7 @@ def log_at_epoch_end(script, declared_names, evaluates):
 
 @pytest.mark.parametrize("evaluates", [False, True])
 @pytest.mark.parametrize(("declared_names", "expected"), [([], []), (["weight"], [{"weight": 4}])])
-def test_repeated_epoch_end_logs_only_declared_names(
-    tmp_path, declared_names, expected, evaluates
-):
+def test_repeated_epoch_end_logs_only_declared_names(tmp_path, declared_names, expected, evaluates):
     job = ScriptJob(tmp_path, log_at_epoch_end)
     (entries,) = job.run_groups(kill_steps=(4,), declared_names=declared_names, evaluates=evaluates)
     assert entries == [*expected, {"output": 7, "weight": 8}]
