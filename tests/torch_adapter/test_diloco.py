@@ -1,5 +1,6 @@
 """DiLoCo equals a plain implementation that repeats the saved steps' batches."""
 
+import copy
 import json
 import shutil
 import sys
@@ -39,7 +40,14 @@ def read_steps(directory, group_size):
             for record, addition in zip(step["batches"], other_step["batches"], strict=True):
                 for samples, added in zip(record["samples"], addition["samples"], strict=True):
                     samples += added
-    return [step["batches"] for step in steps]
+    saved_records = (
+        r for path in directory.glob("records-*-0.jsonl") for r in read_json_lines(path)
+    )
+    announced = {(r["step"], r["group"]) for r in saved_records if "batches" in r}
+    return [
+        [r | {"is_announced": (r["step"], r["group"]) in announced} for r in step["batches"]]
+        for step in steps
+    ]
 
 
 def train_plain_diloco(steps, fragment_count, width, has_norm):
@@ -59,10 +67,14 @@ def train_plain_diloco(steps, fragment_count, width, has_norm):
             if expected_index == step_index:
                 state = {name: state[name] for name in [*stale_names, *dict(model.named_buffers())]}
             local.load_state_dict(state, strict=False)
+            inner_state = copy.deepcopy(inner.state_dict())
             first_index = step_index * len(record["samples"]) + 1
             for index, samples in enumerate(record["samples"], first_index):
                 worker.run_local_step(local, inner, index, torch.tensor(samples), width)
             member[2:] = step_index + 1, names
+            if not record["is_announced"]:  # The group was removed, and has healed past this step.
+                inner.load_state_dict(inner_state)
+                member[2] = None
             states.append(local.state_dict())
         outer.zero_grad()
         for name in names:
