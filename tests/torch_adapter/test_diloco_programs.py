@@ -5,6 +5,8 @@ import sys
 
 import pytest
 import torch
+from jobs.support import wait_for_result
+from launcher.commands import wait_for_steps
 from launcher.commands import workspace as workspace
 from torch_adapter.test_examples import EXAMPLE_DIRECTORY, UNIFORM_LOSS
 
@@ -33,10 +35,14 @@ torch.save(model.state_dict(), f"{{sys.argv[1]}}.pt")
 TRAIN = "train_model(diloco.iter_steps(4))"
 
 
-def run_program(workspace, name, *options, before="", body=TRAIN, is_refused=False):
+def start_program(workspace, name, *options, before="", body=TRAIN):
     program = (sys.executable, "-c", PROGRAM.format(before=before, body=body), name)
     options = ("--groups=1", "--max-restarts=0", f"--data-dir={name}", *options)
-    command = workspace.start_command("run", *options, "--", *program, OMP_NUM_THREADS="1")
+    return workspace.start_command("run", *options, "--", *program, OMP_NUM_THREADS="1")
+
+
+def run_program(*arguments, is_refused=False, **keywords):
+    command = start_program(*arguments, **keywords)
     assert bool(command.wait_for_exit()) == is_refused, command.stderr
     return command
 
@@ -71,6 +77,36 @@ def test_export_continues_with_the_outer_momentum(workspace, tmp_path):
     run_program(workspace, "second", before=before)
     expected, actual = (torch.load(tmp_path / f"{name}.pt") for name in ("whole", "second"))
     torch.testing.assert_close(actual, expected, rtol=0, atol=0)
+
+
+def test_rollback_discards_the_local_weights_and_the_inner_state(workspace, tmp_path):
+    before = "inner = torch.optim.AdamW(model.parameters()); import time"
+    body = """run_count = 0
+    for step in diloco.iter_steps(10_000):
+        train_model([step])
+        time.sleep(0.2)
+        if step.index == 3 and not step.is_warmup:
+            torch.save(model.state_dict(), f"local-{run_count}.pt")
+            if (run_count := run_count + 1) == 2:
+                diloco.replica.request_stop()"""
+    launcher = start_program(
+        workspace, "job", "--retained-checkpoints=64", before=before, body=body
+    )
+    wait_for_steps(quorum := launcher.wait_for_address(), 0)
+    wait_for_result((tmp_path / "local-0.pt").exists)
+    workspace.run_command("rollback", f"--quorum={quorum}", "--to-step=0", "--yes")
+    assert launcher.wait_for_exit() == 0, launcher.stderr
+    expected, actual = (torch.load(tmp_path / f"local-{index}.pt") for index in range(2))
+    torch.testing.assert_close(actual, expected, rtol=0, atol=0)
+
+
+def test_each_local_step_gets_its_own_micro_batches(workspace):
+    body = """loader = diloco.create_loader(range(99), 2, shuffle=False, micro_batch_count=2)
+    steps = diloco.iter_batches(loader, 4)
+    print([(s.index, s.batch_index, torch.stack(b).tolist()) for s, b in steps])"""
+    result = run_program(workspace, "job", before="options['sync_every'] = 4", body=body)
+    expected = [(i + 1, i, [[4 * i, 4 * i + 1], [4 * i + 2, 4 * i + 3]]) for i in range(4)]
+    assert str(expected) in result.stdout
 
 
 @pytest.mark.parametrize(
