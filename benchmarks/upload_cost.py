@@ -1,10 +1,11 @@
 """Measures the training time that an upload or an export costs on saturated links.
 
-Each group has a host whose link tc limits, and computes nothing. The store is MinIO, in
-a private network. For comparison, a process on the first host fetches the same bytes from the
-groups, as a weights-only export does. Prints one JSON object.
+Each group has a host whose link tc limits, and computes nothing. The store is MinIO on the bridge
+of a private network. The holders' exports go to a local directory, but each of their bytes also
+crosses the link. In `fetching_export`, one process on the first host fetches the state instead.
+Prints one JSON object.
 
-    python benchmarks/upload_cost.py --groups 6 --state-mib 192 --link-mbit 100 --runs 3
+    python benchmarks/upload_cost.py --transfer upload
 """
 
 import argparse
@@ -23,6 +24,7 @@ from pathlib import Path
 
 import limited_links
 import numpy as np
+import remote_files
 
 from epochfence.protocol.records import parse_addresses
 from epochfence.transport.client import fetch_status
@@ -32,6 +34,14 @@ from minio_server import MinioServer, get_client_environment
 
 QUORUM, STORE_PORT = f"{limited_links.BRIDGE_HOST}:7000", 7001
 COMMAND = (sys.executable, "-m", "epochfence")
+FILE_SERVER_ADDRESS = (limited_links.BRIDGE_HOST, 7002)
+FETCHING_COMMAND = (
+    sys.executable,
+    "-c",
+    "from epochfence.checkpoint import export; export.MIN_SHARED_EXPORT_BYTES = 1 << 62\n"
+    "from epochfence.cli import main; main()",
+)
+TRANSFERS = ("upload", "export", "weights_export", "fetching_export")
 TIMEOUT_SECONDS = 180
 STEADY_STEP_COUNT = 8
 
@@ -39,11 +49,17 @@ STEADY_STEP_COUNT = 8
 def run_member(arguments):
     from epochfence import Replica
 
-    state = {"model.weights": np.ones(int(arguments.state_mib * 2**18), np.float32)}
+    remote_files.route_exports_through(FILE_SERVER_ADDRESS)
     gradient = np.ones(int(arguments.gradient_mib * 2**18), np.float32)
 
+    filter_count = int(arguments.state_mib - arguments.gradient_mib)
+    filters = np.random.default_rng(0).random((filter_count, 16, 16, 1024), np.float32)
+    if arguments.channels_last:
+        filters = filters.transpose(0, 3, 1, 2)
+    state = {"model.filters": filters, "model.weights": gradient.copy()}
+
     def apply_update(state, gradients, step_index):
-        state["model.weights"][: len(gradient)] += gradients["gradient"]
+        state["model.weights"] += gradients["gradient"]
 
     def record_saved_step(saved):
         if os.environ["EPOCHFENCE_GROUP"] == "0":
@@ -84,7 +100,9 @@ class Job(ExitStack):
         self.enter_context(closing(minio)).create_bucket("bucket")
         options = [f"--groups={arguments.groups}", f"--listen={QUORUM}", "--retained-checkpoints=0"]
         options += ["--checkpoint-url=s3://bucket/job", "--retained-uploads=1"]
-        options += [f"--upload-interval={arguments.upload_interval}", "--heartbeat-timeout=10"]
+        remote_files.start_server(FILE_SERVER_ADDRESS)
+        interval = arguments.upload_interval if arguments.transfer == "upload" else 3600
+        options += [f"--upload-interval={interval}", "--heartbeat-timeout=10"]
         self._start_process([*COMMAND, "serve", *options, f"--data-dir={self.directory}/service"])
         program = [sys.executable, *sys.argv, f"--member={self.directory}"]
         for group in range(arguments.groups):
@@ -113,11 +131,13 @@ class Job(ExitStack):
         lost_seconds = seconds - (last - first) * step_seconds
         return {"seconds": seconds, "step_seconds": step_seconds, "lost_seconds": lost_seconds}
 
-    def export_weights(self):
+    def export_state(self, transfer):
         output = self.directory / "export"
-        options = [f"--quorum={QUORUM}", f"--output={output}", "--weights-only"]
+        options = [f"--quorum={QUORUM}", f"--output={output}"]
+        options += ["--weights-only"] * (transfer == "weights_export")
+        command = FETCHING_COMMAND if transfer == "fetching_export" else COMMAND
         host = ["ip", "netns", "exec", "n0"]
-        subprocess.run([*host, *COMMAND, "export", *options], check=True, stdout=sys.stderr)
+        subprocess.run([*host, *command, "export", *options], check=True, stdout=sys.stderr)
         shutil.rmtree(output)
 
 
@@ -128,18 +148,21 @@ def measure_transfers(job, arguments):
     share_bytes = arguments.state_mib * 2**20 / arguments.groups
     share_seconds = share_bytes / limited_links.get_payload_rate(arguments.link_mbit)
     wait_until(lambda: (upload := get_upload_status()) and upload.step is not None)
-    results = {"upload": [], "fetching_export": []}
+    wait_until(is_idle)
+    samples = []
     for _ in range(arguments.runs):
-        wait_until(lambda: not is_idle())
-        results["upload"].append(job.measure_loss(lambda: wait_until(is_idle)))
-        results["fetching_export"].append(job.measure_loss(job.export_weights))
-        if not is_idle():
-            raise RuntimeError("an upload has overlapped the export; raise --upload-interval")
-    for sample in (sample for samples in results.values() for sample in samples):
+        if arguments.transfer == "upload":
+            if not is_idle():
+                raise RuntimeError("an upload has overlapped steady steps; raise --upload-interval")
+            wait_until(lambda: not is_idle())
+            samples.append(job.measure_loss(lambda: wait_until(is_idle)))
+        else:
+            samples.append(job.measure_loss(lambda: job.export_state(arguments.transfer)))
+    for sample in samples:
         sample["lost_share"] = sample["lost_seconds"] / sample["seconds"]
         sample["link_share"] = share_seconds / sample["seconds"]
         sample.update((name, round(value, 3)) for name, value in sample.items())
-    return results | {"link_seconds_of_one_share": round(share_seconds, 2)}
+    return {"samples": samples, "link_seconds_of_one_share": round(share_seconds, 2)}
 
 
 def main():
@@ -147,10 +170,12 @@ def main():
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
     parser.add_argument("--groups", type=int, default=6)
-    parser.add_argument("--state-mib", type=float, default=192)
-    parser.add_argument("--gradient-mib", type=float, default=4)
+    parser.add_argument("--state-mib", type=float, default=120)
+    parser.add_argument("--gradient-mib", type=float, default=3)
     parser.add_argument("--link-mbit", type=float, default=100)
-    parser.add_argument("--upload-interval", type=float, default=75)
+    parser.add_argument("--upload-interval", type=float, default=22)
+    parser.add_argument("--transfer", choices=TRANSFERS, default="upload")
+    parser.add_argument("--channels-last", action="store_true")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--member", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
