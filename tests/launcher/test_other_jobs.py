@@ -104,8 +104,29 @@ def test_empty_service_adopts_a_running_job_only_with_its_run_id(workspace):
     service.process.kill()
     service.wait_for_exit()
     service, _ = workspace.start_service(1, f"--listen={quorum}", "--data-dir=other-service")
-    launcher.wait_for_matches("the service has no job and run id ''")
+    launcher.wait_for_matches("the service has no job and run id 'service-directory-")
     service.process.kill()
     service.wait_for_exit()
     workspace.start_service(1, f"--listen={quorum}", "--run-id=own", "--data-dir=replacement")
+    assert wait_for_steps(quorum, 0).job_id == job_id
+
+
+def test_job_without_a_run_id_accepts_an_empty_service_only_on_its_own_directory(workspace):
+    def kill_service(service):
+        service.process.kill()
+        service.wait_for_exit()
+
+    service, quorum = workspace.start_service(1)
+    options = (f"--quorum={quorum}", "--data-dir=data")
+    launcher = workspace.start_command("run", *options, *create_program_command())
+    job_id = wait_for_steps(quorum, 0).job_id
+    kill_service(service)
+    service, _ = workspace.start_service(1, f"--listen={quorum}", "--data-dir=other-service")
+    option = launcher.wait_for_matches(r"start it with (--run-id=[\w-]+)")[0]
+    kill_service(service)
+    shutil.rmtree(workspace.directory / "service")
+    service, _ = workspace.start_service(1, f"--listen={quorum}")
+    assert wait_for_steps(quorum, 0).job_id == job_id
+    kill_service(service)
+    workspace.start_service(1, f"--listen={quorum}", "--data-dir=replacement", option)
     assert wait_for_steps(quorum, 0).job_id == job_id

@@ -1,9 +1,13 @@
 """Different run ids are accepted only between processes that both know the job."""
 
+from pathlib import Path
+
 import pytest
 from jobs.known_issues import check_promise, parametrize_trigger
 
-from epochfence.transport.credentials import Credentials, find_label_conflict
+from epochfence.transport.credentials import Credentials, derive_run_id, find_label_conflict
+
+OWN_ID, OTHER_ID = derive_run_id(Path("own")), derive_run_id(Path("other"))
 
 
 @pytest.mark.parametrize(
@@ -42,10 +46,32 @@ def test_service_without_a_job_is_compared_with_the_recorded_run_id(
     assert (conflict is not None) == is_refused
 
 
-@parametrize_trigger("run_id", "A", "", "it looks like the job's own service with an empty disk")
-def test_service_of_another_run_without_an_id_is_refused(run_id):
-    leader = Credentials(run_id=run_id, job_id="job", find_recorded_run_id=lambda: run_id)
-    check_promise(find_label_conflict(leader.create_label(), Credentials(run_id="").create_label()))
+@pytest.mark.parametrize(
+    ("run_id", "recorded_run_id"), [("A", "A"), ("", OWN_ID), ("A", OWN_ID), (OWN_ID, None)]
+)
+def test_service_of_another_run_without_an_id_is_refused(run_id, recorded_run_id):
+    leader = Credentials(run_id=run_id, job_id="job", find_recorded_run_id=lambda: recorded_run_id)
+    conflict = find_label_conflict(
+        leader.create_label(), Credentials(run_id=OTHER_ID).create_label()
+    )
+    assert conflict is not None and "start it with --run-id=" in conflict
+
+
+@pytest.mark.parametrize(
+    ("run_id", "job_id", "recorded_run_id", "service_job_id"),
+    [
+        pytest.param("", None, None, None, id="new member"),
+        pytest.param("A", None, None, "job", id="new member in an allocation"),
+        pytest.param("", "job", OWN_ID, None, id="emptied service directory"),
+        pytest.param("", "job", OTHER_ID, "job", id="moved service log"),
+        pytest.param(OWN_ID, "job", OTHER_ID, None, id="service of a moved launcher"),
+        pytest.param("", "job", "", None, id="record of an earlier release"),
+    ],
+)
+def test_service_with_a_derived_id_accepts_its_job(run_id, job_id, recorded_run_id, service_job_id):
+    leader = Credentials(run_id=run_id, job_id=job_id, find_recorded_run_id=lambda: recorded_run_id)
+    service = Credentials(run_id=OWN_ID, job_id=service_job_id)
+    assert find_label_conflict(leader.create_label(), service.create_label()) is None
 
 
 @parametrize_trigger("run_id", "A", "B", "it looks like the service of another run")

@@ -232,7 +232,7 @@ def run_members(
     from epochfence.protocol.failure_domains import parse_failure_domain
     from epochfence.protocol.member_settings import DEFAULT_DATA_DIRECTORY, get_default_directory
     from epochfence.protocol.records import MAX_GROUP_COUNT, Address, parse_address, parse_addresses
-    from epochfence.transport.credentials import find_run_id
+    from epochfence.transport.credentials import derive_run_id, find_run_id
     from epochfence.transport.handshake import load_token
     from epochfence.transport.interfaces import parse_interfaces
 
@@ -303,7 +303,6 @@ def run_members(
 
     service_options += [f"--log-format={log_format}"]
     service_options += [f"--history-dir={history_directory}"] if history_directory else []
-    service_options += [f"--run-id={run_id}"] if has_service else []
     service = None
     if has_service and position.index == 0:
         listen_address = parse_address(listen or "127.0.0.1:0")
@@ -311,8 +310,8 @@ def run_members(
         service_options += [f"--http-cert={certificate_file}"] if certificate_file else []
         service_options += [f"--http-key={key_file}"] if key_file else []
         http_address = None if http is None else parse_address(http)
-        service_root = data_directory
-        if service_root is None:
+        root = service_root = data_directory
+        if root is None or service_root is None:
             if addresses and position.count != 1:  # The other launchers know only this name.
                 root = get_default_directory(addresses)
                 service_root = _create_run_directory(root)
@@ -320,7 +319,8 @@ def run_members(
                 root = service_root = data_directory = _create_run_directory(DEFAULT_DATA_DIRECTORY)
             message = "to resume this job, repeat the command with --data-dir %s"
             logging.getLogger(__name__).info(message, root)
-        service_options += [f"--groups={group_count}"]
+        run_id = run_id or derive_run_id(root / "service")
+        service_options += [f"--groups={group_count}", f"--run-id={run_id}"]
         service_options += [f"--data-dir={service_root / 'service'}"]
         service = ServiceSettings(listen_address, http_address, tuple(service_options))
 
@@ -332,6 +332,8 @@ def run_members(
         root = data_directory or get_default_directory(addresses)
         directory = root / (f"standby-{index}" if index else "standby")
         service_options += ["--standby", f"--quorum={quorum}", f"--data-dir={directory}"]
+        if has_service and not service:
+            service_options += [f"--run-id={run_id}"]
         # Without an active service, launchers take the group count from a standby.
         count = groups or find_stored_group_count(
             root, None if selected_groups else position.count, group_size

@@ -66,7 +66,8 @@ def run_service(
         str | None,
         typer.Option(
             help="Refuse the members and launchers of other runs. Required on a non-loopback "
-            "address. Default: EPOCHFENCE_RUN_ID, or the scheduler's job id."
+            "address. Default: EPOCHFENCE_RUN_ID, the scheduler's job id, or a digest of the path "
+            "of --data-dir."
         ),
     ] = None,
     http: options.HttpOption = None,
@@ -84,7 +85,7 @@ def run_service(
     from epochfence.monitoring.access import load_tls_context
     from epochfence.monitoring.logs import configure_logging
     from epochfence.protocol.records import parse_address
-    from epochfence.transport.credentials import find_run_id
+    from epochfence.transport.credentials import derive_run_id, find_run_id, is_derived_run_id
     from epochfence.transport.handshake import load_token
     from epochfence.transport.sockets import create_listener, is_loopback, is_loopback_alias
 
@@ -99,13 +100,16 @@ def run_service(
     http_address = None if http is None else parse_address(http)
     tls_context = load_tls_context(certificate_file, key_file, has_http=http is not None)
     configure_logging(log_format.value)
-    # Without --run-id, a standby inherits its service's, even in another allocation.
-    run_id = (find_run_id(run_id, {}) or None) if is_standby else find_run_id(run_id, os.environ)
+    if is_standby:  # Without --run-id, it inherits its service's, even in another allocation.
+        run_id = find_run_id(run_id, {}) or None
+    else:
+        run_id = find_run_id(run_id, os.environ) or derive_run_id(data_directory)
     # This machine reaches such a name on loopback, and its peers on another interface.
     host = "0.0.0.0" if is_loopback_alias(address.host, token) else address.host
     # The groups' retry delays and TCP handshakes overlap with the imports and the log's check.
     with create_listener(host, [address.port], token) as listener:
-        if run_id == "" and not is_loopback(listener.getsockname()[0]):
+        # A path identifies a directory only on one machine.
+        if is_derived_run_id(run_id) and not is_loopback(listener.getsockname()[0]):
             raise ConfigurationError(
                 f"listening on the non-loopback address {address} requires a run id, or this "
                 "service could take over another run's job; pass one unique --run-id to the "

@@ -8,6 +8,7 @@ import time
 from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -35,8 +36,17 @@ ANSWER_TIMEOUT_SECONDS = 10.0
 
 
 class _VoterShell:
-    def __init__(self, machine: VoterMachine, files: "RecordFiles", watcher: StatusWatcher) -> None:
+    def __init__(
+        self,
+        machine: VoterMachine,
+        files: "RecordFiles",
+        watcher: StatusWatcher,
+        recorded_run_id: str | None,
+    ) -> None:
         self._machine, self._files, self._watcher = machine, files, watcher
+        self._credentials = replace(
+            watcher.credentials, find_recorded_run_id=lambda: recorded_run_id
+        )
         self._session_ids = itertools.count()
         self._connections: dict[int, Connection[FromService]] = {}
         self._events: asyncio.Queue[tuple[int, FromService | None]] = asyncio.Queue()
@@ -49,9 +59,8 @@ class _VoterShell:
         )
         self._connections[session] = connection
         try:
-            credentials = self._watcher.credentials
             await connection.attach_socket(
-                await connect_async(address, Channel.SERVICE, credentials)
+                await connect_async(address, Channel.SERVICE, self._credentials)
             )
             connection.send_message(self._machine.create_hello(time.monotonic()))
             while not closed.is_set():
@@ -143,8 +152,10 @@ class GroupVoter:
             has_copied_disk=files.is_copy,
         )
         logger.info("group %d: its disk votes while the group is incomplete", self._group)
-        machine = VoterMachine(identity, *files.load_records())
-        await _VoterShell(machine, files, self._watcher).vote_during_stall()
+        membership, progress = files.load_records()
+        machine = VoterMachine(identity, membership, progress)
+        run_id = membership.epoch.job.run_id if membership and membership.epoch else None
+        await _VoterShell(machine, files, self._watcher, run_id).vote_during_stall()
 
     async def _vote_in_stalls(self, thread: ThreadPoolExecutor, stack: ExitStack) -> None:
         loop, last_error = asyncio.get_running_loop(), ""

@@ -1,15 +1,18 @@
 """What a process presents in every handshake: the token, and the job that it belongs to."""
 
+import hashlib
 import os
 import struct
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import NamedTuple
 
 from epochfence.errors import ConfigurationError
 
 MAX_RUN_ID_BYTES = 127
 RUN_ID_VARIABLES = ("EPOCHFENCE_RUN_ID", "SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID")
+DERIVED_RUN_ID_PREFIX = "service-directory-"
 LABEL = struct.Struct(f"<33p?{MAX_RUN_ID_BYTES + 1}pq?{MAX_RUN_ID_BYTES + 1}p")
 ENCRYPTION_VARIABLE = "EPOCHFENCE_ENCRYPTION"
 
@@ -67,6 +70,16 @@ def find_run_id(given: str | None, environment: Mapping[str, str]) -> str:
     return text
 
 
+def derive_run_id(service_directory: Path) -> str:
+    """Return the run id of a service that was given none. It survives the loss of the contents."""
+    path = os.fsencode(os.path.realpath(service_directory))
+    return DERIVED_RUN_ID_PREFIX + hashlib.sha256(path).hexdigest()[:16]
+
+
+def is_derived_run_id(run_id: str | None) -> bool:
+    return (run_id or "").startswith(DERIVED_RUN_ID_PREFIX)
+
+
 class _Label(NamedTuple):
     job_id: str
     run_id: str | None
@@ -84,6 +97,13 @@ def _parse_label(label: bytes) -> _Label:
     )
 
 
+def _knows_service_run_id(client: _Label) -> bool:
+    """Return whether the label shows which run id the service of the client's run has."""
+    if is_derived_run_id(client.run_id) or is_derived_run_id(client.recorded_run_id):
+        return True
+    return bool(client.run_id) and client.recorded_run_id == client.run_id
+
+
 def find_label_conflict(client_label: bytes, server_label: bytes) -> str | None:
     """Return why the client does not belong to the server's job, from the client's view."""
     client, server = _parse_label(client_label), _parse_label(server_label)
@@ -94,17 +114,19 @@ def find_label_conflict(client_label: bytes, server_label: bytes) -> str | None:
         )
     if server.run_id in (None, client.run_id, client.recorded_run_id) or client.run_id is None:
         return None
-    if not server.run_id and client.recorded_run_id != client.run_id:
-        return None  # No record shows that the service of the client's run has a run id.
+    has_given_run_id = server.run_id and not is_derived_run_id(server.run_id)
+    if not (has_given_run_id or _knows_service_run_id(client)):
+        return None
     if not client.job_id:
         return (
             f"this process has run id {client.run_id!r}, but the service has {server.run_id!r}; "
             "if it is meant to join that job, pass that value as --run-id or EPOCHFENCE_RUN_ID"
         )
     if not (server.job_id or server.is_member):
+        run_id = client.run_id or client.recorded_run_id or ""
         return (
-            f"this process has job {client.job_id} and run id {client.run_id!r}, but the service "
-            f"has no job and run id {server.run_id!r}; if it is meant to serve that job, give both "
-            "the same --run-id"
+            f"this process has job {client.job_id} and run id {run_id!r}, but the service has no "
+            f"job and run id {server.run_id!r}; if it is meant to serve that job, "
+            + (f"start it with --run-id={run_id}" if run_id else "give both the same --run-id")
         )
     return None
