@@ -17,6 +17,7 @@ from jobs.support import TIMEOUT_SECONDS, read_events, wait_for_result
 from epochfence.protocol.records import parse_addresses
 from epochfence.protocol.status import Status
 from epochfence.transport.client import fetch_status
+from epochfence.transport.credentials import derive_run_id
 
 REPOSITORY = Path(__file__).parents[2]
 EPOCHFENCE = (sys.executable, "-m", "epochfence")
@@ -95,6 +96,10 @@ class Workspace:
         defaults = ("--listen=127.0.0.1:0", "--data-dir=service", f"--groups={group_count}")
         service = self.start_command("serve", *defaults, *arguments)
         return service, service.wait_for_address()
+
+    def format_run_id_option(self) -> str:
+        """Return the option with which a service replaces that of `start_service`."""
+        return f"--run-id={derive_run_id(self.directory / 'service')}"
 
     def get_events(self, kind: str, **fields: object) -> list[Any]:
         return read_events(self.directory, kind, **fields)

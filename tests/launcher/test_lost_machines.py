@@ -111,14 +111,18 @@ def test_new_job_discards_no_history(workspace):
     shutil.rmtree(workspace.directory / "data/group-1")
     stripes = {p: p.read_bytes() for p in workspace.directory.glob("data/*/*/checkpoints/*.stripe")}
 
-    service, quorum = workspace.start_service(2, "--min-replicas=1", "--data-dir=second")
+    service, quorum = workspace.start_service(
+        2, "--min-replicas=1", "--data-dir=second", workspace.format_run_id_option()
+    )
     member = start_member(workspace, quorum, 0)
     service.wait_for_matches("1 of 2 groups remember the job")
     refused = workspace.run_command("recover", "--new-job", f"--quorum={quorum}", exit_code=4)
     assert "has a job" in refused.stderr
     kill_command(member)
 
-    service, quorum = workspace.start_service(2, "--min-replicas=1", "--data-dir=third")
+    service, quorum = workspace.start_service(
+        2, "--min-replicas=1", "--data-dir=third", workspace.format_run_id_option()
+    )
     start_member(workspace, quorum, 1)
     service.wait_for_matches("--new-job")
     workspace.run_command("recover", "--new-job", f"--quorum={quorum}")

@@ -22,7 +22,9 @@ def test_empty_original_groups_wait_for_the_groups_of_their_launchers_options(wo
     wait_for_result(lambda: not any(map(is_alive, process_ids)))
     shutil.rmtree(workspace.directory / "original")
 
-    service, quorum = workspace.start_service(1, "--data-dir=empty")
+    service, quorum = workspace.start_service(
+        1, "--data-dir=empty", workspace.format_run_id_option()
+    )
     start_launcher("original", [0])
     service.wait_for_matches("has a job of group 3.*--groups 4")
     start_launcher("added", [1, 2, 3])

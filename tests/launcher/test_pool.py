@@ -107,7 +107,9 @@ def test_machines_return_to_their_positions_in_another_order(workspace):
     for name in expected:
         pool.kill_machine(name)
     listen = f"--listen={pool.quorum}"
-    workspace.start_command("serve", listen, "--data-dir=new-service", "--groups=2")
+    workspace.start_command(
+        "serve", listen, "--data-dir=new-service", workspace.format_run_id_option(), "--groups=2"
+    )
     for name in sorted(expected, key=lambda name: (name != spare, -name)):
         pool.start_machine(name)
         pool.get_id(name)
@@ -124,7 +126,9 @@ def test_disk_of_an_incomplete_group_completes_the_proof_after_a_power_loss(work
     for name in names:
         pool.kill_machine(name)
     listen = f"--listen={pool.quorum}"
-    workspace.start_command("serve", listen, "--data-dir=new-service", "--groups=3")
+    workspace.start_command(
+        "serve", listen, "--data-dir=new-service", workspace.format_run_id_option(), "--groups=3"
+    )
     for name in set(names) - {absent}:
         pool.start_machine(name)
     after = wait_for_steps(pool.quorum, 0, 1)
