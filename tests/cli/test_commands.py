@@ -84,11 +84,10 @@ def test_exit_codes_of_unreachable_refusing_and_locked_services(workspace):
 def test_fenced_service_of_a_launcher_continues_as_a_standby(workspace):
     with reserve_port(None) as first, reserve_port(None) as second:
         old, new = (f"127.0.0.1:{reserved.getsockname()[1]}" for reserved in (first, second))
-        launcher = workspace.start_command(
-            "run", f"--quorum={old},{new}", f"--listen={old}", *create_program_command()
-        )
+        options = (f"--quorum={old},{new}", f"--listen={old}", "--run-id=own")
+        launcher = workspace.start_command("run", *options, *create_program_command())
         wait_for_steps(old, 0)
-        workspace.start_service(1, f"--listen={new}")
+        workspace.start_service(1, f"--listen={new}", "--run-id=own")
         launcher.wait_for_matches("continuing as a standby")
         wait_for_steps(new, 0)
     assert launcher.stderr.count("started the quorum service") == 1

@@ -31,7 +31,7 @@ from epochfence.protocol.service_messages import GetStatus
 from epochfence.protocol.status import Status
 from epochfence.testing.workload import WORKLOAD_FILE_NAME, WorkloadSettings, write_workload_file
 from epochfence.transport.client import ServiceConnection
-from epochfence.transport.credentials import ENCRYPTION_VARIABLE
+from epochfence.transport.credentials import ENCRYPTION_VARIABLE, derive_run_id
 from epochfence.transport.sockets import raise_file_limit
 
 WORKER_COMMAND = (sys.executable, "-m", "epochfence.testing.chaos.worker")
@@ -142,8 +142,12 @@ class Cluster:
             self._environment["EPOCHFENCE_WORKLOAD_FILE"] = str(workload_path)
         self._command = command
         options = {"groups": group_count, "min_replicas": min_replicas, **(service_options or {})}
+        # Any of these services may take over with an empty log. A standby inherits the run id.
+        shared = {"run_id": derive_run_id(self.directory / "data" / "service-0"), **options}
         self.services = [
-            self._create_service(index, service_command, options)
+            self._create_service(
+                index, service_command, shared if index < service_count else options
+            )
             for index in range(len(self.addresses))
         ]
         self.standbys = self.services[service_count:]
