@@ -39,3 +39,23 @@ with the disk in the first, and one derived from the command is equal in the sec
 So both are refused: a service on a non-loopback address needs a run id, which `serve` now also reads from the environment.
 A standby is exempt, since it inherits the id. Loopback is exempt too, so that a job on one machine needs no option.
 Test: `tests/launcher/test_required_run_id.py`.
+
+## A derived run id on loopback
+
+The exemption left the takeover open on one machine. The argument above assumes equal arguments, but two runs on one machine cannot share a
+service directory, which is locked. Its path differs between them, and survives the loss of its contents. So a service without a run id
+uses a digest of that path. The epoch record stores it like any run id, and standbys inherit it.
+
+| Option | Result |
+|---|---|
+| Require `--run-id` on loopback too | It breaks every documented command for one machine. |
+| A random id in the service's directory | It is lost with the directory, so the service cannot recover its job, against P7. |
+| The working directory or the command | Two runs with different `--data-dir` usually share both, and that is the likeliest collision. |
+| The path of the service's directory | No documented command changes. A replacement with an empty log on another path needs the `--run-id` that the refusal names. Five tests and the test cluster did that. |
+
+New members present no id, since they cannot know the path. A launcher passes the id of its own service to its members, so a moved job whose
+service directory is missing still resumes. A launcher's vote presents the recorded id, as a leader does.
+
+Case 2 remains if the other run also empties and reuses the directory of a job whose groups still run. A refusal would refuse case 1 too.
+
+Test: `test_job_without_a_run_id_accepts_an_empty_service_only_on_its_own_directory`.
