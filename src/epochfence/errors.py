@@ -3,6 +3,10 @@
 SHARED_MEMORY_PREFIX = "the shared memory of /dev/shm is too small"
 UNDECLARED_STATE_PREFIX = "the program has undeclared state"
 UNSAVED_CHANGE_PREFIX = "unsaved change: "
+MEMORY_FAULT_PREFIX = UNSAVED_CHANGE_PREFIX + "either a memory fault, or "
+"""A launcher abandons only the group with this error, since the others may be correct."""
+READ_ONLY_ERROR_SUFFIX = " is read-only"
+"""The ValueErrors of NumPy and Cython for a write to a read-only array end with this."""
 
 
 class EpochfenceError(Exception):

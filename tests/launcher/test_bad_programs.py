@@ -3,7 +3,6 @@
 import sys
 
 import pytest
-from jobs.known_issues import check_promise, mark_known_issue
 
 from epochfence.checkpoint.file import read_export
 
@@ -12,6 +11,7 @@ import os, sys, numpy as np
 from epochfence import Replica
 
 state = {"weights": np.zeros(1), "counter": np.zeros(1)}
+alias = state["counter"][:]
 with Replica(state, lambda state, mean, _: state["weights"].__iadd__(mean["weights"])) as replica:
     for step in replica.iter_steps(100):
         gradient = np.ones(1)
@@ -45,23 +45,17 @@ def test_outlier_that_another_group_reproduces_is_accepted(workspace):
 
 
 def test_single_write_of_every_loop_is_an_error(workspace):
-    run = start_run(workspace, 3, after="if step.index == 9: state['counter'] += 1")
+    run = start_run(workspace, 3, after="if step.index == 9: alias += 1")
     assert run.wait_for_exit() != 0
     assert "'counter'" in run.stderr and "was modified outside the update" in run.stderr
 
 
 @pytest.mark.parametrize(
-    ("group_count", "value"),
-    [(3, 100), pytest.param(1, 2, marks=mark_known_issue("the write equals a flipped bit"))],
-    ids=["one group of three", "one changed bit"],
+    ("group_count", "write"),
+    [(3, "alias += 100"), (3, "state['counter'] += 2"), (1, "state['counter'] += 2")],
+    ids=["earlier view", "one bit in one group of three", "one bit in the only group"],
 )
-def test_single_write_of_one_loop_is_saved_or_refused(workspace, group_count, value):
-    run = start_run(
-        workspace, group_count, after=f"if step.batch_index == 9: state['counter'] += {value}"
-    )
-    if run.wait_for_exit() != 0:
-        assert "was modified outside the update" in run.stderr
-        return
-    assert "'counter'" in run.stderr  # The warning shows that the write occurred.
-    state, _ = read_export(workspace.directory / "exports/final-step-100", 0)
-    check_promise(state["counter"][0] == value, state["counter"])
+def test_single_write_of_one_loop_is_refused(workspace, group_count, write):
+    run = start_run(workspace, group_count, after=f"if step.batch_index == 9: {write}")
+    assert run.wait_for_exit() == 8
+    assert "was modified outside the update" in run.stderr

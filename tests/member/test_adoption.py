@@ -6,6 +6,8 @@ import time
 import pytest
 from jobs.trainer import Trainer
 
+from epochfence.testing.memory_faults import create_writable_alias
+
 
 def get_commands(job, groups, kind, start_time):
     return [
@@ -85,7 +87,7 @@ class CorruptTrainer(Trainer):
     def compute_gradients(self, step):
         if self.consume_flag("corrupt"):
             with self.replica.use_saved_state():  # The last step's checksum has been compared.
-                self.state["weights"][0] *= -1
+                create_writable_alias(self.state["weights"])[0] *= -1
             self.record_event("corrupt", index=step.index)
         return super().compute_gradients(step)
 

@@ -5,6 +5,8 @@ import time
 import numpy as np
 from jobs.trainer import Trainer
 
+from epochfence.testing.memory_faults import create_writable_alias
+
 
 class FlippingTrainer(Trainer):
     """The gradient depends on a float16 copy that each update overwrites."""
@@ -15,7 +17,7 @@ class FlippingTrainer(Trainer):
     def compute_gradients(self, step):
         gradient = super().compute_gradients(step)["gradient"]
         if self.consume_flag("flip_sign_once"):
-            self.state["half"].view(np.uint16)[0] ^= 1 << 15
+            create_writable_alias(self.state["half"]).view(np.uint16)[0] ^= 1 << 15
             self.record_event("flipped")
         return {"gradient": gradient * self.state["half"][0]}
 

@@ -6,6 +6,8 @@ import numpy as np
 from jobs.support import wait_for_result
 from jobs.trainer import Trainer, compute_gradient
 
+from epochfence.testing.memory_faults import create_writable_alias
+
 
 def test_non_finite_gradient_is_left_out_and_its_batch_is_issued_again(start_job):
     job = start_job(group_size=2)
@@ -134,7 +136,7 @@ class MixedPrecisionTrainer(Trainer):
     def compute_gradients(self, step):
         if self.consume_flag("corrupt_copy_once"):
             with self.replica.use_saved_state():  # The last step's checksum has been compared.
-                self.state["working_copy"][0] *= -1
+                create_writable_alias(self.state["working_copy"])[0] *= -1
         super().compute_gradients(step)
         return {"gradient": compute_gradient(self.state["working_copy"], step.batch_index)}
 

@@ -288,7 +288,7 @@ def test_close_releases_every_resource_without_garbage_collection(ending, tmp_pa
 def test_second_replica_on_the_same_data_directory_is_refused(state):
     with Replica(state, add_gradient) as replica:
         with pytest.raises(StorageError, match="group-0/rank-0"):
-            Replica(state, add_gradient).__enter__()
+            Replica({name: array.copy() for name, array in state.items()}, add_gradient).__enter__()
         assert run_steps(replica, 2) == [1, 2]
 
 

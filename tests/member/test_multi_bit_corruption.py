@@ -8,6 +8,7 @@ from member.test_divergence import MixedPrecisionTrainer
 from member.test_verification import PipelineTrainer, inject_faults
 
 from epochfence.errors import UNSAVED_CHANGE_PREFIX
+from epochfence.testing.memory_faults import create_writable_alias
 
 
 class OverwritingTrainer(Trainer):
@@ -16,7 +17,7 @@ class OverwritingTrainer(Trainer):
     def compute_gradients(self, step):
         if self.consume_flag("overwrite"):
             with self.replica.use_saved_state():  # The last step's checksum has been compared.
-                self.state[self.corrupt_name] += 1000
+                create_writable_alias(self.state[self.corrupt_name])[:] += 1000
             self.record_event("overwritten", index=step.index)
         return super().compute_gradients(step)
 
@@ -28,7 +29,7 @@ class WorkingCopyOverwritingTrainer(OverwritingTrainer, MixedPrecisionTrainer):
 class OverwritingPipelineTrainer(PipelineTrainer):
     def inject_faults(self, step):
         with self.replica.use_saved_state():
-            self.state["weights"] += 1000
+            create_writable_alias(self.state["weights"])[:] += 1000
         super().inject_faults(step)
 
 

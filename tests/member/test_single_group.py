@@ -5,6 +5,7 @@ import pytest
 from jobs.trainer import Trainer
 
 from epochfence.state.gradients import GradientBuffer
+from epochfence.testing.memory_faults import create_writable_alias
 
 
 class FaultyTrainer(Trainer):
@@ -55,15 +56,15 @@ class FaultyTrainer(Trainer):
                 self.corrupt_next_gradient()
             self.replica.submit_gradients({"total": np.ones(64)})
             if self.consume_fault("write", step.index):
-                self.state["total"] += 100
+                create_writable_alias(self.state["total"])[:] += 100
             if self.consume_fault("small_write", step.index):
-                self.state["total"][0] = 100
+                create_writable_alias(self.state["total"])[0] = 100
             if self.consume_fault("negation", step.index):
-                self.state["total"][:2] *= -1
+                create_writable_alias(self.state["total"])[:2] *= -1
             if self.consume_fault("two_flips", step.index):
-                self.state["total"][[0, 40]] *= -1
+                create_writable_alias(self.state["total"])[[0, 40]] *= -1
             if self.consume_fault("state", step.index):
-                self.state["total"][0] *= -1
+                create_writable_alias(self.state["total"])[0] *= -1
             if self.consume_fault("saved_copy", step.index):
                 with self.replica.use_saved_state():
                     self.replica._executor.shard._saved.data[7] ^= 1

@@ -10,6 +10,7 @@ from jobs.trainer import Trainer
 from epochfence import ConfigurationError, Replica
 from epochfence.rank.effects import VerificationEnded
 from epochfence.state.shard import Shard
+from epochfence.testing.memory_faults import create_writable_alias
 
 
 class PipelineTrainer(Trainer):
@@ -33,7 +34,7 @@ class PipelineTrainer(Trainer):
         with self.replica.use_saved_state():  # The last step's checksum has been compared.
             Shard.find_suspect_tensors = block_checksum
             if self.has_flag("corrupt"):
-                self.state["weights"][0] *= -1
+                create_writable_alias(self.state["weights"])[0] *= -1
                 worker._complete, self.is_corrupt = drop_verification, True
         self.record_event("injected", index=step.index)
 
@@ -107,7 +108,10 @@ class WritingTrainer(Trainer):
         return {**super().create_state(), "bias": np.zeros(3)}
 
     def create_replica(self):
-        return super().create_replica(update_only=["bias"] * self.is_update_only)
+        return super().create_replica(
+            update_only=["bias"] * self.is_update_only,
+            writable=["bias"] * (not self.is_update_only),
+        )
 
     def change_bias(self, step, location):
         if step.index >= 9 and location == self.location:
@@ -158,7 +162,7 @@ class HalfPrecisionTrainer(Trainer):
     def compute_gradients(self, step):
         if (step.index, self.group) == (self.flipped_step, 1):
             self.flipped_step = 0
-            self.state["half"].view(np.uint16)[0] ^= 1 << 15
+            create_writable_alias(self.state["half"]).view(np.uint16)[0] ^= 1 << 15
         return {"gradient": super().compute_gradients(step)["gradient"] * self.state["half"][0]}
 
     def apply_update(self, state, gradients, step_index):

@@ -366,6 +366,9 @@ class GroupSupervisor:
 
     def _find_final_outcome(self, cause: str) -> Outcome | None:
         watcher, max_restarts = self._watcher, self._settings.max_restarts
+        if self.failures.is_memory_fault_possible:
+            self._log_event(logging.ERROR, f"{cause}; not restarting, since its state has changed")
+            return Outcome.ABANDONED
         # The job may have finished since the drain, but the program has not reached its end.
         is_drained_early = self._is_drained and any(
             each.finished_step is None for each in self._read_programs()

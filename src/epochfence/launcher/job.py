@@ -605,11 +605,13 @@ class Launcher:
             )
 
     def _create_abandonment_error(self, group: GroupSupervisor) -> CommandError:
-        return CommandError(
-            f"giving up: --max-restarts={self._settings.max_restarts} is reached; "
-            f"{group.failures.last_cause}",
-            ExitCode.MEMBERS_FAILED,
+        reason = (
+            "a restart may train without a change of the program"
+            if group.failures.is_memory_fault_possible
+            else f"--max-restarts={self._settings.max_restarts} is reached"
         )
+        message = f"giving up: {reason}; {group.failures.last_cause}"
+        return CommandError(message, ExitCode.MEMBERS_FAILED)
 
     def _check_final_failures(self) -> None:
         """Raise CommandError if a program failed after the last step."""
@@ -620,6 +622,7 @@ class Launcher:
         if not watcher.run.is_end_recorded:  # The close of a group that lacks a rank ends no run.
             completed = {group.group for group in succeeded if group.has_ended_loop}
             incomplete = [g for g in incomplete if g.group in completed or g.has_missed_last_run]
+        failed += [group for group in self._groups if group.failures.is_memory_fault_possible]
         if failed := failed or [group for group in incomplete if group.has_failed_after_run]:
             message = f"the job finished, but {failed[0].failures.last_cause}"
             raise CommandError(message, ExitCode.MEMBERS_FAILED)

@@ -4,6 +4,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from epochfence.errors import (
+    MEMORY_FAULT_PREFIX,
+    READ_ONLY_ERROR_SUFFIX,
     SHARED_MEMORY_PREFIX,
     UNSAVED_CHANGE_PREFIX,
     ConfigurationError,
@@ -131,6 +133,20 @@ class FailureHistory:
     count_at_saved_step: int = 0
     last_cause: str = ""
 
+    @property
+    def is_memory_fault_possible(self) -> bool:
+        """The last failure was a change of the state that either the program or the memory made."""
+        return f"{ConfigurationError.__name__}: {MEMORY_FAULT_PREFIX}" in self.last_cause
+
+    @property
+    def has_unsaved_change(self) -> bool:
+        """The last failure was a change of the program, which a restart would skip."""
+        cause = self.last_cause
+        if f"{ConfigurationError.__name__}: {UNSAVED_CHANGE_PREFIX}" in cause:
+            return not self.is_memory_fault_possible
+        # Without a `with` block, no Replica translates this error.
+        return f"{ValueError.__name__}: " in cause and cause.endswith(READ_ONLY_ERROR_SUFFIX)
+
     def record_rollback(self) -> None:
         self.saved_step = self.count_at_saved_step = 0
 
@@ -153,7 +169,7 @@ def find_crash_loop(
 ) -> str | None:
     """Return why further restarts are useless."""
     for history in histories:
-        if f"{ConfigurationError.__name__}: {UNSAVED_CHANGE_PREFIX}" in history.last_cause:
+        if history.has_unsaved_change:
             return f"a restart would train without a change of the program; {history.last_cause}"
     counts = [h.count_at_saved_step if h.saved_step >= saved_step else 0 for h in histories]
     cause = histories[counts.index(max(counts))].last_cause

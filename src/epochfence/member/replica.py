@@ -13,7 +13,13 @@ from itertools import chain, islice
 from types import MappingProxyType, TracebackType
 from typing import Any, Self, SupportsFloat, Unpack
 
-from epochfence.errors import ConfigurationError, MemberReleased, RefusedError, StepRefusedError
+from epochfence.errors import (
+    READ_ONLY_ERROR_SUFFIX,
+    ConfigurationError,
+    MemberReleased,
+    RefusedError,
+    StepRefusedError,
+)
 from epochfence.healing import describe_environment
 from epochfence.member.batch_list import BatchList
 from epochfence.member.inputs import InputValue, MemberInputs
@@ -36,9 +42,10 @@ from epochfence.protocol.steps import JobRollback, SavedStep, Step
 from epochfence.rank.executor import RankExecutor
 from epochfence.rank.job_identity import JobIdentity
 from epochfence.rank.state_worker import Callbacks
-from epochfence.state.backend import State
+from epochfence.state.backend import HostBackend, State
 from epochfence.state.batch_sum import digest_gradients, widen_gradients
 from epochfence.state.gradients import Gradients, describe_gradients
+from epochfence.state.guard import create_read_only_error
 from epochfence.state.metrics import (
     Metrics,
     StepMetrics,
@@ -77,8 +84,10 @@ class Replica:
     `compute_summand(gradients)`, such as a squared norm. `environment` lists further versions and
     settings that a replay mismatch should compare.
 
-    `update_only` names the tensors that the computation never reads, such as an optimizer's. They
-    are read-only outside `apply_update`, and need no checksum after each computation.
+    While the Replica is open, the arrays are read-only outside `apply_update`, except those that
+    `writable` names for a library that requires write access to read them. `update_only` names the
+    tensors that the computation never reads, such as an optimizer's. They need no checksum
+    after a computation.
     `rounded_means` names 16-bit gradients whose mean keeps that dtype, which saves bandwidth.
     `compressible` limits the setting `gradient_compression` to those gradients, and `weighted` a
     step's weight.
@@ -94,6 +103,7 @@ class Replica:
         compute_summand: Callable[[Gradients], float] | None = None,
         environment: Mapping[str, str] | None = None,
         update_only: Iterable[str] = (),
+        writable: Iterable[str] = (),
         rounded_means: Iterable[str] = (),
         compressible: Iterable[str] | None = None,
         weighted: Iterable[str] | None = None,
@@ -112,15 +122,20 @@ class Replica:
                 raise ConfigurationError(f"{name} is a {type(function).__name__}, not callable")
         name_lists = {
             "update_only": update_only,
+            "writable": writable,
             "rounded_means": rounded_means,
             "weighted": weighted or (),
         }
         for name, names in {**name_lists, "compressible": compressible or ()}.items():
             if isinstance(names, str) or not isinstance(names, Iterable):
                 raise ConfigurationError(f"{name}={names!r} is not a collection of names")
-        update_only = frozenset(update_only)
-        if unknown := sorted(map(repr, update_only - state.keys())):
-            raise ConfigurationError(f"update_only names {unknown[0]}, which is not a key of state")
+        update_only, writable = frozenset(update_only), frozenset(writable)
+        for name, keys in {"update_only": update_only, "writable": writable}.items():
+            if unknown := sorted(map(repr, keys - state.keys())):
+                raise ConfigurationError(f"{name} names {unknown[0]}, which is not a key of state")
+        if common := sorted(update_only & writable):
+            raise ConfigurationError(f"both update_only and writable name {common[0]!r}")
+        self._has_read_only_state = len(writable) < len(state)
         validate_stage(stage)
         self._stage = stage
         self.settings = load_settings(**settings)
@@ -152,6 +167,7 @@ class Replica:
                 compressible=None if compressible is None else frozenset(compressible),
             ),
             on_rollback=partial(self._run_callback, on_rollback) if on_rollback else None,
+            create_backend=partial(HostBackend, read_only=state.keys() - writable),
         )
         self._environment = describe_environment()
         self._environment.update((str(k), str(v)) for k, v in (environment or {}).items())
@@ -238,6 +254,14 @@ class Replica:
                     self._program.count_closed_replica()
                 if error is None:
                     self._program.update_state(is_drained=is_drained)
+        is_write = type(error) is ValueError and str(error).endswith(READ_ONLY_ERROR_SUFFIX)
+        if (
+            error
+            and is_write
+            and self._has_read_only_state
+            and not runtime.executor.trainer.has_failed
+        ):
+            raise create_read_only_error(error) from error
 
     def _record_close(self, runtime: MemberRuntime) -> None:
         release, standbys = runtime.executor.release, runtime.executor.standbys

@@ -75,10 +75,12 @@ class HostBackend:
         apply_update: Callable[[Any, Any, int], object],
         update_only: Collection[str],
         saved_copy_path: Path | None,
+        read_only: Collection[str] = (),
     ) -> None:
+        """The tensors in `update_only` and `read_only` are writable only in an update."""
         self.state, self._apply_update = state, apply_update
         self.shard = Shard(state, update_only, saved_copy_path)
-        self._guard = StateGuard(state, self.shard, update_only)
+        self._guard = StateGuard(state, self.shard, {*update_only, *read_only})
         self._applied_digests: dict[int, bytes] = {}
         """The digests of the chunks that a computation can read, after the last update."""
         self._sums: BlockSums | None = None

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 
 import numpy as np
 
-from epochfence.errors import ConfigurationError, create_unsaved_change_error
+from epochfence.errors import MEMORY_FAULT_PREFIX, ConfigurationError, create_unsaved_change_error
 from epochfence.protocol.service_messages import StateModified
 from epochfence.state.bindings import Bindings
 from epochfence.state.manifest import compute_digest
@@ -19,6 +19,8 @@ MAX_FLIPPED_BIT_COUNT = 4
 """A change of more bits in one step is the program's write."""
 MIN_FLIP_DISTANCE_BITS = 128
 """Closer bits belong to one element or to adjacent ones, which independent faults rarely hit."""
+MAX_BURST_BYTE_COUNT = 8
+"""One failed memory chip changes this many bytes of a cache line."""
 
 
 def _format_names(names: Sequence[str]) -> str:
@@ -49,6 +51,21 @@ def is_bit_flip(difference: Array) -> bool:
     return not has_adjacent_bits
 
 
+def create_modification_error(difference: Array, suspects: Sequence[str]) -> ConfigurationError:
+    """`difference` is the XOR of a change of `suspects` that is no bit flip, as bytes."""
+    if 0 < np.count_nonzero(difference) <= MAX_BURST_BYTE_COUNT:
+        return ConfigurationError(MEMORY_FAULT_PREFIX + describe_modification(suspects))
+    return create_unsaved_change_error(describe_modification(suspects))
+
+
+def create_read_only_error(cause: BaseException) -> ConfigurationError:
+    return create_unsaved_change_error(
+        f"{cause}. If it is a state tensor, then it was modified outside the update, which a heal "
+        "cannot replay; write it in apply_update, or outside the Replica's `with` block. If a "
+        "library only reads the tensor but requires write access, name it in `writable`"
+    )
+
+
 def _can_restore_write_access(array: Array) -> bool:
     """numpy refuses that for memory whose owner, such as a torch tensor, exports no buffer."""
     if array.base is not None and not isinstance(array.base, type(array)):
@@ -63,13 +80,13 @@ def _can_restore_write_access(array: Array) -> bool:
 
 
 class StateGuard:
-    """Verifies the tensors that a computation reads, and keeps the others read-only."""
+    """Verifies the tensors that a computation reads, and keeps `read_only` from being written."""
 
     def __init__(
-        self, state: MutableMapping[str, Array], shard: Shard, update_only: Collection[str]
+        self, state: MutableMapping[str, Array], shard: Shard, read_only: Collection[str]
     ) -> None:
         self._state, self._shard = state, shard
-        arrays = {name: state[name] for name in update_only}
+        arrays = {name: state[name] for name in read_only}
         self._replaced = {n: a for n, a in arrays.items() if not _can_restore_write_access(a)}
         self._views = {name: array.view() for name, array in self._replaced.items()}
         for view in self._views.values():
@@ -88,7 +105,7 @@ class StateGuard:
     def set_write_access(self, is_writable: bool) -> None:
         self._state.update(self._replaced if is_writable else self._views)
         for array in self._locked:
-            array.setflags(write=is_writable)
+            array.setflags(is_writable)
 
     @contextmanager
     def allow_writes(self) -> Iterator[None]:
@@ -135,7 +152,7 @@ class StateGuard:
         # The state has changed, so an equal parity means that several changes cancel each other.
         if not is_bit_flip(difference):
             names = sorted(self._shard.find_parity_tensors(difference).intersection(suspects))
-            raise create_unsaved_change_error(describe_modification(names or suspects))
+            raise create_modification_error(difference, names or suspects)
 
     def verify_state(self) -> tuple[bool, StateModified | None]:
         """Return whether the state that the computation read equals the shard's position.

@@ -166,6 +166,7 @@ class Replica:
         self._core = CoreReplica(
             training.arrays,
             self._apply_update,
+            writable=training.arrays,  # PyTorch ignores the flag, and has version counters.
             weighted=training.gradients.list_gradient_keys(),
             rounded_means=training.gradients.list_bfloat16_keys(),
             compressible=training.gradients.list_compressible_keys(),

@@ -31,6 +31,7 @@ from epochfence.testing.chaos.control import (
     StaleCounts,
 )
 from epochfence.testing.chaos.disks import UndoLog
+from epochfence.testing.memory_faults import create_writable_alias
 from epochfence.testing.workload import GRADIENT_NAME, Workload
 from epochfence.transport import sockets
 
@@ -108,7 +109,8 @@ class MemberHooks:
 
     def _flip_bit(self) -> None:
         tensor = self._generator.choice(list(self._workload.state.values()))
-        tensor.reshape(-1).view(np.uint8)[self._generator.randrange(tensor.nbytes)] ^= 1
+        content = create_writable_alias(tensor.reshape(-1).view(np.uint8))
+        content[self._generator.randrange(tensor.nbytes)] ^= 1
 
     def _enter_phase(self, phase: schema.Phase) -> None:
         self._stop_at_breakpoints(lambda position: position == phase)

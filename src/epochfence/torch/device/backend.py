@@ -9,14 +9,13 @@ from typing import Any
 
 import numpy as np
 
-from epochfence.errors import DeviceError, create_unsaved_change_error
+from epochfence.errors import DeviceError
 from epochfence.protocol.records import NO_STEP
 from epochfence.protocol.service_messages import StateModified
 from epochfence.state.backend import State, Verdict
-from epochfence.state.guard import describe_modification, is_bit_flip
+from epochfence.state.guard import create_modification_error, describe_modification, is_bit_flip
 from epochfence.state.layout import Layout
 from epochfence.state.manifest import Manifest, compute_digest
-from epochfence.state.memory import Array
 from epochfence.state.saved_copy import Staging
 from epochfence.state.shard import Shard
 from epochfence.torch.device.mirror import DeviceMirror
@@ -139,8 +138,8 @@ class DeviceBackend:
             return True, None
         self._is_device_modified = True
         description = describe_modification(list(differences or ["optimizer state or buffers"]))
-        if differences and not _are_bit_flips(differences):
-            raise create_unsaved_change_error(description)
+        if differences and not is_bit_flip(joined := np.concatenate([*differences.values()])):
+            raise create_modification_error(joined, list(differences))
         if is_repeated:
             raise DeviceError(f"in two consecutive steps on {self._mirror.device}, {description}")
         logger.warning(
@@ -158,7 +157,3 @@ class DeviceBackend:
 
     def close(self) -> None:
         self.shard.close()
-
-
-def _are_bit_flips(differences: Mapping[str, Array]) -> bool:
-    return is_bit_flip(np.concatenate(list(differences.values())))
