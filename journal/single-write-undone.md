@@ -21,10 +21,24 @@ The first version used sums, and only with one contributor. It missed a write in
 Fusing gained little, probably since a chunk of 8 MiB exceeds the cache, so the XOR began as a second pass in NumPy. A [native hash](fused-hashes.md)
 now computes it in its own loop, at no measurable cost. A sample of the state would miss a write of one row.
 
-A write that changes only such isolated bits, in only some groups or in a job of one group, is still undone. It
-leaves the same bytes as the corruption that a job must survive. Read-only NumPy arrays would
-tell the two apart, but Cython, ctypes and DLPack refuse them in correct programs, and PyTorch ignores the flag.
-`mprotect` works on whole pages, which a small tensor shares with unrelated heap objects, and the state is the program's own memory.
-Repeating the step does not repeat a write that depends on the process or follows `submit_gradients`.
+## Read-only arrays
 
-Tests: `tests/member/test_single_group.py` and `tests/member/test_state_writes.py`.
+A write of only such isolated bits, in some groups or in a job of one group, was still undone. Read-only NumPy arrays were first rejected, since
+Cython, ctypes and DLPack refuse them in correct programs. They are now the default, and such a program names its arrays in `writable`.
+NumPy's error is an ordinary crash, whose restart would skip a single write, so the Replica and the launcher treat it as an `unsaved change`.
+PyTorch ignores the flag, but its version counters already refused every write except through `data`.
+
+| Option for the remaining writes | Why not |
+|---|---|
+| Refuse every change | A write through `data`, an earlier view or native code leaves the same bytes and counters as a flipped bit, so each flipped bit would end a group. |
+| `mprotect` | It works on whole pages, which a small tensor shares with unrelated heap objects, and the state is the program's own memory. |
+| Repeat the step | That does not repeat a write that depends on the process or follows `submit_gradients`. |
+| Replace `Parameter.data` with a property that tracks its aliases | It patches a class for the whole process, and misses `numpy()` and aliases from before the Replica. |
+
+## Adjacent flipped bits
+
+They count as a write, and ended the launcher with all its groups. Undoing them would also undo `parameter.data.add_(1)` on a scalar, and
+restarting the group would skip such a write silently. So after a change of at most 8 bytes, which one failed memory chip can cause, the launcher
+abandons only that group, and exits with 8 after the final export. A larger change is more likely a write, and still ends it at once.
+
+Tests: `tests/member/test_single_group.py`, `tests/member/test_state_writes.py` and `tests/launcher/test_flipped_bits.py`.
