@@ -105,7 +105,7 @@ class StateGuard:
     def set_write_access(self, is_writable: bool) -> None:
         self._state.update(self._replaced if is_writable else self._views)
         for array in self._locked:
-            array.setflags(is_writable)
+            array.setflags(write=is_writable)
 
     @contextmanager
     def allow_writes(self) -> Iterator[None]:
