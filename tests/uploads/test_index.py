@@ -1,5 +1,6 @@
 """The conditional writes of a store's index, in a directory and in a bucket."""
 
+import os
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -111,11 +112,41 @@ def test_errors_name_their_cause_and_no_credential(s3_server):
 
 
 @pytest.mark.parametrize(
-    "url", ["", "/tmp/x", "file://x", "file:///", "s3://", "ftp://a/b", "s3://a/../b", "s3://[/b"]
+    "url",
+    [
+        "",
+        "/tmp/x",
+        "file://x",
+        "file:///",
+        "s3://",
+        "ftp://a/b",
+        "s3://a/../b",
+        "s3://[/b",
+        "s3://a b/c",
+    ],
 )
 def test_invalid_url_is_refused(url):
     with pytest.raises(ConfigurationError, match="checkpoint_url="):
         normalize_store_url(url)
+
+
+@pytest.mark.parametrize(
+    ("variable", "template", "message"),
+    [
+        ("AWS_ACCESS_KEY_ID", "{value}\n", "AWS_ACCESS_KEY_ID contains whitespace"),
+        ("AWS_SECRET_ACCESS_KEY", "{value} ", "AWS_SECRET_ACCESS_KEY contains whitespace"),
+        ("AWS_ENDPOINT_URL", "{address}", "AWS_ENDPOINT_URL must start with"),
+        ("AWS_ENDPOINT_URL", "{value}/`<", "the client library has failed"),
+        ("AWS_ALLOW_HTTP", "false", "needs AWS_ALLOW_HTTP=true"),
+    ],
+)
+def test_malformed_setting_is_a_store_error(s3_server, monkeypatch, variable, template, message):
+    """The library panics on most of them, and its exception is no `Exception`."""
+    address = os.environ["AWS_ENDPOINT_URL"].removeprefix("http://")
+    monkeypatch.setenv(variable, template.format(value=os.environ[variable], address=address))
+    with pytest.raises(StoreError, match=message) as error:
+        store_index.read_index(open_store(s3_server.create_bucket(), 60))
+    assert ACCESS_KEY_ID not in str(error.value)
 
 
 def test_url_with_a_credential_is_refused_without_repeating_it():

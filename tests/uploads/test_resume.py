@@ -11,6 +11,7 @@ from jobs.support import iter_free_ports, wait_for_result
 from launcher.commands import create_program_command, is_alive, wait_for_steps
 from uploads.test_uploads import get_status, list_run_arguments, list_uploaded_steps
 
+from epochfence.objectstore.client import open_store
 from epochfence.protocol.records import get_lineage_id
 
 TORCH_PROGRAM = Path(__file__).with_name("torch_program.py")
@@ -124,6 +125,28 @@ def test_killed_job_on_empty_disks_needs_a_force_or_allow_upload_rollback(worksp
     second.wait_for_matches(f"from the upload of step {step} ")
     status = wait_for_steps(second.wait_for_address(), 0, 1, 2)
     assert status.job_id != job_id == get_lineage_id(status.job_id) and status.saved_step > step
+
+
+def test_job_killed_in_an_upload_resumes_from_the_one_before_and_deletes_the_torn_one(
+    workspace, s3_server
+):
+    url = s3_server.create_bucket()
+    store, options = open_store(url, 60), ("--upload-interval=0.2", "--allow-upload-rollback")
+    first = workspace.start_command(*list_run_arguments(url, *options, "--retained-uploads=1"))
+    first.wait_for_matches("uploaded step", 2)
+    s3_server.held_text = "/manifest"
+    wait_for_result(lambda: s3_server.held_count, "a held request")
+    kill_commands(first)
+    erase_directories(workspace, "data")
+    (step,), torn_name = list_uploaded_steps(url), max(store.list_names("uploads"))
+    assert not torn_name.startswith(f"step-{step:010d}")
+    s3_server.held_text = None  # The held request stays unanswered.
+
+    second = workspace.start_command(*list_run_arguments(url, *options, steps=step + 20))
+    second.wait_for_matches(f"from the upload of step {step} ")
+    wait_for_result(lambda: torn_name not in store.list_names("uploads"), "the deletion")
+    assert second.wait_for_exit() == 0
+    assert workspace.get_events("finished")[-1].weight == -(step + 20)
 
 
 def test_repeated_command_of_a_finished_job_needs_no_disk(workspace):

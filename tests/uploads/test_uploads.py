@@ -105,17 +105,19 @@ def test_failed_last_upload_is_an_error_that_the_repeated_command_repairs(worksp
 
 
 @pytest.mark.parametrize(
-    ("variable", "code"),
+    ("variable", "value", "code"),
     [
-        ("AWS_ACCESS_KEY_ID", "InvalidAccessKeyId"),
-        ("AWS_SECRET_ACCESS_KEY", "SignatureDoesNotMatch"),
-        ("AWS_SESSION_TOKEN", "InvalidTokenId"),
+        ("AWS_ACCESS_KEY_ID", f"{ACCESS_KEY_ID}\n", "AWS_ACCESS_KEY_ID contains whitespace"),
+        ("AWS_ACCESS_KEY_ID", SESSION_TOKEN, "InvalidAccessKeyId"),
+        ("AWS_SECRET_ACCESS_KEY", SESSION_TOKEN, "SignatureDoesNotMatch"),
+        ("AWS_SESSION_TOKEN", SESSION_TOKEN, "InvalidTokenId"),
     ],
+    ids=["newline", "key id", "secret", "token"],
 )
 def test_wrong_credential_is_named_by_its_error_and_loses_nothing(
-    workspace, s3_server, variable, code
+    workspace, s3_server, variable, value, code
 ):
-    url, environment = s3_server.create_bucket(), {variable: SESSION_TOKEN}
+    url, environment = s3_server.create_bucket(), {variable: value}
     workspace.run_command(*list_run_arguments(url, steps=3))
     launcher = workspace.start_command(*list_run_arguments(url, steps=6), **environment)
     launcher.wait_for_matches(f"stalled: .*waiting for the store .*{code}")

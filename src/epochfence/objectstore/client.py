@@ -16,6 +16,8 @@ MAX_RETRY_COUNT = 2
 MAX_ERROR_LENGTH = 300
 MIN_SECRET_LENGTH = 4
 _SECRET_VARIABLE = re.compile(r"(AWS|GOOGLE)_.*(KEY|KEY_ID|TOKEN|SECRET).*")
+_ENDPOINT_VARIABLES = ("AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3")
+_WORD_VARIABLES = ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN", "AWS_REGION")
 
 
 class StoreError(StorageError):
@@ -64,6 +66,31 @@ def _translate_errors(url: str) -> Iterator[None]:
     except Exception as error:
         # The cause is dropped, since a traceback would print its unredacted text.
         raise StoreError(f"cannot access {url}: {describe_error(error)}") from None
+    except BaseException as error:
+        # A panic of the library would end the calling thread without an answer to its request.
+        if type(error).__name__ != "PanicException":
+            raise
+        raise StoreError(
+            f"cannot access {url}: the client library has failed, which a malformed endpoint or "
+            f"credential can cause: {describe_error(error)}"
+        ) from None
+
+
+def _is_http_allowed() -> bool:
+    return os.environ.get("AWS_ALLOW_HTTP", "").lower() in ("1", "true", "on", "yes", "y")
+
+
+def _check_s3_environment() -> None:
+    """Raises ValueError, which names a variable but omits its value."""
+    for name in (*_WORD_VARIABLES, *_ENDPOINT_VARIABLES):
+        if re.search(r"^\s|\s$|\n", os.environ.get(name, "")):
+            raise ValueError(f"{name} contains whitespace at an end, or a newline")
+    for name in os.environ.keys() & _ENDPOINT_VARIABLES:
+        scheme = os.environ[name].partition("://")[0].lower()
+        if scheme not in ("http", "https"):
+            raise ValueError(f"{name} must start with https:// or http://")
+        if scheme == "http" and not _is_http_allowed():
+            raise ValueError(f"{name} starts with http://, which needs AWS_ALLOW_HTTP=true")
 
 
 def _sync_directory(directory: Path) -> None:
@@ -155,9 +182,11 @@ class BucketStore:
             "client_options": {"timeout": timeout},
             "retry_config": {"max_retries": MAX_RETRY_COUNT, "retry_timeout": timeout},
         }
-        if os.environ.get("AWS_ALLOW_HTTP", "").lower() in ("1", "true"):
+        if _is_http_allowed():
             options["client_options"]["allow_http"] = True
         with _translate_errors(url):
+            if scheme == "s3":
+                _check_s3_environment()
             self._store = (S3Store if scheme == "s3" else GCSStore)(bucket, **options)
 
     def read_object(self, key: str) -> bytes | None:

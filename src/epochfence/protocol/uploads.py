@@ -19,6 +19,7 @@ from epochfence.protocol.records import (
 URL_SCHEMES = ("file", "s3", "gs")
 ExportPhase = Literal["stage", "write", "verify"]
 """The holders exchange chunks of transposed tensors, fill the files, and then read them back."""
+_BUCKET_NAME = re.compile(r"[A-Za-z0-9._-]+")
 _UPLOAD_NAME = re.compile(r"step-\d+-term-(\d+)-([0-9a-f]+)-(\d+)")
 
 
@@ -35,7 +36,8 @@ def normalize_store_url(url: str) -> str:
         raise ConfigurationError(f"checkpoint_url={url!r} is not a URL: {error}") from None
     segments = [segment for segment in parts.path.split("/") if segment]
     is_directory = parts.scheme == "file"
-    has_location = url.startswith("file:///") and segments if is_directory else parts.netloc
+    is_bucket = _BUCKET_NAME.fullmatch(parts.netloc)
+    has_location = url.startswith("file:///") and segments if is_directory else is_bucket
     if parts.scheme not in URL_SCHEMES or not has_location or {".", ".."} & set(segments):
         raise ConfigurationError(
             f"checkpoint_url={url!r} is not s3://BUCKET/PREFIX, gs://BUCKET/PREFIX or "
