@@ -206,6 +206,8 @@ class Evidence:
         """By group and request id: a command, its predecessor, and the first rank seen."""
         self.verified_states: dict[tuple[int, int, str], Member] = {}
         """The step, rank and checksum of the states that ranks healed to or entered with."""
+        self.follower_commits: dict[tuple[int, int, int, tuple[str, str]], Member] = {}
+        """The key is a CommitStep's step, epoch and rank, and its state and update checksums."""
         self.announced_states: dict[tuple[int, int, str], Member] = {}
         """The same for the saved steps that the training programs were told of."""
         self.invalid_entries: list[tuple[Member, int]] = []

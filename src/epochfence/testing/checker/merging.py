@@ -21,6 +21,7 @@ _COMBINERS: dict[str, Combiner] = {
     "directing_terms": _keep_first,
     "ended_at": max,
     "faults": _keep_first,
+    "follower_commits": _keep_first,
     "has_launcher": max,
     "is_declared_interrupted": max,
     "named_checkpoints": min,

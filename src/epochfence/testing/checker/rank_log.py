@@ -213,8 +213,8 @@ class RankReader:
         if value.checksums[0]:
             self._evidence.commits[value.step][Commit(value, epoch, None)] = None
         else:  # Since format 4, a rank above 0 gets only its own checksums.
-            state = (value.step, member.rank, value.checksums[member.rank])
-            self._evidence.announced_states[state] = member
+            result = (value.checksums[member.rank], value.update_checksums[member.rank])
+            self._evidence.follower_commits[value.step, epoch, member.rank, result] = member
         self._evidence.add_announcement(epoch, value.step, time)
         member.committed_step = value.step
         if epoch < member.epoch:

@@ -34,7 +34,18 @@ def check_steps(evidence: Evidence) -> None:
     _check_inheritance(evidence)
 
 
+def _check_follower_commits(evidence: Evidence) -> None:
+    for (step, epoch, rank, result), member in evidence.follower_commits.items():
+        commits = evidence.commits.get(step, ())
+        values = (commit.value for commit in commits if commit.epoch == epoch)
+        saved = {(value.checksums[rank], value.update_checksums[rank]) for value in values}
+        if result not in saved:
+            text = f"{member} was told that epoch {epoch} saved step {step} with checksums {result}"
+            (evidence.add_violation if commits else evidence.add_absence)("P1", text)
+
+
 def check_used_states(evidence: Evidence) -> None:
+    _check_follower_commits(evidence)
     _check_states(evidence, "P1", evidence.announced_states, "told its program of")
     _check_states(evidence, "P2", evidence.verified_states, "used")
     _check_invalid_entries(evidence)

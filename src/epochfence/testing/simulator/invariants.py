@@ -12,6 +12,7 @@ from epochfence.protocol.records import (
     STRIPE_COPY_COUNT,
     Acknowledgement,
     BatchLists,
+    Claim,
     CommitRecord,
     EpochRecord,
     Fork,
@@ -22,6 +23,7 @@ from epochfence.protocol.records import (
     Snapshot,
     StepValue,
     Term,
+    TermRecord,
     TransferRecord,
     find_newest_revision,
 )
@@ -56,6 +58,17 @@ def _list_commands(job: JobRecord) -> set[Resize | RollBackJob]:
     return commands
 
 
+def has_proposed_epoch(log: list[LogRecord], epoch: EpochRecord) -> bool:
+    """Return whether `log` has `epoch` from its own term, and not from a later recovery."""
+    term = None
+    for record in log:
+        if isinstance(record, TermRecord):
+            term = record.term
+        elif record == epoch:
+            return term == epoch.term
+    return False
+
+
 class Invariants:
     def __init__(self, settings: QuorumSettings, disks: list[list[Disk]]) -> None:
         self._settings = settings
@@ -76,6 +89,8 @@ class Invariants:
         self.disk_losses = DiskLosses(settings.min_replicas, disks)
         self.epochs: dict[int, EpochRecord] = {}
         self.last_epoch: EpochRecord | None = None
+        self.last_epoch_without_log = 0
+        """The last epoch whose service lacked the log that had proposed the previous one."""
         self.flipped_results: set[str] = set()
         """States that an update made of bytes that no verification could cover."""
         self.used_batches: set[int] = set()
@@ -111,15 +126,37 @@ class Invariants:
 
     # The documented limits.
 
-    def has_binding_corrupt_claim(self) -> bool:
-        epoch = self.last_epoch
-        if epoch is None or epoch.adopted is None:
-            return False
-        return any(not self.flipped_results.isdisjoint(c.checksums) for c in epoch.adopted.claims)
+    def _list_corrupt_claims(self) -> list[Claim]:
+        adopted = self.last_epoch.adopted if self.last_epoch else None
+        claims = adopted.claims if adopted else ()
+        return [claim for claim in claims if not self.flipped_results.isdisjoint(claim.checksums)]
+
+    def _is_uncompared(self, claim: Claim) -> bool:
+        assert self.last_epoch is not None
+        return min(len(claim.groups), len(self.last_epoch.groups)) == 1
+
+    def _is_refuted(self, claim: Claim, step: int, groups: Collection[int]) -> bool:
+        """Return whether a disk of `groups` has another result of the attempt of `claim`."""
+        disks = (self._disks[group][0] for group in claim.groups if group in groups)
+        return any(
+            synced.order == (claim.epoch, step, claim.attempt)
+            and synced.value.checksums != claim.checksums
+            for disk in disks
+            if (synced := disk.progress.acknowledgement) and disk.membership.has_participated
+        )
+
+    def has_binding_corrupt_claim(self, running_groups: Collection[int]) -> bool:
+        """Return whether a corrupt state is claimed, and no disk of `running_groups` refutes it."""
+        adopted = self.last_epoch.adopted if self.last_epoch else None
+        return adopted is not None and any(
+            not self._is_refuted(claim, adopted.value.step, running_groups)
+            for claim in self._list_corrupt_claims()
+        )
 
     def _has_only_corrupt_acknowledgements(self, step: int) -> bool:
         adopted = self.last_epoch.adopted if self.last_epoch else None
-        if adopted is None or adopted.value.step != step or not self.has_binding_corrupt_claim():
+        is_uncompared = any(map(self._is_uncompared, self._list_corrupt_claims()))
+        if adopted is None or adopted.value.step != step or not is_uncompared:
             return False
         synced = filter(None, (disks[0].progress.acknowledgement for disks in self._disks))
         return all(acknowledgement.value != self.saved[step] for acknowledgement in synced)
@@ -219,10 +256,10 @@ class Invariants:
         minimum = (self.epochs[epoch].job if epoch in self.epochs else self._settings).min_replicas
         count = sum(map(len, batches.values()))
         is_valid = any(
-            count == get_batch_count(counts, step) if counts else count >= minimum
+            count == get_batch_count(counts, step) if counts else len(batches) >= minimum
             for counts in self.batch_counts
         )
-        require(is_valid, "P5", f"step {step} has {count} gradients")
+        require(is_valid, "P5", f"step {step} has {count} gradients of {len(batches)} groups")
         expected = self._inputs.setdefault((epoch, step), {}).setdefault(revision, batches)
         require(batches == expected, "P8", f"step {step} of epoch {epoch} has two assignments")
 
@@ -288,6 +325,8 @@ class Invariants:
             self._check_fork(epoch, previous)
         self._epoch_branches[epoch.number] = self._branches[epoch.job.fork]
         self.epochs[epoch.number] = epoch
+        if previous and not has_proposed_epoch(log, previous):
+            self.last_epoch_without_log = epoch.number
         self.disk_losses.record_epoch(epoch)
         if epoch.adopted and (value := epoch.adopted.value).step:
             assert previous is not None

@@ -104,6 +104,26 @@ def _execute_command(job: Job, groups: list[int], command: Resize | RollBackJob)
     )
 
 
+def check_undeclared_growth(job: Job, groups: list[int], command: Resize) -> None:
+    """A service with an outdated --groups refuses a growth without the operator's declaration."""
+    service = job.get_active_service()
+    is_outdated = command.group_count > max(service.options.group_count, job.size.group_count)
+    if not is_outdated or job.has_exclusive_service:
+        return
+    client = job.operations.send_command(
+        command, job.services.index(service), has_declaration=False
+    )
+
+    def is_answered() -> bool:
+        return client.result is not None or job.get_active_service() is not service
+
+    supervise_until(job, groups, is_answered, PROGRESS_SECONDS, f"refusal of {command}")
+    client.kill()
+    if result := client.result:
+        is_refused = not result.is_successful and "--service-command-updated" in result.text
+        require(is_refused, "P7", f"a service with an outdated --groups answers {result}")
+
+
 def _check_resize(job: Job, groups: list[int]) -> list[int]:
     command = job.operations.choose_resize()
     groups = sorted({*groups, *range(job.size.group_count, command.group_count)})
@@ -113,6 +133,7 @@ def _check_resize(job: Job, groups: list[int]) -> list[int]:
         return groups[:old_count]
     if job.operations.prepare_growth(command):
         wait_for_steps(job, groups[:old_count], STABLE_STEP_COUNT)
+    check_undeclared_growth(job, groups[:old_count], command)
     for member in job.iter_members():
         if member.group >= job.size.group_count:
             member.kill()  # It may carry an injected fault that only a step would trigger.

@@ -102,15 +102,15 @@ class Operations:
         return Resize(group_count, self._random.choice(minimums))
 
     def prepare_growth(self, command: Resize) -> bool:
-        """Update the --groups of later service starts, and return whether any service restarted.
+        """Restart the services with fewer than 3 groups, and return whether any existed.
 
-        Services with few groups restart at once. The others rely on the resize's declaration.
+        A larger --groups may stay outdated, in spite of the resize's declaration.
         """
         job, required_count = self._job, min(STRIPE_COPY_COUNT, command.group_count)
         if command.group_count <= job.size.group_count:
             return False
-        self._min_group_option = max(self._min_group_option, command.group_count)
-        job.add_groups(command.group_count)
+        self._min_group_option = max(self._min_group_option, required_count)
+        job.add_groups(required_count)
         outdated = [s for s in job.iter_services() if s.options.group_count < required_count]
         for service in outdated:
             service.kill()

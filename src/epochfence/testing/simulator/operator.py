@@ -8,11 +8,11 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from epochfence.protocol.records import STRIPE_COPY_COUNT, EpochRecord, Term, TermRecord
+from epochfence.protocol.records import STRIPE_COPY_COUNT, EpochRecord, Term
 from epochfence.protocol.service_messages import CommandResult, Drain, Recover, Refusal
 from epochfence.quorum.state.group import Role
 from epochfence.testing.simulator.data_model import ALL_CHUNKS, Disk
-from epochfence.testing.simulator.invariants import require
+from epochfence.testing.simulator.invariants import has_proposed_epoch, require
 from epochfence.testing.simulator.service import ServiceProcess
 from epochfence.testing.simulator.world import Process, connect_processes
 
@@ -141,14 +141,8 @@ class Operator(Process):
         return membership.has_participated_in(record.job, group)
 
     def _has_proposing_log(self, service: ServiceProcess, epoch: EpochRecord) -> bool:
-        """Return whether `service` logged `epoch` in its term, and not in a later recovery."""
-        term = None
-        for record in self._job.service_disks[self._job.services.index(service)]:
-            if isinstance(record, TermRecord):
-                term = record.term
-            elif record == epoch:
-                return term == epoch.term
-        return False
+        log = self._job.service_disks[self._job.services.index(service)]
+        return has_proposed_epoch(log, epoch)
 
     def _recovers_without_log(self, service: ServiceProcess) -> bool:
         """Return whether `service` recovers, and its disk did not start the newest known epoch."""
@@ -246,7 +240,8 @@ class Operator(Process):
             # A possible copy refutes no claim while one of its disks is absent or empty.
             order = (claim.epoch, adopted.value.step, claim.attempt)
             leader_disks = [disks[group][0] for group in running.intersection(claim.groups)]
-            copies = (disk for disk in leader_disks if disk.is_copy or claim.is_log_missing)
+            lacks_log = invariants.last_epoch_without_log > claim.epoch
+            copies = (disk for disk in leader_disks if disk.is_copy or lacks_log)
             records = (disk.progress.acknowledgement for disk in copies)
             has_refuting_copy = any(r is None or r.order < order for r in records)
             has_all_disks = all(
@@ -284,7 +279,8 @@ class Operator(Process):
             if result.risk is None:
                 return
             if IRREPRODUCIBLE_REASON in result.text:
-                kind, is_required = "corrupt claim", invariants.has_binding_corrupt_claim()
+                running = {member.group for member in self._job.iter_members()}
+                kind, is_required = "corrupt claim", invariants.has_binding_corrupt_claim(running)
             elif LOST_UPDATE_RISK in result.risk:
                 kind, is_required = "lost update", self._is_update_destroyed(service)
             else:

@@ -144,8 +144,13 @@ def _check_drain(job: Job, groups: list[int]) -> None:
 
     def is_drained() -> bool:
         has_exited = all(member and member.has_exited_cleanly for member in job.members[drained])
-        is_answer_lost = job.get_active_service() is not service
-        return has_exited and (is_answer_lost or any(result.is_successful for result in results))
+        if not has_exited or any(result.is_successful for result in results):
+            return has_exited
+        # If its connection ends unanswered, the command asks the next service for the status.
+        successor = job.get_active_service()
+        details = successor.machine.get_status().group_details
+        is_reported = any(each.group == drained and each.state == "drained" for each in details)
+        return successor is not service and not results and is_reported
 
     def is_connected() -> bool:
         """A service that a fault has restarted may just have taken over."""

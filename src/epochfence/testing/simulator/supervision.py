@@ -14,7 +14,6 @@ CONVERGENCE_SECONDS = 700.0
 STABLE_STEP_COUNT = 8
 SUPERVISION_SECONDS = 0.25
 DIAGNOSIS_SECONDS = 15.0
-MAX_REPEATED_FORCE_COUNT = 8
 JOB_HANG_SECONDS = 40.0
 JOB_HANG_COMPUTATION_COUNT = 10
 """The documented limit on a job-wide hang is at least this many slowest computations."""
@@ -37,12 +36,8 @@ def supervise_until(
     world = job.world
     deadline = world.now + timeout + get_hang_detection_delay(job)
     diagnosis_at = world.now + DIAGNOSIS_SECONDS
-    first_forced_count = job.operator.forced_recovery_count
     while not is_done():
-        # A required force comes up to DIAGNOSIS_SECONDS after its stall, which is no job's delay.
-        forced_count = job.operator.forced_recovery_count - first_forced_count
-        repeated_count = min(max(0, forced_count - 1), MAX_REPEATED_FORCE_COUNT)
-        if world.now > deadline + repeated_count * DIAGNOSIS_SECONDS:
+        if world.now > deadline:
             if recoverability.is_unrecoverable(job):
                 raise UnrecoverableJobError
             reasons = [service.machine.get_status().stall_reason for service in job.iter_services()]
