@@ -77,13 +77,13 @@ def change_announced_checksum(history: History) -> None:
 
 @breaks_promise("P1", "was told that epoch")
 def change_update_checksum_of_follower_commit(history: History) -> None:
-    command = get_event(history, FOLLOWER, "command", "CommitStep", -1)["body"]
+    command = get_event(history, FOLLOWER, "command", "Promote", -1)["body"]
     command["value"]["update_checksums"][-1] = WRONG_CHECKSUM
 
 
 @breaks_promise("P1", "was told that epoch")
 def change_state_checksum_of_follower_commit(history: History) -> None:
-    command = get_event(history, FOLLOWER, "command", "CommitStep", -1)["body"]
+    command = get_event(history, FOLLOWER, "command", "Promote", -1)["body"]
     command["value"]["checksums"][-1] = WRONG_CHECKSUM
 
 

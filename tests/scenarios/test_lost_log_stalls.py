@@ -6,6 +6,7 @@ import pytest
 from scenarios.runner import ScenarioRunner
 from scenarios.scripted_job import EMPTY_REPORT, ScriptedJob, create_report
 from scenarios.test_known_losses import save_steps_without_groups
+from scenarios.test_witness import require_stall, start_job
 
 
 @pytest.mark.parametrize("has_old_disk", [False, True])
@@ -79,3 +80,14 @@ def test_acknowledgement_of_a_group_that_reports_late_is_adopted():
         release 1
         save-steps A 0,1,2,3
     """)
+
+
+@pytest.mark.parametrize("has_old_disks", [False, True])
+def test_witness_cannot_replace_the_log_beside_two_empty_disks(has_old_disks):
+    """Steps never write to the store, so the index is the same beside old and current disks."""
+    runner, _ = start_job(5, 3)
+    runner.run_script("copy-disk 2\ncopy-disk 3\ncopy-disk 4")
+    runner.run_script("save-steps A 0,1,2,3,4 3\nlose-disk A,0,1")
+    fault = "restore-disk" if has_old_disks else "power-off"
+    runner.run_script("".join(f"{fault} {group}\n" for group in (2, 3, 4)) + "start A,0,1,2,3,4")
+    require_stall(runner, "A", "lacks the log that proposed that epoch", "recover --force")
