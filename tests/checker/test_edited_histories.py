@@ -75,13 +75,13 @@ def change_announced_checksum(history: History) -> None:
     get_event(history, FOLLOWER, "saved", None)["body"]["checksum"] = WRONG_CHECKSUM
 
 
-@breaks_promise("P1", "was told that epoch")
+@breaks_promise("P1", " saved step ")
 def change_update_checksum_of_follower_commit(history: History) -> None:
     command = get_event(history, FOLLOWER, "command", "Promote", -1)["body"]
     command["value"]["update_checksums"][-1] = WRONG_CHECKSUM
 
 
-@breaks_promise("P1", "was told that epoch")
+@breaks_promise("P1", " saved step ")
 def change_state_checksum_of_follower_commit(history: History) -> None:
     command = get_event(history, FOLLOWER, "command", "Promote", -1)["body"]
     command["value"]["checksums"][-1] = WRONG_CHECKSUM
