@@ -1,6 +1,7 @@
 """The simulator accepts missing data only if its own faults have exceeded the limits of P7."""
 
 import pytest
+from msgspec.structs import replace
 from scenarios.runner import ScenarioRunner
 
 from epochfence.testing.simulator.invariants import InvariantError
@@ -87,3 +88,19 @@ def test_job_is_unrecoverable_if_only_an_old_disk_remains():
     runner.run_script("sleep 8\npower-off 3\nlose-disk A,0,1,2")
     job.replace_disk(3, 0, old_disk)
     assert is_unrecoverable(job)
+
+
+@pytest.mark.parametrize(("has_third_copy", "tolerated_count"), [(False, 1), (True, 2)])
+def test_rewritten_checkpoint_is_a_repair_only_with_its_later_updates(
+    has_third_copy, tolerated_count
+):
+    """An undone rollback rewrites step 0, but not the update of step 2 that two groups hold."""
+    job = start_job(3, 2).job
+    invariants = job.invariants
+    epoch, branch, losses = invariants.last_epoch, invariants.branch, invariants.disk_losses
+    losses.record_epoch(replace(epoch, number=2, holders=(0, 1)))
+    if not has_third_copy:
+        del job.disks[2][0].chunks[branch.saved[2].update_checksums[0]]
+    losses.record_checkpoint_start(branch.saved[0].snapshot, holder_count=3)
+    losses.record_commit(replace(branch.saved[2], step=3), epoch, branch)
+    assert losses.tolerated_count == tolerated_count
