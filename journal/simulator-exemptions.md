@@ -64,6 +64,9 @@ exclusive service needed a majority. Both are removed (`test_operator_excuses_*`
 
 The first two rows are cases in `tests/scenarios/test_required_stalls.py`.
 
+The last two changes also passed real defects, and were withdrawn (`tests/simulator/test_mutations.py`). Forces extend no timeout, so a rare seed that
+needs four of them fails again. An unanswered drain passes only if the next service reports the group as drained, which is what the command requires.
+
 ## Seeds that fail for the simulator's reasons
 
 At f39ee6f, two seeds report a stall that the simulator should have classed as unrecoverable. Its checks are unchanged.
