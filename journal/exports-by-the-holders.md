@@ -10,6 +10,21 @@
 A holder opens only an existing file whose header names its state. A directory that is not shared therefore fails at once, and the exporter fetches as before, without an option.
 
 Some mounts let one machine's write replace another's. The holders therefore verify in a second round, after all have written. A holder that was replaced may write late, which is harmless only because its bytes
-are the same. For that reason a state with a transposed tensor is fetched, instead of being transposed in the file. A weights-only export is fetched because its checksum is one hash of all weights.
+are the same.
 
-**Not measured.** The benchmark has no network file system, so the cost of this path on limited links is only inferred from that of an upload. Its two rounds do not overlap, so expect twice a holder's share.
+## Weights-only and transposed exports
+
+Both were first left to the fetching exporter.
+
+| Problem | Option | Result |
+|---|---|---|
+| The weights' checksum was one hash of all of them. | The exporter reads the finished file. | Rejected untried: all weights cross one link again, and the hash would cover whatever the file has. |
+| | The holders return digests. | Rejected untried: it needs fields in three messages. |
+| | A hash of the manifest's chunk digests (format 5) | Chosen. The exporter fetches only the first and last chunk of each rank's weights. |
+| A chunk of a transposed tensor is scattered over the file. | Strided writes | Rejected untried: many machines would write a few bytes each to the same page. |
+| | Store the memory order. | Rejected: other safetensors readers would get wrong tensors. |
+| | Transpose in the file, in a later round. | Rejected: a late writer would undo it. |
+| | Each block is written with the chunk in which it ends. | Chosen. Chunks that the next holder needs go through a staging file, and are verified when read, so late writes stay harmless. |
+
+The weights are contiguous, so they are the first copy of only some stripes. A weights-only export therefore takes as long as a whole one on those holders' links. Spreading it over all three copies
+would leave a failed holder's work without a holder that has all of it.

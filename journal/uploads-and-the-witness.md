@@ -52,4 +52,4 @@ the removed groups did not start. The job now keeps its size, unless `--groups` 
 **Not won back.** A recovery still needs its usual proof, so a power loss that takes the service's log and one disk stalls. Avoiding that needs every epoch in the witness,
 and each epoch change would then wait for the store.
 
-**Tests.** `tests/uploads`, `tests/scenarios/test_witness.py`, and the simulator from seed 50,000,000,000. Google Cloud Storage and Amazon's own S3 were not tested; moto stands in for S3.
+**Tests.** `tests/uploads`, `tests/scenarios/test_witness.py`, and the simulator from seed 50,000,000,000. Google Cloud Storage and Amazon's own S3 were not tested. `test_partition.py` runs two services on the sides of a partition as real processes. The S3 server is MinIO (see `real-s3-server.md`).
