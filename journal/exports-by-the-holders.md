@@ -12,6 +12,9 @@ A holder opens only an existing file whose header names its state. A directory t
 Some mounts let one machine's write replace another's. The holders therefore verify in a second round, after all have written. A holder that was replaced may write late, which is harmless only because its bytes
 are the same.
 
+With a modelled network file system on saturated links, an export costs 3.6 to 4.2 s where one holder's share is 1.69 s, since the two rounds do not overlap. Checking only the edges between
+two holders' ranges would halve that, but a mount that writes back a stale block can lose bytes anywhere in that block, whose size is unknown.
+
 ## Weights-only and transposed exports
 
 Both were first left to the fetching exporter.
