@@ -66,6 +66,7 @@ The first two rows are cases in `tests/scenarios/test_required_stalls.py`.
 
 The last two changes also passed real defects, and were withdrawn (`tests/simulator/test_mutations.py`). Forces extend no timeout, so a rare seed that
 needs four of them fails again. An unanswered drain passes only if the next service reports the group as drained, which is what the command requires.
+Of about 4,200 seeds, 2481 and 10000000290 then failed. In both, a group without a launcher crashes repeatedly beside lost groups, and each restart needs a force, which is a known issue.
 
 ## Seeds that fail for the simulator's reasons
 
