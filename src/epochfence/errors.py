@@ -16,10 +16,15 @@ class EpochfenceError(Exception):
 class ConfigurationError(EpochfenceError, ValueError):
     """A setting, file or argument of the caller is invalid."""
 
+    is_unsaved_change = False
+    """The program has changed something that the job does not save."""
+
 
 def create_unsaved_change_error(message: str) -> ConfigurationError:
     """A launcher does not restart a member after this error, since it would skip the change."""
-    return ConfigurationError(UNSAVED_CHANGE_PREFIX + message)
+    error = ConfigurationError(UNSAVED_CHANGE_PREFIX + message)
+    error.is_unsaved_change = True
+    return error
 
 
 class ProtocolError(EpochfenceError, ConnectionError):

@@ -6,6 +6,7 @@ import sys
 import pytest
 
 from epochfence.errors import SHARED_MEMORY_PREFIX
+from epochfence.launcher.failure_kinds import parse_failure_kind
 from epochfence.launcher.policy import FailureHistory, find_crash_loop
 
 PROGRAM = """
@@ -41,5 +42,6 @@ def test_groups_may_fail_at_different_steps():
     histories = [FailureHistory(), FailureHistory()]
     for step, history in enumerate(histories, 1):
         assert find_crash_loop(histories, step) is None
-        history.record_failure(f"ProgramRefusedError: {SHARED_MEMORY_PREFIX}", 1.0, step)
+        cause = f"ProgramRefusedError: {SHARED_MEMORY_PREFIX}"
+        history.record_failure(cause, 1.0, step, parse_failure_kind(cause))
     assert "the job refused every group" in find_crash_loop(histories, 3)

@@ -18,7 +18,7 @@ if TYPE_CHECKING:
 def _execute_drain(quorum: str, token_file: Path | None, request: "Drain", timeout: float) -> str:
     """A new term gets the drain from the group, and may release it before `request` is repeated."""
     from epochfence.protocol.records import get_lineage_id, parse_addresses
-    from epochfence.protocol.status import DRAIN_CAUSE
+    from epochfence.protocol.status import LeaveCause
     from epochfence.transport.client import fetch_status
     from epochfence.transport.credentials import Credentials
     from epochfence.transport.handshake import load_token
@@ -41,7 +41,7 @@ def _execute_drain(quorum: str, token_file: Path | None, request: "Drain", timeo
             if status.stall_kind not in ("recovering", "standby"):
                 states = {group.group: group.state for group in status.group_details}
                 if (state := states.get(request.group)) == "drained":
-                    return f"group {request.group} {DRAIN_CAUSE}"
+                    return f"group {request.group} {LeaveCause.DRAIN}"
                 if result:
                     return get_result_text(result)
                 is_unknown = state == "absent"

@@ -13,6 +13,7 @@ from pathlib import Path
 from epochfence.errors import ConfigurationError, RefusedError
 from epochfence.group.dialer import LocalHostFinder
 from epochfence.launcher.environment import LOOPBACK_HOST, create_rank_environment, reserve_port
+from epochfence.launcher.failure_kinds import parse_failure_kind
 from epochfence.launcher.output import STDERR, STDOUT, ExceptionRecorder, create_line_writer
 from epochfence.launcher.placement import Assignment
 from epochfence.launcher.policy import (
@@ -299,10 +300,12 @@ class GroupSupervisor:
                 break
             await self._record_failure_position()
             self.is_outcome_pending = False
+            exception = self._describe_exception()
             backoff = self.failures.record_failure(
-                f"in group {self.group}, {cause}{self._describe_exception()}",
+                f"in group {self.group}, {cause}{exception}",
                 time.monotonic() - started_at,
                 self._watcher.saved_step,
+                parse_failure_kind(exception),
             )
             if outcome := self._find_final_outcome(cause):
                 return outcome

@@ -3,14 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from epochfence.errors import (
-    MEMORY_FAULT_PREFIX,
-    READ_ONLY_ERROR_SUFFIX,
-    SHARED_MEMORY_PREFIX,
-    UNSAVED_CHANGE_PREFIX,
-    ConfigurationError,
-    ProgramRefusedError,
-)
+from epochfence.launcher.failure_kinds import FailureKind
 from epochfence.protocol.status import GroupState
 
 STACK_LOG_SECONDS = 2.0
@@ -132,25 +125,28 @@ class FailureHistory:
     saved_step: int = 0
     count_at_saved_step: int = 0
     last_cause: str = ""
+    last_kind: FailureKind = FailureKind.OTHER
 
     @property
     def is_memory_fault_possible(self) -> bool:
         """The last failure was a change of the state that either the program or the memory made."""
-        return f"{ConfigurationError.__name__}: {MEMORY_FAULT_PREFIX}" in self.last_cause
+        return self.last_kind is FailureKind.MEMORY_FAULT
 
     @property
     def has_unsaved_change(self) -> bool:
         """The last failure was a change of the program, which a restart would skip."""
-        cause = self.last_cause
-        if f"{ConfigurationError.__name__}: {UNSAVED_CHANGE_PREFIX}" in cause:
-            return not self.is_memory_fault_possible
-        # Without a `with` block, no Replica translates this error.
-        return f"{ValueError.__name__}: " in cause and cause.endswith(READ_ONLY_ERROR_SUFFIX)
+        return self.last_kind is FailureKind.UNSAVED_CHANGE
 
     def record_rollback(self) -> None:
         self.saved_step = self.count_at_saved_step = 0
 
-    def record_failure(self, cause: str, run_seconds: float, saved_step: int = 0) -> float:
+    def record_failure(
+        self,
+        cause: str,
+        run_seconds: float,
+        saved_step: int = 0,
+        kind: FailureKind = FailureKind.OTHER,
+    ) -> float:
         """Return the seconds to wait before the restart."""
         if run_seconds >= STABLE_SECONDS:
             self.recent_count = 0
@@ -159,7 +155,7 @@ class FailureHistory:
         self.total_count += 1
         self.recent_count += 1
         self.count_at_saved_step += 1
-        self.last_cause = cause
+        self.last_cause, self.last_kind = cause, kind
         exponent = min(self.recent_count - 1, 32)
         return min(FIRST_BACKOFF_SECONDS * 2.0**exponent, MAX_BACKOFF_SECONDS)
 
@@ -174,8 +170,9 @@ def find_crash_loop(
     counts = [h.count_at_saved_step if h.saved_step >= saved_step else 0 for h in histories]
     cause = histories[counts.index(max(counts))].last_cause
     # Prefetching fills the shared memory at any step, so saved steps do not outdate that cause.
-    is_current = min(counts) or all(SHARED_MEMORY_PREFIX in h.last_cause for h in histories)
-    if is_current and all(f"{ProgramRefusedError.__name__}: " in h.last_cause for h in histories):
+    kinds = {history.last_kind for history in histories}
+    is_current = min(counts) or kinds == {FailureKind.SHARED_MEMORY}
+    if is_current and kinds <= {FailureKind.REFUSAL, FailureKind.SHARED_MEMORY}:
         return f"the job refused every group; {cause}"
     phase = "before the job had resumed" if is_resuming else "before any step was saved"
     if saved_step > 0:

@@ -11,7 +11,6 @@ from epochfence.monitoring.text import format_duration
 from epochfence.protocol.incidents import IncidentKind, IncidentTotal
 from epochfence.protocol.records import Record
 from epochfence.protocol.status import (
-    STARTING_REASON,
     GroupState,
     GroupStatus,
     StallKind,
@@ -68,7 +67,7 @@ def _describe_phase(status: Status, active_count: int) -> tuple[JobPhase, str]:
     is_drained = all(group.state == "drained" for group in status.group_details)
     if is_drained and status.stall_kind != "standby":  # A standby's roster may be outdated.
         return "stopped", "All groups were drained; start them again to resume the job"
-    if (status.stall_reason or "").startswith(STARTING_REASON):
+    if status.is_starting:
         return "starting", "Enough groups are starting or healing"
     if kind := status.stall_kind:
         phases: dict[StallKind, JobPhase] = {"rolling_back": "rolling back", "standby": "standby"}

@@ -1,5 +1,6 @@
 """The job's status, as `epochfence status --json` and the dashboard show it."""
 
+from enum import Enum
 from typing import Literal
 
 from msgspec import field
@@ -20,11 +21,23 @@ StallKind = Literal[
 FINAL_STATUS_SECONDS = 1.3
 """A service outlives its finished job by this long after a viewer's last poll."""
 STARTING_REASON = "the next step waits for the start or heal of"
-"""The reason of a `below_minimum` stall that ends without an operator."""
 LARGE_PACKETS_REASON = "as on a link that loses large packets"
-DRAIN_CAUSE = "was drained"
-RESIZE_CAUSE = "was removed by a resize"
-SURPLUS_CAUSE = "must keep its data directory for the next run, since this one ended"
+
+
+class LeaveCause(Enum):
+    """The service acts on these causes. Any other is a string that it only displays."""
+
+    DRAIN = "was drained"
+    RESIZE = "was removed by a resize"
+    SURPLUS = "must keep its data directory for the next run, since this one ended"
+    LATE = "arrived after the job had finished"
+    REFUSAL = "was refused"
+
+    def __str__(self) -> str:
+        return self.value
+
+
+RemovalCause = LeaveCause | str
 
 
 class GroupStatus(Record, frozen=True):
@@ -45,6 +58,8 @@ class GroupStatus(Record, frozen=True):
     """One of its launchers has requested its drain, so the others wait for a replacement."""
     is_drain_confirmed: bool = False
     """A `drain` command or a member's SIGTERM has drained it, so no launcher restarts it."""
+    was_drained: bool = False
+    """`detail` describes a drain."""
 
 
 class TransferStatus(Record, frozen=True):
@@ -124,6 +139,8 @@ class Status(Message, frozen=True, omit_defaults=False):
     recent_epochs: tuple[EpochStatus, ...]
     counters: dict[str, int]
     """Event counts since the service started, by the names in `quorum.state.Counter`."""
+    is_starting: bool = False
+    """The `below_minimum` stall ends without an operator, since enough groups start or heal."""
     standbys: tuple[str, ...] = ()
     """The addresses of the `serve --standby` processes that are in contact with this service."""
     quarantined_batches: tuple[FailedBatch, ...] = ()

@@ -11,7 +11,7 @@ from epochfence.protocol.records import (
     TransferRecord,
 )
 from epochfence.protocol.service_messages import Hello, Refusal, ToService
-from epochfence.protocol.status import Status
+from epochfence.protocol.status import LeaveCause, Status
 from epochfence.protocol.stripe_sources import OfferStripes, StripeOffer
 from epochfence.protocol.uploads import ExportLocation, StripeUploaded
 from epochfence.quorum import status
@@ -460,7 +460,7 @@ class QuorumMachine:
         elif state.run_end.has_run_ended(group.run.number) and not checkpoints.get_head_holders(
             state
         ):
-            departures.start_leaving(state, group, departures.LATE_CAUSE)
+            departures.start_leaving(state, group, LeaveCause.LATE)
 
     @staticmethod
     def _report_fenced(state: JobState, term: Term) -> None:

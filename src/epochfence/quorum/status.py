@@ -2,6 +2,7 @@
 
 from collections.abc import Collection
 from datetime import UTC, datetime
+from typing import Literal
 
 from epochfence.protocol.batch_counts import get_batch_count
 from epochfence.protocol.inputs import LAYOUT_PREFIX
@@ -18,6 +19,7 @@ from epochfence.protocol.status import (
     EpochStatus,
     GroupState,
     GroupStatus,
+    LeaveCause,
     StallKind,
     Status,
     TransferStatus,
@@ -49,6 +51,13 @@ from epochfence.quorum.store.witness import describe_missing_write
 REPORT_DELAY_SECONDS = 2.0
 OVERDUE_STEP_COUNT = 3
 REPEATED_FAILURE_COUNT = 3
+
+Stall = tuple[StallKind | Literal["starting"], str]
+"""This is a kind and a reason. The status reports `starting` as `below_minimum`."""
+
+
+def get_stall_kind(stall: Stall) -> StallKind:
+    return "below_minimum" if stall[0] == "starting" else stall[0]
 
 
 def _is_finished(state: JobState) -> bool:
@@ -107,9 +116,7 @@ def _describe_link_faults(reconnecting: set[int], idle: Collection[int] = ()) ->
     return f"; {' and '.join(faults)}, {LARGE_PACKETS_REASON}" if faults else ""
 
 
-def _describe_shortage(
-    state: JobState, healthy: set[int], reconnecting: set[int]
-) -> tuple[StallKind, str]:
+def _describe_shortage(state: JobState, healthy: set[int], reconnecting: set[int]) -> Stall:
     if awaited := find_awaited_groups(state):
         reason = f"step 0 waits for the initial state of {format_groups(awaited)}"
         if is_waiting_for_group_zero(state):
@@ -134,7 +141,7 @@ def _describe_shortage(
     returning = [g for g in state.get_members() if g.id in absent and state.get_silence(g) < 0]
     if len(healthy) + len(learners) + len(returning) >= state.settings.min_replicas:
         pending = format_groups(group.id for group in (*learners, *returning))
-        return "below_minimum", f"{STARTING_REASON} {pending}"
+        return "starting", f"{STARTING_REASON} {pending}"
     job = state.epoch.job if state.epoch and state.recovery.is_forced else None
     if job and job.resize_epoch and (size := find_forced_size(state, job, is_recovered=True)):
         suffix += f", or for a second {FORCE_COMMAND}, which sets min_replicas={size.min_replicas}"
@@ -191,7 +198,7 @@ def _describe_failed_links(state: JobState) -> str | None:
     return f"the all-reduce of step {state.saved_step + 1} fails on links between {groups}"
 
 
-def _find_failure_loop(state: JobState) -> tuple[StallKind, str] | None:
+def _find_failure_loop(state: JobState) -> Stall | None:
     if text := _describe_failed_links(state):
         return "failed_links", text
     if (count := state.suspicion.failed_epoch_count) >= REPEATED_FAILURE_COUNT:
@@ -200,7 +207,7 @@ def _find_failure_loop(state: JobState) -> tuple[StallKind, str] | None:
     return None
 
 
-def find_stall(state: JobState) -> tuple[StallKind, str] | None:
+def find_stall(state: JobState) -> Stall | None:
     """Return why no step can be saved, or None if the job can progress or has finished."""
     if not state.is_recovered:
         return "recovering", f"recovering: {state.recovery.reason}"
@@ -209,7 +216,7 @@ def find_stall(state: JobState) -> tuple[StallKind, str] | None:
         return None
     stall = _find_epoch_stall(state, members)
     # These are the phases of each round of a loop, and none of them shows that the rounds fail.
-    if stall is None or stall[0] == "blocked" or stall[1].startswith(STARTING_REASON):
+    if stall is None or stall[0] in ("blocked", "starting"):
         return _find_failure_loop(state) or stall
     return stall
 
@@ -230,7 +237,7 @@ def _describe_unconfirmed_epoch(state: JobState, reconnecting: set[int]) -> str 
     return f"epoch {proposal.record.number} cannot start: {missing}"
 
 
-def _find_epoch_stall(state: JobState, members: list[Group]) -> tuple[StallKind, str] | None:
+def _find_epoch_stall(state: JobState, members: list[Group]) -> Stall | None:
     if state.epoch and (text := describe_blocking_batch(state.schedule, state.saved_step + 1)):
         return "bad_batches", text
     healthy = {g.id for g in members if state.is_responsive(g)}
@@ -357,7 +364,8 @@ def create_status(state: JobState) -> Status:
             _create_transfer_status(g, step_seconds) for g in state.groups if g.heal.transfer
         ),
         stall_reason=stall[1] if stall else None,
-        stall_kind=stall[0] if stall else None,
+        stall_kind=get_stall_kind(stall) if stall else None,
+        is_starting=stall is not None and stall[0] == "starting",
         is_finished=_is_finished(state),
         has_run_ended=_has_run_ended(state),
         run_number=commit.run_number if commit else 0,
@@ -379,7 +387,7 @@ def create_status(state: JobState) -> Status:
                 group.id,
                 _get_group_state(state, group, contributors),
                 group.session.hello.address.host if group.session.hello else "",
-                group.removal_cause,
+                str(group.removal_cause),
                 group.failures.count,
                 group.steps.compute_seconds,
                 group.steps.slowest_rank,
@@ -387,6 +395,7 @@ def create_status(state: JobState) -> Status:
                 warning=group.session.heartbeat.warning or slow_groups.get(group.id, ""),
                 is_launcher_stopping=group.run.is_launcher_stopping,
                 is_drain_confirmed=group.run.is_drain_confirmed,
+                was_drained=group.removal_cause is LeaveCause.DRAIN,
             )
             for group in (*state.groups, *map(Group, range(len(state.groups), state.group_limit)))
             if group.id < state.group_limit or group.session.connection is not None

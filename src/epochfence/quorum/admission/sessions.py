@@ -12,6 +12,7 @@ from epochfence.protocol.service_messages import (
     Report,
     Welcome,
 )
+from epochfence.protocol.status import LeaveCause, RemovalCause
 from epochfence.quorum.effects import Close, IncidentEvent
 from epochfence.quorum.epochs.membership import create_first_directive, get_ready_learners
 from epochfence.quorum.epochs.quorums import get_predecessors
@@ -23,8 +24,6 @@ from epochfence.quorum.replication.restore_points import synchronize_points
 from epochfence.quorum.state import Counter, Group, JobState
 from epochfence.quorum.steps import commit
 from epochfence.quorum.steps.quarantine import record_fault
-
-REFUSAL_CAUSE = "was refused"
 
 RESIZE_RESEND_SECONDS = 2.0
 MAX_STALE_REPORTS = 3
@@ -44,8 +43,8 @@ def refuse_group(state: JobState, group: Group, reason: str) -> None:
     refusal = Refusal(reason, is_fatal=True)
     refuse_connection(state, group.session.connection, group.session.hello, refusal)
     close_session(state, group)
-    end_incarnation(state, group, REFUSAL_CAUSE)
-    group.record_cause(f"{REFUSAL_CAUSE}: {reason}")
+    end_incarnation(state, group, LeaveCause.REFUSAL)
+    group.record_cause(f"{LeaveCause.REFUSAL}: {reason}")
 
 
 def _check_job_id(state: JobState, group: int, job_id: str | None) -> str | None:
@@ -162,10 +161,15 @@ def withdraw_report(state: JobState, group: int) -> None:
 
 
 def end_incarnation(
-    state: JobState, group: Group, cause: str, rank: int | None = None, *, has_exited: bool = False
+    state: JobState,
+    group: Group,
+    cause: RemovalCause,
+    rank: int | None = None,
+    *,
+    has_exited: bool = False,
 ) -> None:
     """Forget the group's processes, or one incarnation of them."""
-    if group.heal.transfer and cause != REFUSAL_CAUSE:
+    if group.heal.transfer and cause is not LeaveCause.REFUSAL:
         state.add_incident("fault", f"{cause}, during its heal", group, rank, delays_step=False)
     is_excused = has_exited and record_fault(state, group, "exited")
     remove_member(state, group, cause, is_excused=is_excused, rank=rank)

@@ -3,6 +3,7 @@
 import math
 
 from epochfence.protocol.records import NO_STEP, STRIPE_COPY_COUNT
+from epochfence.protocol.status import LeaveCause
 from epochfence.quorum.epochs.membership import (
     get_ready_learners,
     is_admissible,
@@ -188,7 +189,7 @@ def plan_hold(state: JobState) -> Hold | None:
 def _start_drains(state: JobState, members: list[Group]) -> None:
     for group in members:
         if group.departure.is_drain:
-            departures.start_leaving(state, group, "was drained")
+            departures.start_leaving(state, group, LeaveCause.DRAIN)
 
 
 def _start_changes_without_hold(state: JobState) -> None:

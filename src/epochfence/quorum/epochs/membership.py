@@ -9,7 +9,7 @@ from epochfence.protocol.records import (
     JobRecord,
 )
 from epochfence.protocol.service_messages import Directive, Propose, Resize
-from epochfence.protocol.status import RESIZE_CAUSE
+from epochfence.protocol.status import LeaveCause
 from epochfence.quorum.epochs import adoption
 from epochfence.quorum.epochs.domains import order_stripes, record_domains
 from epochfence.quorum.epochs.quorums import (
@@ -290,10 +290,10 @@ def _start_epoch(state: JobState, record: EpochRecord) -> None:
     restore_points.start_epoch(state, record)
     for group in state.groups[record.job.group_count :]:
         if group.is_member:
-            group.leave_epoch(RESIZE_CAUSE, state.commit, Role.OUTSIDE)
+            group.leave_epoch(LeaveCause.RESIZE, state.commit, Role.OUTSIDE)
             send_exclusion(state, group)
         if record.job.resize_epoch == record.number and not group.departure.has_started:
-            group.record_cause(RESIZE_CAUSE)
+            group.record_cause(LeaveCause.RESIZE)
     state.add_notice(f"epoch {record.number} has {len(groups)} groups: {record.cause}")
     state.count_events(Counter.EPOCHS)
     for group in admitted:

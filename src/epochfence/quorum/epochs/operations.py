@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from epochfence.protocol.records import MAX_GROUP_COUNT, JobRecord, RestorePoint
 from epochfence.protocol.schedule import MAX_BATCH_COUNT
 from epochfence.protocol.service_messages import CommandResult, Resize, RollBackJob
-from epochfence.protocol.status import RESIZE_CAUSE, SURPLUS_CAUSE
+from epochfence.protocol.status import LeaveCause
 from epochfence.quorum.admission.sessions import close_session
 from epochfence.quorum.effects import Close
 from epochfence.quorum.epochs.quorums import find_missing_confirmation
@@ -235,7 +235,7 @@ def _release_surplus_groups(state: JobState) -> None:
     for group in surplus:
         # A service with a larger --groups keeps the groups that wait for a resize.
         is_removed = (
-            group.removal_cause == RESIZE_CAUSE
+            group.removal_cause is LeaveCause.RESIZE
             or group.id >= state.waiting_group_limit
             or state.recovery.reports[group.id].was_member
             or state.recovery.reports[group.id].membership.has_participated
@@ -243,7 +243,9 @@ def _release_surplus_groups(state: JobState) -> None:
         has_ended = state.run_end.has_run_ended(group.run.number)
         if (has_ended and departures.store_head(state)) or (is_removed and not is_needed):
             group.departure.request_drain()
-            departures.start_leaving(state, group, SURPLUS_CAUSE if is_needed else RESIZE_CAUSE)
+            departures.start_leaving(
+                state, group, LeaveCause.SURPLUS if is_needed else LeaveCause.RESIZE
+            )
 
 
 def advance_operation(state: JobState) -> None:

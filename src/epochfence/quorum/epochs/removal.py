@@ -1,7 +1,7 @@
 """Taking a group out of the epoch, or out of the set of holders."""
 
 from epochfence.protocol.service_messages import Exclude, LogWarning
-from epochfence.protocol.status import DRAIN_CAUSE
+from epochfence.protocol.status import LeaveCause, RemovalCause
 from epochfence.quorum.state import Counter, Group, JobState
 from epochfence.quorum.state.departure import DeparturePhase
 from epochfence.quorum.state.group import Role
@@ -16,7 +16,7 @@ def require_epoch_change(state: JobState, cause: str) -> None:
 def send_exclusion(state: JobState, group: Group) -> None:
     # The group rolls back on this message, so its acknowledgement can no longer count.
     state.attempt.revoke_acknowledgement(group.id)
-    cause = group.removal_cause or f"not a member of epoch {state.epoch_number}"
+    cause = str(group.removal_cause) or f"not a member of epoch {state.epoch_number}"
     if (backoff_seconds := group.failures.eligible_at - state.now) > 0:
         text = (
             f"group {group.id} failed {group.failures.count} times in a row, so it is admitted in "
@@ -40,7 +40,7 @@ def send_exclusion(state: JobState, group: Group) -> None:
 def remove_member(
     state: JobState,
     group: Group,
-    cause: str,
+    cause: RemovalCause,
     *,
     is_failure: bool = True,
     is_excused: bool = False,
@@ -55,9 +55,9 @@ def remove_member(
     if is_failure:
         state.count_events(Counter.REMOVALS)
         state.suspicion.record_failed_epoch(state.epoch_number, f"group {group.id} {cause}")
-        state.add_incident("fault", cause, group, rank)
-    elif cause == DRAIN_CAUSE:
-        state.add_incident("drain", cause, group)
+        state.add_incident("fault", str(cause), group, rank)
+    elif cause is LeaveCause.DRAIN:
+        state.add_incident("drain", str(cause), group)
     if is_failure and not is_excused:
         group.failures.record_failure(state.now)
     if group.has_reported and not group.departure.has_started:

@@ -107,7 +107,11 @@ def handle_recover(state: JobState, command: Recover) -> CommandResult:
     if command.new_job:
         return _start_new_job(state)
     stall = status.find_stall(state)
-    if stall and stall[0] == "below_minimum" and is_waiting_for_group_zero(state):
+    if (
+        stall
+        and status.get_stall_kind(stall) == "below_minimum"
+        and is_waiting_for_group_zero(state)
+    ):
         return _start_without_group_zero(state, command, stall[1])
     has_lost_update = state.is_recovered and _has_lost_update(state)
     lowers_minimum = _can_lower_minimum(state)

@@ -5,7 +5,7 @@ from datetime import UTC, datetime
 from msgspec.structs import replace
 
 from epochfence.protocol.incidents import GroupRoster, RefusalStatus
-from epochfence.protocol.status import DRAIN_CAUSE, GroupStatus
+from epochfence.protocol.status import GroupStatus, LeaveCause
 from epochfence.quorum.effects import IncidentEvent
 from epochfence.quorum.state import JobState
 
@@ -68,8 +68,10 @@ class RefusalTable:
         if refusal := self._by_group.get(group.group):
             detail = f"was refused: {refusal.reason}"
             return replace(group, state="refused", host=refusal.host or host, detail=detail)
-        is_released = group.state != "silent" and group.detail == DRAIN_CAUSE
+        is_released = group.state != "silent" and group.was_drained
         if is_released or group.group in roster.drained_groups:
-            return replace(group, state="drained", host=host, detail=DRAIN_CAUSE)
+            return replace(
+                group, state="drained", host=host, detail=str(LeaveCause.DRAIN), was_drained=True
+            )
         has_finished = has_run_ended and group.group not in roster.unfinished_groups
         return replace(group, state="finished" if has_finished else group.state, host=host)

@@ -19,12 +19,12 @@ from epochfence.protocol.incidents import (
     TrainingClock,
     Version,
 )
-from epochfence.protocol.status import DRAIN_CAUSE, STARTING_REASON, StallKind
+from epochfence.protocol.status import LeaveCause, StallKind
 from epochfence.quorum.effects import IncidentEvent
 from epochfence.quorum.incidents.efficiency import EfficiencyMeter
 from epochfence.quorum.incidents.history import IncidentHistory
 from epochfence.quorum.state import JobState
-from epochfence.quorum.status import find_stall, is_run_over
+from epochfence.quorum.status import Stall, find_stall, get_stall_kind, is_run_over
 
 MIN_STALL_SECONDS = 1.0
 MAX_MARK_LAG_SECONDS = 3.0
@@ -40,6 +40,7 @@ UNKNOWN_START_SUFFIX = "; this service has no record of the time before its star
 class _OpenIncident:
     entry: IncidentEntry
     stall_kind: StallKind | None = None
+    is_starting: bool = False
 
 
 def _increment_version(version: Version, state: JobState) -> Version:
@@ -170,7 +171,7 @@ class IncidentTracker:
                 unfinished.add(group.id)
             if hello := group.session.hello:
                 hosts[group.id] = hello.address.host
-                if group.removal_cause == DRAIN_CAUSE and group.departure.has_started:
+                if group.removal_cause is LeaveCause.DRAIN and group.departure.has_started:
                     drained.add(group.id)
                 else:
                     drained.discard(group.id)
@@ -241,10 +242,15 @@ class IncidentTracker:
         return IncidentEntry(next(self._ids), incident)
 
     def _open_incident(
-        self, state: JobState, entry: IncidentEntry, stall_kind: StallKind | None = None
+        self,
+        state: JobState,
+        entry: IncidentEntry,
+        stall_kind: StallKind | None = None,
+        *,
+        is_starting: bool = False,
     ) -> None:
         self._event_at = state.now
-        self.open_incidents.append(_OpenIncident(entry, stall_kind))
+        self.open_incidents.append(_OpenIncident(entry, stall_kind, is_starting))
         self._store_loss(entry, 0.0, is_ongoing=True)
 
     def _store_loss(self, entry: IncidentEntry, seconds: float, *, is_ongoing: bool) -> None:
@@ -306,22 +312,20 @@ class IncidentTracker:
     def _get_open_stall(self) -> _OpenIncident | None:
         return next((opened for opened in reversed(self.open_incidents) if opened.stall_kind), None)
 
-    def _is_new_stall(self, kind: StallKind, reason: str) -> bool:
+    def _is_new_stall(self, stall: Stall) -> bool:
         """A rollback has its own incident, and the groups' return belongs to the stall it ends."""
-        previous = self._get_open_stall()
+        previous, kind = self._get_open_stall(), stall[0]
         if previous is None or kind == "rolling_back":
             return kind != "rolling_back"
-        was_starting = previous.entry.incident.cause.startswith(STARTING_REASON)
-        is_starting = reason.startswith(STARTING_REASON)
-        return not is_starting and (was_starting or kind != previous.stall_kind)
+        return kind != "starting" and (previous.is_starting or kind != previous.stall_kind)
 
     def _detect_stall(self, state: JobState, mark: StepMark) -> None:
         if state.now + self._clock_offset - mark.time < mark.step_seconds + MIN_STALL_SECONDS:
             return
         stall = find_stall(state)
-        if stall is None or not self._is_new_stall(*stall):
+        if stall is None or not self._is_new_stall(stall):
             return
-        kind, reason = stall
+        kind, reason = get_stall_kind(stall), stall[1]
         members = state.get_members()
         event = IncidentEvent("stall", reason)
         if kind in ("below_minimum", "blocked"):
@@ -334,5 +338,5 @@ class IncidentTracker:
             elif len(hosts := {host for _, _, host in suspects}) == 1:
                 event = IncidentEvent("stall", reason, host=hosts.pop())
         entry = self._create_entry(state, event, state.now + self._clock_offset)
-        self._open_incident(state, entry, kind)
+        self._open_incident(state, entry, kind, is_starting=stall[0] == "starting")
         self._charge_gap(state, state.now, is_ongoing=True)

@@ -13,14 +13,13 @@ from epochfence.protocol.service_messages import (
     PrepareSource,
     Release,
 )
-from epochfence.protocol.status import DRAIN_CAUSE
+from epochfence.protocol.status import LeaveCause, RemovalCause
 from epochfence.quorum.epochs.removal import remove_member
 from epochfence.quorum.lifecycle import runs
 from epochfence.quorum.replication import checkpoints, transfers
 from epochfence.quorum.state import Group, JobState
 from epochfence.quorum.store.coordinator import upload_last_step
 
-LATE_CAUSE = "arrived after the job had finished"
 DRAIN_SILENCE_SECONDS = 5.0
 
 
@@ -36,7 +35,7 @@ def _has_reported_head(state: JobState, group: Group) -> bool:
     return state.commit is not None and checksums == state.commit.value.checksums
 
 
-def remove_at_head(state: JobState, group: Group, cause: str) -> None:
+def remove_at_head(state: JobState, group: Group, cause: RemovalCause) -> None:
     """Take `group` out of the epoch. Its saved copy serves learners and the last checkpoint."""
     holds_head = group.has_reported if group.is_member else _has_reported_head(state, group)
     remove_member(state, group, cause, is_failure=False)
@@ -77,8 +76,10 @@ def _cancel_unsafe_drain(state: JobState, group: Group) -> bool:
     return True
 
 
-def start_leaving(state: JobState, group: Group, cause: str) -> None:
-    if group.departure.has_started or (cause == DRAIN_CAUSE and _cancel_unsafe_drain(state, group)):
+def start_leaving(state: JobState, group: Group, cause: RemovalCause) -> None:
+    if group.departure.has_started or (
+        cause is LeaveCause.DRAIN and _cancel_unsafe_drain(state, group)
+    ):
         return
     group.departure.start_leaving(state.now)
     remove_at_head(state, group, cause)
@@ -107,7 +108,7 @@ def handle_drain(state: JobState, connection: int, command: Drain) -> None:
         failure = error
     elif not state.is_recovered:
         # No step is running, and the group's report stays with the recovery.
-        group.record_cause(DRAIN_CAUSE)
+        group.record_cause(LeaveCause.DRAIN)
         group.departure.request_drain(connection)
         release_group(state, group)
         return
@@ -154,7 +155,7 @@ def release_group(state: JobState, group: Group) -> None:
     has_ended = state.run_end.has_run_ended(group.run.number) or group.run.has_completed_stage
     has_left_run = group.run.has_closed or (has_ended and not needs_run)
     number = min(group.run.number or 0, state.run_end.number) if has_left_run else None
-    is_late = group.removal_cause == LATE_CAUSE and needs_last_step(state, group)
+    is_late = group.removal_cause is LeaveCause.LATE and needs_last_step(state, group)
     is_drain = group.departure.is_drain and group.id < state.group_limit
     is_repeated = needs_run and state.run_end.number > 0 and not (has_left_run or is_drain)
     end = _find_epoch_end(state, group)
@@ -269,7 +270,7 @@ def advance_departures(state: JobState) -> None:
     is_blocked = bool(draining) and _is_blocked_by_silence(state)
     for group in draining:
         if group.has_reported and (is_stalled or not group.is_member or is_blocked):
-            start_leaving(state, group, DRAIN_CAUSE)
+            start_leaving(state, group, LeaveCause.DRAIN)
     leaving = [g for g in state.groups if g.departure.has_started and not g.departure.has_ended]
     if not leaving:
         return

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 
 from epochfence.protocol.records import CommitRecord, EpochRecord
 from epochfence.protocol.service_messages import Hello, LogWarning, Release
-from epochfence.protocol.status import DRAIN_CAUSE
+from epochfence.protocol.status import LeaveCause
 from epochfence.quorum.failover import recovery
 from epochfence.quorum.lifecycle import departures
 from epochfence.quorum.lifecycle.runs import get_run_number, is_waiting
@@ -107,7 +107,7 @@ class OrphanDetector:
             commit = recovery.find_newest_commit(state, epoch)
         if epoch is None or commit is None:
             return
-        cause = f"{departures.LATE_CAUSE} at saved step {commit.value.step}"
+        cause = f"{LeaveCause.LATE} at saved step {commit.value.step}"
         for group in self._find_late_groups(state, parked, epoch, commit):
             if is_waiting(group):
                 group.record_cause(cause)
@@ -118,13 +118,16 @@ class OrphanDetector:
     def _release_disconnected_ranks(self, state: JobState, parked: ParkedRanks) -> None:
         """Release the ranks that had no link to their leader when it was drained and exited."""
         for group in (g for g in state.groups if g.departure.phase is DeparturePhase.FINISHED):
-            was_drained = group.removal_cause == DRAIN_CAUSE or group.run.has_requested_drain
+            was_drained = group.removal_cause is LeaveCause.DRAIN or group.run.has_requested_drain
             ranks = parked.get(group.id, {}) if was_drained else {}
             for connection, hello in list(ranks.items()):
                 # A new process may reuse the address, but has been in no epoch.
                 if hello.epoch_number and hello.address in group.session.addresses:
                     del ranks[connection]
-                    text, is_drain = f"group {group.id} {DRAIN_CAUSE}", group.id < state.group_limit
+                    text, is_drain = (
+                        f"group {group.id} {LeaveCause.DRAIN}",
+                        group.id < state.group_limit,
+                    )
                     state.send_reply(connection, Release(text, is_drain=is_drain))
 
     def _release_drained_groups(self, state: JobState, parked: ParkedRanks) -> None:
@@ -135,9 +138,11 @@ class OrphanDetector:
                 del self._drains[group_id]
             elif idle_seconds > RERUN_SECONDS and not group.has_reported:
                 if is_waiting(group):
-                    group.record_cause(DRAIN_CAUSE)
+                    group.record_cause(LeaveCause.DRAIN)
                     group.departure.request_drain()
-                release = Release(f"group {group_id} {DRAIN_CAUSE}, since its rank {rank} has left")
+                release = Release(
+                    f"group {group_id} {LeaveCause.DRAIN}, since its rank {rank} has left"
+                )
                 _release_processes(state, group, parked.pop(group_id, ()), release)
 
     def _find_late_groups(

@@ -7,6 +7,7 @@ step. The end of an `iter_steps` call ends nothing, since the program may call i
 from msgspec.structs import replace
 
 from epochfence.protocol.service_messages import Leave, Stop
+from epochfence.protocol.status import LeaveCause
 from epochfence.quorum.lifecycle import departures, runs
 from epochfence.quorum.replication import checkpoints, transfers
 from epochfence.quorum.state import Group, JobState, format_groups
@@ -152,7 +153,7 @@ def _announce_stop(state: JobState) -> None:
         elif not (end.has_run_ended(run.number) and state.commit):
             continue
         elif _is_stop_step_unreachable(state, group, known.step):
-            departures.start_leaving(state, group, departures.LATE_CAUSE)
+            departures.start_leaving(state, group, LeaveCause.LATE)
             departures.release_group(state, group)
         elif known.step is None:
             run.record_known_stop(stop := Stop(True, state.saved_step, run_number=run.number))

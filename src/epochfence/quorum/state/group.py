@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from epochfence.protocol.records import NO_STEP, Address, CommitRecord, EpochRecord
 from epochfence.protocol.service_messages import Acknowledge, Heartbeat, Hello, Position, Report
+from epochfence.protocol.status import RemovalCause
 from epochfence.quorum.state.departure import Departure, DepartureEvent
 from epochfence.quorum.state.heal import HealState
 from epochfence.quorum.state.run import GroupRun
@@ -232,7 +233,7 @@ class Group:
         self.role = Role.OUTSIDE
         self.position: Position | None = None
         """Outside the epoch, the state that it holds."""
-        self.removal_cause = ""
+        self.removal_cause: RemovalCause = ""
         self.last_commit: CommitRecord | None = None
         """The last one that it may have been part of."""
         self.blocking_since: float | None = None
@@ -311,7 +312,7 @@ class Group:
         self.failures.record_admission(now)
         self.session.reset_busy_times()
 
-    def leave_epoch(self, cause: str, commit: CommitRecord | None, role: Role) -> None:
+    def leave_epoch(self, cause: RemovalCause, commit: CommitRecord | None, role: Role) -> None:
         self._set_role(role)
         self.position = self.blocking_since = None
         self.removal_cause, self.last_commit = cause, commit
@@ -320,7 +321,7 @@ class Group:
     def mark_hung(self) -> None:
         self._set_role(Role.HUNG)
 
-    def record_cause(self, cause: str) -> None:
+    def record_cause(self, cause: RemovalCause) -> None:
         self.removal_cause = cause
 
     def record_commit(self, commit: CommitRecord) -> None:

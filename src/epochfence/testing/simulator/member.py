@@ -11,7 +11,7 @@ from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol import service_messages as messages
 from epochfence.protocol.own_checksums import expand_own_checksums
 from epochfence.protocol.records import Address, ScheduleRevision, Stripe
-from epochfence.protocol.status import RESIZE_CAUSE
+from epochfence.protocol.status import LeaveCause
 from epochfence.protocol.uploads import UploadStripe
 from epochfence.rank import effects as work
 from epochfence.rank.machine import RankMachine
@@ -238,7 +238,7 @@ class MemberProcess(Process):
                 self.send_reply(messages.LinksProbed(tuple(failed)))
             case messages.DescribeState():
                 self.send_reply(messages.TensorDigests({"weights": self.state}))
-            case messages.Release() if self.leader and RESIZE_CAUSE in effect.reason:
+            case messages.Release() if self.leader and str(LeaveCause.RESIZE) in effect.reason:
                 release = partial(self.job.operations.release_group, self.group)
                 self.schedule_action(self.world.draw_delay(), release)
             case messages.Release():

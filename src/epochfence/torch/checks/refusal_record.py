@@ -9,7 +9,7 @@ from pathlib import Path
 
 from xxhash import xxh3_64_hexdigest
 
-from epochfence.errors import UNSAVED_CHANGE_PREFIX, ConfigurationError
+from epochfence.errors import ConfigurationError
 from epochfence.system.program_sources import compute_file_digest, compute_source_digests
 
 logger = logging.getLogger(__name__)
@@ -56,7 +56,7 @@ class RefusalRecord:
         try:
             yield
         except ConfigurationError as error:
-            if str(error).startswith(UNSAVED_CHANGE_PREFIX):
+            if error.is_unsaved_change:
                 self._write_file(str(error))
             raise
 
