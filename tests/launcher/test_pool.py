@@ -209,8 +209,10 @@ def test_pool_outlives_the_machine_of_its_service_and_all_launchers_end(workspac
 
     wait_for_result(lambda: count_training() == 3, "a replacement")
     wait_for_result(lambda: fetch_status(parse_addresses(standby)).standbys, "another standby")
+    pool.start_machine(5)  # Its disk is empty, and nothing runs at its --quorum.
+    pool.wait_for_state(5, "spare")
     (workspace.directory / "hold-last-step").unlink()
-    assert [pool.launchers[name].wait_for_exit() for name in (1, 2, 3, 4)] == [0] * 4
+    assert [pool.launchers[name].wait_for_exit() for name in (1, 2, 3, 4, 5)] == [0] * 5
     assert {event.weight for event in workspace.get_events("finished")} == {-600}
 
 

@@ -2,11 +2,17 @@
 
 import dataclasses
 
+import pytest
 from msgspec.structs import replace
 
 from epochfence.pool.agent import apply_assignment
 from epochfence.pool.cordons import CORDON_INTERVAL_SECONDS
-from epochfence.pool.machine import COLD_START_SECONDS, MOVE_QUIET_SECONDS, PoolMachine
+from epochfence.pool.machine import (
+    COLD_START_SECONDS,
+    MOVE_QUIET_SECONDS,
+    RETURN_LIMIT_SECONDS,
+    PoolMachine,
+)
 from epochfence.pool.table import Reply
 from epochfence.pool.view import GroupView, JobView
 from epochfence.protocol.pool import AssignMachine, MachineRecord, MachineReport, PoolShape
@@ -218,3 +224,36 @@ def test_stalled_job_dismantles_no_group_until_the_machines_have_settled():
     assert pool.get_positions()["m5"] == 5
     pool.run_for(1)
     assert pool.get_positions()["m5"] == 1
+
+
+@pytest.mark.parametrize("first_sign", ["launcher", "members"])
+def test_no_machine_moves_while_the_others_of_its_group_reconnect(first_sign):
+    """Groups 1, 2 and 3 each have one machine beyond a partition, which then ends."""
+    pool = start_training(spare_count=0, group_size=2, has_trained=True)
+    trained, pool.is_training = pool.get_view(), False
+    groups = {0: trained.groups[0]}
+    pool.view = dataclasses.replace(trained, groups=groups, member_count=1, min_replicas=4)
+    pool.view = dataclasses.replace(pool.view, closed_groups=frozenset([1, 2, 3]))
+    separated = {name: pool.reports.pop(name) for name in ("m3", "m5", "m6")}
+    pool.run_for(20)
+    groups = groups | {1: trained.groups[1]}
+    pool.view = dataclasses.replace(trained, groups=groups, member_count=2)
+    if first_sign == "launcher":
+        pool.reports["m3"] = separated["m3"]
+        pool.update_report("m3")
+    pool.run_for(1)
+    assert pool.get_positions()["m7"] == 7
+    pool.run_for(RETURN_LIMIT_SECONDS)  # The other two machines stay absent.
+    assert pool.get_positions()["m7"] == 5
+
+
+def test_takeover_during_a_cold_start_keeps_the_vacancies():
+    view = JobView(3, 2, "job", (0, 5), is_recovered=True, has_continuing_members=True)
+    pool = ScriptedPool(view, is_training=True)
+    for record in (create_record("first", 0), create_record("second", 1), create_record("spare")):
+        pool.connect_machine(record, launcher_id="round", is_resuming=True)
+    pool.run_for(15)
+    assert pool.get_positions()["spare"] is None
+    pool.update_report("first", is_resuming=False)
+    pool.run_for(1)
+    assert pool.get_positions()["spare"] == 2

@@ -124,8 +124,36 @@ def test_without_a_spare_a_straggler_leaves_only_if_its_absence_is_cheaper(lost_
     assert pool.get_positions()["m1"] == position
 
 
-def test_group_whose_slowest_rank_alternates_loses_no_machine():
-    pool = start_training(group_size=2)
-    set_stragglers(pool, 1, has_baseline=True, ranks=(0, 1, 0, 1))
-    pool.run_for(5)
-    assert pool.get_positions()["s0"] is None
+def run_slow_group(pool, is_slow, ranks):
+    """Measure group 1 after each restart. `is_slow` receives the names of its machines."""
+    for index in range(8):
+        names = [name for name, position in pool.get_positions().items() if position in (3, 4, 5)]
+        for name in names:
+            pool.update_report(name, launcher_id=f"round-{index}")
+        view, pool.is_training = pool.get_view(), False
+        groups = {**view.groups, 1: GroupView(f"round-{index}", True, 20)}
+        pool.view = dataclasses.replace(view, groups=groups)
+        set_stragglers(pool, *[1] * is_slow(names), has_baseline=index == 0, ranks=ranks)
+        pool.run_for(0.1)
+        set_stragglers(pool)
+        pool.is_training = True
+        pool.run_for(30)
+    return [name for name, report in pool.reports.items() if report.record.cordon]
+
+
+@pytest.mark.parametrize("ranks", [(0, 1, 2), (1, 1, 1)])
+@pytest.mark.parametrize("slow_name", ["m3", "m4", "m5"])
+def test_slow_machine_is_found_although_the_slowest_rank_is_random_or_wrong(slow_name, ranks):
+    pool = start_training(group_size=3)
+    assert run_slow_group(pool, lambda names: slow_name in names, ranks) == [slow_name]
+
+
+def test_group_that_is_slow_on_all_machines_has_each_exchanged_once_and_none_cordoned():
+    pool, machine_sets = start_training(group_size=3), set()
+
+    def record_machines(names):
+        machine_sets.add(frozenset(names))
+        return True
+
+    assert run_slow_group(pool, record_machines, (0, 1, 2)) == []
+    assert len(machine_sets) == 4

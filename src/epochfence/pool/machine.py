@@ -7,6 +7,8 @@ property of the job depends on it: a wrong assignment is an empty or old disk to
 import dataclasses
 import math
 
+from msgspec.structs import replace
+
 from epochfence.pool import positions
 from epochfence.pool.cordons import Cordons
 from epochfence.pool.machines import ABSENCE_SECONDS, Machine
@@ -38,6 +40,8 @@ COLD_START_SECONDS = 30.0
 DOMAIN_WAIT_SECONDS = 3.0
 MOVE_QUIET_SECONDS, MOVE_LIMIT_SECONDS = 3.0, 10.0
 """In a stall, no group is dismantled while machines disappear or return, as around a partition."""
+RETURN_SECONDS, RETURN_LIMIT_SECONDS = 1.5, 10.0
+"""When a partition ends, members and launchers reconnect separately, and no vacancy is filled."""
 FORGET_SECONDS = 3600.0
 MAX_MACHINE_COUNT = 1 << 17
 
@@ -57,6 +61,7 @@ class PoolMachine:
         self._closed_since = math.inf
         """Some group has had a closed run since this time."""
         self._changes_began_at = self._changed_at = -math.inf
+        self._returns_began_at = self._returned_at = -math.inf
 
     def take_outputs(self) -> list[Reply | MachineEvent]:
         outputs, self._table.outputs = self._table.outputs, []
@@ -126,6 +131,8 @@ class PoolMachine:
             machine.position = None  # A resize has released its members.
         if machine.is_absent:
             self._arrivals[machine.id] = machine
+            if report is not previous and report.process_id == previous.process_id:
+                self._record_return(now)
         self.review_at = min(self.review_at, max(now, self._reviewed_at + self._interval))
 
     def handle_command(
@@ -149,6 +156,16 @@ class PoolMachine:
             self._changes_began_at = now
         self._changed_at = now
 
+    def _record_return(self, now: float) -> None:
+        """A process of an absent machine is still running, so a partition is ending."""
+        if now - self._returned_at > RETURN_SECONDS:
+            self._returns_began_at = now
+        self._returned_at = now
+
+    def _is_partition_ending(self, now: float) -> bool:
+        is_recent = now - self._returned_at <= RETURN_SECONDS
+        return is_recent and now - self._returns_began_at <= RETURN_LIMIT_SECONDS
+
     def _may_move(self, view: JobView, now: float) -> bool:
         is_quiet = now - self._changed_at > MOVE_QUIET_SECONDS
         return view.is_training or is_quiet or now - self._changes_began_at > MOVE_LIMIT_SECONDS
@@ -159,6 +176,8 @@ class PoolMachine:
             if has_paused and machine.unanswered_since < now:
                 machine.unanswered_since = now
             if machine.is_absent:
+                if machine.position is not None and machine.find_group(view):
+                    self._record_return(now)
                 if now - machine.heard_at > FORGET_SECONDS and machine.connection is None:
                     del table.machines[machine.id]
             # Working members outweigh a launcher that is only slow.
@@ -178,7 +197,10 @@ class PoolMachine:
             self._reserved_until = now + COLD_START_SECONDS
         elif was_empty and present and not is_new:
             self._reserved_until = now + RECONNECT_SECONDS + get_refresh_seconds(view.group_count)
-        if view.has_continuing_members:  # A takeover can precede the launchers' first status.
+        if present and all(machine.report.is_resuming for machine in present):
+            # The job may resume, and change its service, before the last machines have booted.
+            self._reserved_until = max(self._reserved_until, now + self._interval)
+        elif view.has_continuing_members:  # A takeover can precede the launchers' first status.
             seconds = RECONNECT_SECONDS + get_refresh_seconds(view.group_count)
             self._reserved_until = min(self._reserved_until, now + seconds)
         self._is_cold = is_cold
@@ -218,6 +240,9 @@ class PoolMachine:
             interval = STEADY_PROBE_SECONDS if group else PROBE_SECONDS
             is_answered = machine.unanswered_since == math.inf
             if is_changed or (is_answered and now - sent_at >= interval):
+                if machine.runs_standby:
+                    hosts = {each.report.host for each in self._table.machines.values()}
+                    assignment = replace(assignment, hosts=tuple(sorted(hosts)))
                 machine.sent = (assignment, now)
                 machine.unanswered_since = min(machine.unanswered_since, now)
                 self._table.outputs.append(Reply(machine.connection, assignment))
@@ -248,7 +273,7 @@ class PoolMachine:
             )
             self._trials.review_stragglers(view, now)
             positions.restore_recorded_positions(table, view, may_fill=is_open)
-            if is_open:
+            if is_open and not self._is_partition_ending(now):
                 may_mix_domains = now - self._arrived_at > DOMAIN_WAIT_SECONDS
                 positions.fill_vacancies(
                     table, view, may_mix_domains=may_mix_domains, may_move=self._may_move(view, now)

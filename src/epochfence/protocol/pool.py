@@ -93,6 +93,8 @@ class MachineReport(Message, frozen=True):
     has_fixed_service: bool = False
     """The launcher's options make it run a service or a standby."""
     standby_address: Address | None = None
+    is_resuming: bool = False
+    """This launcher has started on a stored job, less than the time of a cold start ago."""
 
 
 class AssignMachine(Message, frozen=True):
@@ -108,6 +110,8 @@ class AssignMachine(Message, frozen=True):
     runs_standby: bool = False
     retention: tuple[tuple[int, ...], int] | None = None
     """These checkpoint steps and this log floor also apply to the directories that it has left."""
+    hosts: tuple[str, ...] = ()
+    """A machine with a standby gets the pool's hosts, to which it sends invitations."""
 
 
 class CordonMachine(Message, frozen=True):

@@ -30,6 +30,8 @@ class StoredMachine(Record, frozen=True):
     services: tuple[Address, ...] = ()
     """After a reboot, these standbys may be all that is left of the job's services."""
     standby_port: int = 0
+    hosts: tuple[str, ...] = ()
+    """These hosts have been in the pool while this machine ran a standby."""
 
 
 def _read_job_id(rank_directory: Path) -> str | None:

@@ -20,11 +20,13 @@ from epochfence.launcher.placement import Assignment
 from epochfence.launcher.pool.connection import PoolConnection
 from epochfence.launcher.pool.disk import MachineDisk, Member
 from epochfence.launcher.pool.health import run_health_check
+from epochfence.launcher.pool.invitations import Invitations, merge_hosts
 from epochfence.launcher.pool.selection import PoolSelection
 from epochfence.launcher.service import create_export_directory
 from epochfence.launcher.settings import LauncherSettings, PoolSettings
 from epochfence.launcher.standby import StandbySupervisor
 from epochfence.pool.agent import apply_assignment
+from epochfence.pool.machine import COLD_START_SECONDS
 from epochfence.protocol.pool import AssignMachine, MachineRecord, MachineReport, PoolShape
 from epochfence.protocol.records import Address
 
@@ -51,6 +53,11 @@ class PoolLauncher(Launcher):
         self._health_error = self._write_error = ""
         self._previous_crash_count = 0
         self._written_at = self._cleaned_at = -math.inf
+        self._resuming_until = time.monotonic() + COLD_START_SECONDS * bool(
+            self._stored.record.job_id
+        )
+        self._invitations = Invitations(settings)
+        self._hosts = self._stored.hosts
 
     # The hooks of a launcher.
 
@@ -64,6 +71,8 @@ class PoolLauncher(Launcher):
         if self._stored.record.runs_standby:
             self._start_pool_standby()
         self._start_task(self._follow_pool())
+        self._start_task(self._invitations.receive_invitations(self._watcher))
+        self._start_task(self._invitations.send_invitations(self._watcher, lambda: self._hosts))
 
     def _count_members(self, assignments: list[Assignment]) -> int:
         return self._pool.members_per_machine
@@ -113,6 +122,7 @@ class PoolLauncher(Launcher):
             self._pool.standby_count,
             bool(self._settings.service or self._settings.standby),
             self._standby.address if self._standby else None,
+            time.monotonic() < self._resuming_until,
         )
 
     async def _check_health(self, command: str) -> None:
@@ -172,6 +182,7 @@ class PoolLauncher(Launcher):
             self._stored,
             record=record,
             services=self._watcher.quorum,
+            hosts=self._hosts,
             standby_port=address.port if address else self._stored.standby_port,
         )
         is_retry_due = (
@@ -217,6 +228,7 @@ class PoolLauncher(Launcher):
     async def _execute_assignment(self, assignment: AssignMachine) -> None:
         record = apply_assignment(self._stored.record, assignment)
         self._credentials.learn_job_id(record.job_id)
+        self._hosts = merge_hosts(self._hosts, assignment.hosts)
         await self._adopt_record(record)
         if record.runs_standby:
             self._start_pool_standby()
@@ -230,7 +242,7 @@ class PoolLauncher(Launcher):
     async def _follow_pool(self) -> None:
         settings = self._settings
         finder = LocalHostFinder(settings.quorum, settings.token, settings.advertise_host)
-        self._host = await finder.wait_for_host_async()
+        self._host = self._invitations.host = await finder.wait_for_host_async()
         if command := self._pool.health_check:
             await self._check_health(command)
             self._start_task(self._repeat_health_checks(command))

@@ -26,11 +26,18 @@ class PoolInvariants(Invariants):
         self.rounds: dict[int, list[list[MemberProcess]]] = defaultdict(list)
         self.acknowledged_at: dict[MemberProcess, float] = {}
 
+    def _list_joined_members(self, members: list[MemberProcess]) -> list[MemberProcess]:
+        """A rank of an earlier round may have joined the leader before its successor."""
+        assert members[0].leader is not None
+        ranks = members[0].leader.machine.ranks
+        started = {m.process_id: m for each in self.rounds[members[0].group] for m in each}
+        return [started.get(ranks.find_process_id(m.rank) or 0, m) for m in members]
+
     def check_acknowledgement(self, group: int, acknowledgement: Acknowledgement) -> None:
         for members in reversed(self.rounds[group]):
             synced = members[0].disk.progress.acknowledgement
             if members[0].is_alive and synced and synced.order >= acknowledgement.order:
-                for member in members:
+                for member in self._list_joined_members(members):
                     self.acknowledged_at[member] = self._job.world.now
                     if self._disks[group][member.rank] is not member.disk:
                         if self._disks[group][member.rank] != Disk():

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 from epochfence.group.session import LeaderIdentity
 from epochfence.group.voter import has_vote
 from epochfence.pool.agent import apply_assignment, merge_leader_epoch
+from epochfence.pool.machine import COLD_START_SECONDS
 from epochfence.protocol.pool import AssignMachine, MachineRecord, MachineReport
 from epochfence.protocol.records import Address
 from epochfence.protocol.stripe_sources import OFFER_INTERVAL_SECONDS, OfferStripes, StripeOffer
@@ -52,6 +53,7 @@ class LauncherProcess(Process):
         self.round_id: str | None = None
         self.assigned_at = job.world.now
         self.crash_count = 0
+        self._resuming_until = job.world.now + COLD_START_SECONDS * bool(machine.record.job_id)
         self.service: ServiceProcess | None = None
         self._endpoint: Endpoint | None = None
         self._sent: MachineReport | None = None
@@ -91,6 +93,7 @@ class LauncherProcess(Process):
             launcher_id=self.round_id,
             has_trained=self._has_trained,
             crash_count=self.crash_count,
+            is_resuming=self.world.now < self._resuming_until,
         )
         if self._endpoint and report != self._sent:
             self._sent = report
