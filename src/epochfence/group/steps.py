@@ -83,6 +83,10 @@ class Gradient:
         """Return the seconds of each rank."""
         return [self.earlier_seconds + r.compute_seconds for r in self.computed.get_replies()]
 
+    def find_slowest_rank(self) -> int:
+        seconds = [r.compute_seconds - r.group_wait_seconds for r in self.computed.get_replies()]
+        return seconds.index(max(seconds))
+
 
 def _add_summands(summands: list[float]) -> float:
     try:
@@ -581,11 +585,12 @@ class StepDriver:
     def _acknowledge_step(self, value: StepValue, replies: list[ranks.Applied]) -> None:
         step = value.step
         batch_list = self._get_batch_list(step)
-        durations, wait_seconds = [0.0], 0.0
+        durations, wait_seconds, slowest_rank = [0.0], 0.0, 0
         reduced = self._reduced.get_replies() if self._reduced and self._reduced.is_complete else ()
         send_times = [reply.send_seconds for reply in reduced] or [0.0]
         if self._gradient and batch_list and not self._get_adopted_value():
             batch_list, durations = self._gradient.batch_indexes, self._gradient.list_durations()
+            slowest_rank = self._gradient.find_slowest_rank()
             wait_seconds = max(0.0, self._gradient.reduced_at - self._gradient.computed_at)
         revision = self._context.membership.revision
         acknowledgement = Acknowledgement(
@@ -605,7 +610,7 @@ class StepDriver:
                 acknowledgement,
                 max(reply.update_bytes for reply in replies),
                 max(durations),
-                durations.index(max(durations)),
+                slowest_rank,
                 max(reply.sync_seconds for reply in replies),
                 not self._context.compute_times.last_seconds,
                 apply_seconds=max(reply.apply_seconds for reply in replies),

@@ -677,6 +677,10 @@ class Replica:
             self._metric_names = dict.fromkeys(metrics)
         return {**gradients, **arrays, **self._weighted_marker}
 
+    def _record_group_wait(self, seconds: float) -> None:
+        """The computation has waited `seconds` for the group's other ranks."""
+        self._executor.group_wait_seconds = seconds
+
     def _finish_submission(self, command: Compute, gradients: Gradients) -> None:
         executor = self._executor
         compute_seconds = time.monotonic() - self._step_started_at

@@ -335,6 +335,8 @@ class Computed(Message, frozen=True):
     compute_seconds: float = 0.0
     gradient_layout: str = ""
     batch_digest: str = ""
+    group_wait_seconds: float = 0.0
+    """This part of `compute_seconds` was spent waiting for the group's other ranks."""
 
 
 class StateVerified(Message, frozen=True):

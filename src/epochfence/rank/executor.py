@@ -75,9 +75,13 @@ class RankExecutor:
             can_calibrate=settings.warmup_check,
         )
 
+        self.group_wait_seconds = 0.0
+
         def send_measured_reply(reply: ranks.RankReply) -> None:
             if type(reply) is ranks.Reduced:
                 reply = replace(reply, send_seconds=self._collective.measure_send_seconds())
+            elif type(reply) is ranks.Computed and self.group_wait_seconds:
+                reply = replace(reply, group_wait_seconds=self.group_wait_seconds)
             send_reply(reply)
 
         runner = RankRunner(self._machine, self._execute_effect, send_measured_reply)

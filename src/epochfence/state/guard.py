@@ -54,7 +54,9 @@ def is_bit_flip(difference: Array) -> bool:
 def create_modification_error(difference: Array, suspects: Sequence[str]) -> ConfigurationError:
     """`difference` is the XOR of a change of `suspects` that is no bit flip, as bytes."""
     if 0 < np.count_nonzero(difference) <= MAX_BURST_BYTE_COUNT:
-        return ConfigurationError(MEMORY_FAULT_PREFIX + describe_modification(suspects))
+        error = ConfigurationError(MEMORY_FAULT_PREFIX + describe_modification(suspects))
+        error.is_unsaved_change = True
+        return error
     return create_unsaved_change_error(describe_modification(suspects))
 
 

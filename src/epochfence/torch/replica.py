@@ -65,6 +65,7 @@ from epochfence.torch.optim.optimizer_step import SEED_KEY
 from epochfence.torch.optim.optimizers import OptimizerArgument
 from epochfence.torch.parallel.data_parallel import find_data_partition
 from epochfence.torch.parallel.dropout_masks import DropoutMaskGuard
+from epochfence.torch.parallel.gather_waits import GatherWaitMeter
 from epochfence.torch.parallel.layout_inputs import ModelLayout
 from epochfence.torch.parallel.parallelism import (
     RankAgreement,
@@ -230,6 +231,7 @@ class Replica:
         checks_masks = partition.count < stage_size and not allow_shared_dropout_masks
         self._dropout_guard = DropoutMaskGuard(list_process_groups(model) if checks_masks else [])
         self._resources.callback(self._dropout_guard.end_observation)
+        self._gather_waits = GatherWaitMeter(model, self._resources)
         for member in optimizers:
             self._resources.enter_context(member.register_load_state_dict_pre_hook(_refuse_loading))
         self.extend_deadline = self._core.extend_deadline
@@ -433,6 +435,7 @@ class Replica:
             self._begin_batch(step.batch_index)
             self._state.hyperparameters.proposals.tie_index = self._state.buffers.tie_index
             self._dropout_guard.begin_observation()
+            self._gather_waits.take_seconds()  # An evaluation is not part of the computation.
             if accumulate:
                 self._accumulation = Accumulation(
                     self._state, step.batch_indexes, self._is_reproducible, self._seed_batch
@@ -707,6 +710,7 @@ class Replica:
                 self._stream.withdraw_parts()
             self._contribution = self._stream.select_remainder(contribution)
             self._submitted_index = self._step_index
+            self._core._record_group_wait(self._gather_waits.take_seconds())
             if self._phase is LoopPhase.COMPUTING:  # Otherwise the core refuses this call.
                 self._phase = LoopPhase.WAITING
             self._values_at_break = {}
