@@ -31,7 +31,7 @@ class PoolModel:
         self._pool, self._now, self._epoch = PoolMachine(), 0.0, 1
         self._reports: dict[int, MachineReport] = {}
         """These are by connection, and only of machines that are up."""
-        self._connection_count = 0
+        self._connection_count, self._phases = 0, random.Random(f"phases {options.seed}")
         self._returns: list[tuple[float, str, MachineRecord]] = []
         self._admitted_at = dict.fromkeys(range(options.groups), 0.0)
         """By complete group, this is the end of its heal."""
@@ -62,6 +62,13 @@ class PoolModel:
         position = report.record.position
         return None if position is None else position // self._options.machines_per_group
 
+    def _draw_stall_seconds(self) -> float:
+        """The survivors compute on while a failure is detected, and keep their gradients."""
+        options = self._options
+        step_seconds = options.compute_seconds + options.reduce_seconds
+        remaining_seconds = options.compute_seconds - self._phases.uniform(0, step_seconds)
+        return float(max(0.0, options.failure_seconds - max(0.0, remaining_seconds)))
+
     def _update_groups(self) -> None:
         options, counts = self._options, Counter(map(self._find_group, self._reports.values()))
         for group in range(options.groups):
@@ -70,7 +77,7 @@ class PoolModel:
                 self.lost_seconds["admissions"] += options.admission_seconds
             elif counts[group] < options.machines_per_group and group in self._admitted_at:
                 was_member = self._admitted_at.pop(group) <= self._now
-                self.lost_seconds["failures"] += was_member * options.failure_seconds
+                self.lost_seconds["failures"] += was_member * self._draw_stall_seconds()
                 self._epoch += 1
 
     def _review_pool(self) -> None:
@@ -95,7 +102,14 @@ class PoolModel:
         count, seconds = self._options.groups, until - self._now
         healing = (min(at, until) - self._now for at in self._admitted_at.values())
         self.lost_seconds["heals"] += sum(max(0.0, each) for each in healing) / count
-        self.lost_seconds["incomplete_groups"] += seconds * (1 - len(self._admitted_at) / count)
+        size = self._options.machines_per_group
+        working_count = min(len(self._reports), count * size)
+        for cause, machine_count in (
+            ("broken_machines", count * size - working_count),
+            ("too_few_for_a_group", working_count % size),
+            ("left_idle_by_the_pool", (working_count // size - len(self._admitted_at)) * size),
+        ):
+            self.lost_seconds[cause] += seconds * machine_count / (count * size)
         self._now = until
 
     def run_until(self, end: float) -> None:
@@ -121,6 +135,8 @@ def main() -> None:
     parser.add_argument("--hours", type=float, default=24, help="These follow the longest repair.")
     parser.add_argument("--failure-interval", type=float, default=180)
     parser.add_argument("--failure-seconds", type=float, default=1.1, help="The stall of a loss.")
+    parser.add_argument("--compute-seconds", type=float, default=0, help="These can hide a stall.")
+    parser.add_argument("--reduce-seconds", type=float, default=1)
     parser.add_argument("--admission-seconds", type=float, default=0.09)
     parser.add_argument("--heal-seconds", type=float, default=90, help="The start and the copy.")
     parser.add_argument("--seed", type=int, default=0)
