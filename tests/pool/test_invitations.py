@@ -1,24 +1,15 @@
 """The datagrams that lead a machine with an empty disk to the active service."""
 
-from types import SimpleNamespace
-
-from epochfence.launcher.pool.invitations import MIN_HOST_LIMIT, Invitations, merge_hosts
-from epochfence.protocol.records import Address
-
-ADDRESS = Address("127.0.0.1", 4000)
+from epochfence.launcher.pool.invitations import MIN_HOST_LIMIT, merge_hosts
+from epochfence.transport.datagrams import decode_datagram, encode_datagram
 
 
-def create_invitations(token="token", run_id="run"):
-    return Invitations(SimpleNamespace(quorum=(ADDRESS,), token=token, run_id=run_id))
-
-
-def test_only_an_intact_invitation_of_the_same_run_and_token_is_accepted():
-    datagram = create_invitations().encode_invitation(ADDRESS)
-    assert create_invitations().decode_invitation(datagram) == ADDRESS
-    assert create_invitations(token="other").decode_invitation(datagram) is None
-    assert create_invitations(run_id="other").decode_invitation(datagram) is None
+def test_only_an_intact_datagram_with_the_same_key_is_accepted():
+    datagram = encode_datagram(b"key", b"host:4000")
+    assert decode_datagram(b"key", datagram) == b"host:4000"
+    assert decode_datagram(b"other", datagram) is None
     for changed in (b"", datagram[:-1], datagram + b"1"):
-        assert create_invitations().decode_invitation(changed) is None
+        assert decode_datagram(b"key", changed) is None
 
 
 def test_absent_hosts_are_kept_up_to_a_limit():

@@ -5,21 +5,19 @@ the pool's hosts, and send them the active service's address in a UDP datagram.
 """
 
 import asyncio
-import hmac
-import socket
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from epochfence.errors import ConfigurationError
 from epochfence.launcher.settings import LauncherSettings
 from epochfence.launcher.watcher import StatusWatcher
-from epochfence.protocol.records import Address, parse_address
+from epochfence.protocol.records import parse_address
+from epochfence.transport.datagrams import receive_datagram, send_datagrams
 
 INTERVAL_SECONDS = 1.0
+LISTEN_SECONDS = 5.0
 HOSTS_PER_INTERVAL = 256
 MIN_HOST_LIMIT = 256
-MAX_DATAGRAM_BYTES = 512
-TAG_BYTES = 32
 
 
 def merge_hosts(stored: tuple[str, ...], current: Sequence[str]) -> tuple[str, ...]:
@@ -28,13 +26,6 @@ def merge_hosts(stored: tuple[str, ...], current: Sequence[str]) -> tuple[str, .
         return stored
     limit = max(MIN_HOST_LIMIT, 2 * len(current), len(stored))
     return tuple(dict.fromkeys((*current, *stored)))[:limit]
-
-
-def _create_socket(host: str) -> socket.socket:
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    created = socket.socket(family, socket.SOCK_DGRAM)
-    created.setblocking(False)
-    return created
 
 
 class Invitations:
@@ -49,34 +40,16 @@ class Invitations:
         self.host = ""
         """This machine's address, once it is known."""
 
-    def encode_invitation(self, address: Address) -> bytes:
-        payload = str(address).encode()
-        return hmac.digest(self._key, payload, "sha256") + payload
-
-    def decode_invitation(self, datagram: bytes) -> Address | None:
-        """Return None unless `datagram` is of this run, and has its token."""
-        tag, payload = datagram[:TAG_BYTES], datagram[TAG_BYTES:]
-        if hmac.compare_digest(tag, hmac.digest(self._key, payload, "sha256")):
-            with suppress(ConfigurationError, UnicodeError):
-                return parse_address(payload.decode())
-        return None
-
     async def receive_invitations(self, watcher: StatusWatcher) -> None:
-        """Return once a service has answered. The launchers of one host share the port."""
-        loop = asyncio.get_running_loop()
+        """Return once a service has answered."""
         await asyncio.sleep(INTERVAL_SECONDS)
         while watcher.status is None:
-            with suppress(OSError), _create_socket(self.host) as listener:
-                listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
-                if self.host:
-                    listener.bind((self.host, self._port))
-                while self.host and watcher.status is None:
-                    with suppress(TimeoutError):
-                        async with asyncio.timeout(INTERVAL_SECONDS):
-                            datagram = await loop.sock_recv(listener, MAX_DATAGRAM_BYTES)
-                        if address := self.decode_invitation(datagram):
-                            watcher.locator.known.learn_addresses([address])
-            await asyncio.sleep(INTERVAL_SECONDS)
+            with suppress(OSError, ConfigurationError, UnicodeError):
+                async with asyncio.timeout(LISTEN_SECONDS):
+                    if self.host:
+                        payload = await receive_datagram(self._key, self.host, self._port)
+                        watcher.locator.known.learn_addresses([parse_address(payload.decode())])
+            await asyncio.sleep(INTERVAL_SECONDS / 10)
 
     async def send_invitations(
         self, watcher: StatusWatcher, get_hosts: Callable[[], Sequence[str]]
@@ -85,16 +58,10 @@ class Invitations:
         pending: list[str] = []
         while True:
             await asyncio.sleep(INTERVAL_SECONDS)
-            if (address := watcher.locator.address) is None or address in self._quorum:
+            address = watcher.locator.address
+            if address is None or address in self._quorum or not get_hosts():
                 continue
             pending = pending or list(get_hosts())
             hosts, pending = pending[:HOSTS_PER_INTERVAL], pending[HOSTS_PER_INTERVAL:]
-            if hosts:  # A host name's lookup blocks.
-                await asyncio.to_thread(
-                    self._send_datagrams, self.encode_invitation(address), hosts
-                )
-
-    def _send_datagrams(self, datagram: bytes, hosts: Sequence[str]) -> None:
-        for host in hosts:
-            with suppress(OSError), _create_socket(host) as sender:
-                sender.sendto(datagram, (host, self._port))
+            payload = str(address).encode()
+            await asyncio.to_thread(send_datagrams, self._key, payload, hosts, self._port)
