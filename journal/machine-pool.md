@@ -47,3 +47,39 @@ With 70 machines, the status showed 66% where the members had recorded 73%. The 
 history, and opened an outage from its last step. It corrected that once it had copied a standby's history, but the standby
 kept its copy, since the larger loss of two ongoing versions wins. The service now ends the wrong incident with no loss and
 opens another. The first guess, that its higher term outranked the standby's clock, was wrong: clocks compare by training time.
+
+## A machine that knows no live service
+
+In a run with 70 machines, two with empty disks waited for the lost `serve` beside a standby that had taken over. A broadcast was
+rejected, since it crosses no router and reaches unrelated hosts. A TCP listener on the quorum's port would take that port from a
+`serve` on the same host. The machines with a standby instead store the pool's hosts, and send them UDP datagrams. A new service
+could not do that alone, since it knows no machine that was absent at its takeover. A host that was never in the pool remains unreachable.
+
+## The end of a partition
+
+The wait of 3 s before a move applied only in a stall. When a partition ended, the first groups to reconnect ended the stall, and the
+pool moved machines 0.1 s before their groups' launchers reported (seed 136). A running process of an absent machine now defers all
+assignments. A decision that precedes every sign of the partition's end still restarts that group, as it must if the partition lasts.
+
+That seed also reported two copies of a chunk, which was a wrong alarm: a rank of an earlier round had joined the new leader and held the
+third copy, while the invariant read its successor's disk. The invariant now asks the leader which processes have joined.
+
+Seeds 48 and 52 showed that a takeover during a cold start ended the wait of 30 s. Launchers now report whether they have just
+started on a stored job. Seeds 95 and 165 stalled on replacements that a service had proposed and the pool had discarded, which is a known issue.
+Allowing only one empty leader at a time was rejected by reasoning: after two of four disks are lost, an epoch needs the syncs of all four groups.
+
+## Ranks that wait for each other
+
+| Option | Outcome |
+|---|---|
+| Each rank's CPU time | Not built. It misses a slow disk or accelerator, and spinning waits count as work. |
+| The time in FSDP's forward pre-hook | Chosen to name the rank at once. It is host time, so it is no measure on an accelerator. |
+| CUDA events around that hook | Not built, since it could not be measured here. |
+| Exchanging the machines in turn | Chosen for all other cases. It needs no measure, and also corrects a rank that is named wrongly. |
+
+## The loss at 2,048 machines
+
+The guess was that the pool's policy caused much of the 1.02% lost to incomplete groups. It causes 0.01%: broken machines are 0.85%, and a
+remainder of 3.5 machines on average is 0.17%. Each failure causes one heal, which is the minimum. The policy was therefore not changed.
+The model charged 1.1 s for each loss, although survivors compute during its detection. Of 14 power losses among 20 groups with computations of 4 s,
+eight cost at most 0.07 s, the four in the last 0.7 s cost 0.67 to 0.80 s, and two earlier ones cost 0.75 s for an unknown reason, on a loaded machine.
