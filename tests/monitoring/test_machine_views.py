@@ -29,6 +29,12 @@ def test_metrics_count_states_and_cordons(create_initial_status):
     assert 'epochfence_machines{state="training"} 1.0' in lines
     assert 'epochfence_machines{state="spare"} 0.0' in lines
     assert 'epochfence_cordons{kind="operator"} 1.0' in lines
+    assert [line for line in lines if line.startswith("epochfence_machine{")] == [
+        'epochfence_machine{cordon_kind="",host="10.0.0.1",machine_id="a1",position="0",'
+        'state="training"} 1.0',
+        'epochfence_machine{cordon_kind="operator",host="10.0.0.2",machine_id="b2",position="",'
+        'state="cordoned"} 1.0',
+    ]
 
 
 def test_dashboard_lists_machines_only_for_a_pool(job, page):

@@ -116,7 +116,13 @@ def _iter_machine_metrics(status: Status) -> Iterator[Metric]:
     cordons = GaugeMetricFamily("epochfence_cordons", "Cordons by their cause.", labels=["kind"])
     for kind in get_args(CordonKind):
         cordons.add_metric([kind], kinds[kind])
-    yield from (machines, cordons)
+    labels = ["machine_id", "host", "state", "position", "cordon_kind"]
+    details = GaugeMetricFamily("epochfence_machine", "One series per pool machine.", labels=labels)
+    for each in status.machines:
+        position = "" if each.position is None else str(each.position)
+        values = [each.machine_id, each.host, each.state, position, each.cordon_kind or ""]
+        details.add_metric(values, 1)
+    yield from (machines, cordons, details)
 
 
 class _StatusCollector(Collector):
