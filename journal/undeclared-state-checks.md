@@ -3,6 +3,8 @@
 **Problem.** A program's own counter, module attribute or non-persistent buffer was silently wrong after a restart.
 Restoring attributes had failed (`module-attributes-lost.md`), so the check compares behavior instead.
 
+The check was built twice. [The check on the current state](#the-check-on-the-current-state) replaced the calibration on step 1 that the next two sections describe.
+
 ## The warm-up check
 
 A learner can differ from a member because of undeclared state, noise, its group index or changed code. Only the
@@ -60,6 +62,30 @@ and so on replaced it with the initial weights at a resume. A rank now records t
 warm caches). The digest of the sources and the two computations are paid once per start.
 In a job of one group with eight small tensors, the median step took 3.86, 4.60 and 5.14 ms with the check, and 3.96, 4.84 and
 4.50 ms without it, in alternating runs of 600 steps on a loaded machine. The difference is below that noise.
+
+## The check on the current state
+
+The calibration showed the program its initial state, which 0.5.0 never did. An unguarded `torch.save` in step 1 then replaced a later
+file, and an assignment of step 1 remained. It also needed a seeded model, and could not run under Accelerate or after a rollback.
+
+| Option | Assessment |
+|---|---|
+| Calibrate in a forked child | It contains assignments but not file writes, and a child has no process group or device. |
+| Calibrate only after a difference | By then the counter has advanced, so step 1 differs as it does with noise. |
+| Refuse every result that does not repeat | It refuses nondeterministic kernels. |
+| Probe after the contribution, as the audit does | It saves one computation, but the program's code after `submit_gradients` then runs before the update. |
+| Classify up to ten repetitions, and compare two processes only after a difference (built) | It uses only the current state. |
+
+Noise is exchangeable, so its distances from the first result are ordered with probability 1/9! per subject, and a noisy series ends
+at its first inversion. A counter or an annealed value passes all ten. The gradients count as one subject, since each further one lengthens a noisy series.
+A generator that is seeded once has no direction, but two processes with equal histories draw the same numbers. That comparison must be exact,
+since noise near the tolerance would otherwise fail one comparison and pass the other.
+
+A correct learner of a running job now computes one warm-up instead of three. A resume still waits for two: without them its first step
+could be wrong, and a stall is the lesser harm. One case was lost: a job of one group whose generator is seeded once used to be refused.
+
+**Wrong guesses.** The first probe was skipped while the schedule had any suspect batch, which is the normal state after a kill. At a resume,
+the first refused group exited before its peer had fetched its sample, so the peer now asks again in the next epoch.
 
 ## epochfence verify
 

@@ -1,5 +1,7 @@
 """Lightning callbacks whose state is empty at the step that a fault returns to, or is unknown."""
 
+import os
+
 import lightning
 import pytest
 import torch
@@ -52,6 +54,8 @@ def abort_first_count(script, loads_by_update):
 
     module, factors = Module(), [] if script.restart_count else [torch.nan]
     module.weight.register_hook(corrupt_gradient)
+    # The warm-ups of a resume are undone steps too, whose entry such a callback would keep.
+    os.environ["EPOCHFENCE_WARMUP_CHECK"] = str(not loads_by_update).lower()
     return fit_callback(script, StartCallback({}, count_from_step_three, loads_by_update), module)
 
 

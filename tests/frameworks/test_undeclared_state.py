@@ -1,7 +1,7 @@
 """The warm-up check refuses a resume of a framework's program whose model anneals an attribute."""
 
 import pytest
-from frameworks import test_lightning_scripts, test_trainer_scripts
+from frameworks import test_accelerate_scripts, test_lightning_scripts, test_trainer_scripts
 from frameworks.script_job import ScriptJob
 
 from epochfence.errors import ProgramRefusedError
@@ -28,6 +28,27 @@ def train_model(script, framework, step_count):
     except ProgramRefusedError as error:
         return str(error)
     return model.weight.item()
+
+
+def train_with_accelerate(script):
+    training, temperatures = test_accelerate_scripts.Training(script), [1.0]
+
+    def scale_gradient(gradient):
+        temperatures.append(temperatures[-1] * 0.9)
+        return gradient * temperatures[-1]
+
+    next(training.model.parameters()).register_hook(scale_gradient)
+    try:
+        for _ in training.iter_epochs(1):
+            training.run_epoch()
+    except ProgramRefusedError as error:
+        return str(error)
+    return training.weight
+
+
+def test_accelerate_resume_with_annealed_variable_is_refused(tmp_path):
+    (result,) = ScriptJob(tmp_path, train_with_accelerate).run_groups(kill_steps=(3,))
+    assert "undeclared state" in result
 
 
 @pytest.mark.parametrize("framework", ["lightning", "transformers"])

@@ -18,7 +18,6 @@ def test_member_that_has_overwritten_its_initial_state_exits_and_restarts_the_jo
     (service,), (lost, learner) = job.services, job.get_all_members()
     job.remove_group(1)
     job.wait_for_more_steps()
-    learner.environment["EPOCHFENCE_WARMUP_CHECK"] = "false"  # A calibration precedes the heal.
     job.restart(learner, wipe=True)
     job.block_trainer("compute", learner)  # In its warm-up, so its disk knows no epoch.
     job.kill(service, lost)

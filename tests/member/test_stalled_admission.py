@@ -3,9 +3,8 @@
 from jobs.known_issues import check_promise, parametrize_trigger
 
 
-@parametrize_trigger("warmup_check", "false", "true", "the check computes step 1 twice")
+@parametrize_trigger("warmup_check", "false", "true", "the check computes two warm-ups")
 def test_stalled_job_waits_for_no_warmup(start_job, warmup_check):
-    """Unlike that of test_warmup.py, this program does not disable the check in its step 1."""
     environment = {"EPOCHFENCE_WARMUP_CHECK": warmup_check}
     job = start_job(min_replicas=3, compile_seconds=1, environment=environment)
     job.wait_for_more_steps()

@@ -44,7 +44,8 @@ def test_learner_warms_up_on_a_saved_step(start_job, group_size, compile_seconds
 
 
 def test_stalled_job_admits_a_learner_without_a_warmup(start_job):
-    job = start_job(InspectingTrainer, min_replicas=3, compile_seconds=1)
+    environment = {"EPOCHFENCE_WARMUP_CHECK": "false"}
+    job = start_job(InspectingTrainer, min_replicas=3, compile_seconds=1, environment=environment)
     job.wait_for_more_steps()
     job.restart(*job.get_members(2))
     job.wait_for_more_steps(5)

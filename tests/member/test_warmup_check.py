@@ -1,16 +1,24 @@
 """A new process is refused if its steps differ from a member's, unless noise explains that."""
 
+import threading
 import time
+from contextlib import suppress
 
 import numpy as np
 import pytest
+from jobs.support import wait_for_result
 from jobs.trainer import Trainer
+
+from epochfence.errors import EpochfenceError
+from epochfence.protocol.service_messages import RollBackJob
+from epochfence.transport.client import send_command
 
 
 class ScaledTrainer(Trainer):
     source = "step"
     factor = 1.0
     computation_count = contribution_count = 0
+    generator = np.random.default_rng(0)
 
     def compute_gradients(self, step):
         self.computation_count += 1
@@ -19,10 +27,11 @@ class ScaledTrainer(Trainer):
             "all_computations": self.computation_count,
             "contributions": self.contribution_count + 1,
             "group": self.group + 1,
+            "seeded_generator": 1 + self.generator.random(),
             "noise": 1 + np.random.default_rng().random(),
             "later_noise": 1 + np.random.default_rng().random() * (step.index > 1),
             "first_computation": 1 + (self.computation_count == 1),
-            "one_wrong_warmup": 1 + (step.is_warmup and self.computation_count == 3),
+            "one_wrong_warmup": 1 + (step.is_warmup and self.computation_count == 1),
         }
         self.contribution_count += not step.is_warmup
         scaled = np.full(3, self.factor ** (step.index > 1) / scales[self.source])
@@ -45,7 +54,11 @@ def rejoin_group(job, group, **attributes):
 
 @pytest.mark.parametrize(
     ("source", "group_size", "restart_error"),
-    [("all_computations", 1, "3 different results"), ("contributions", 2, "recorded in")],
+    [
+        ("all_computations", 1, "with different results"),
+        ("contributions", 2, "recorded in"),
+        ("seeded_generator", 1, "recorded in"),
+    ],
 )
 def test_own_counter_is_refused_before_it_contributes(start_job, source, group_size, restart_error):
     job = start_job(ScaledTrainer, source=source, group_size=group_size)
@@ -61,32 +74,42 @@ def test_own_counter_is_refused_before_it_contributes(start_job, source, group_s
     assert "gradient 'scaled' by" in error and "'gradient'" not in error
     assert job.wait_for_more_steps().epoch == epoch
     assert not job.get_events("compute", start_time, group=2, is_warmup=False)
-    job.kill(*job.get_members(1))  # A stalled job has no current step to compare.
+    if restart_error == "recorded in":
+        job.kill(*job.get_members(1))  # A stalled job has no current step to compare.
     assert restart_error in job.run_until_error(leader)
 
 
+def test_stalled_job_refuses_an_own_counter(start_job):
+    job = start_job(ScaledTrainer, source="all_computations", min_replicas=3)
+    job.wait_for_more_steps()
+    job.kill(*job.get_members(2))
+    start_time = time.time()
+    assert "with different results" in job.run_until_error(*job.get_members(2))
+    assert not job.get_events("compute", start_time, group=2, is_warmup=False)
+
+
 @pytest.mark.parametrize(
-    ("source", "warmup_count"),
+    ("source", "warmup_counts"),
     [
-        ("step", 3),
-        ("group", 2),
-        ("noise", 2),
-        ("later_noise", 7),
-        ("first_computation", 4),
-        ("one_wrong_warmup", 5),
+        ("step", [1]),
+        ("group", [5]),
+        ("noise", range(3, 12)),
+        ("later_noise", range(3, 12)),
+        ("first_computation", [4]),
+        ("one_wrong_warmup", [4]),
     ],
 )
-def test_correct_program_is_admitted(start_job, source, warmup_count):
+def test_correct_program_is_admitted(start_job, source, warmup_counts):
     job = start_job(ScaledTrainer, source=source)
     job.wait_for_more_steps()
     steps = rejoin_group(job, 2)
-    assert (steps[0], len(steps)) == (1, warmup_count)
+    assert min(steps) > 1 and len(steps) in warmup_counts
 
 
 def test_changed_program_is_admitted_without_a_comparison(start_job):
     job = start_job(ScaledTrainer)
     job.wait_for_more_steps()
-    assert len(rejoin_group(job, 2, factor=2.0)) == 3  # Two of step 1, and an uncompared one.
+    assert len(rejoin_group(job, 2, factor=2.0)) == 3  # An uncompared one, and two repetitions.
 
 
 def test_warmup_check_setting_disables_the_check(start_job):
@@ -107,10 +130,12 @@ def test_resumed_job_checks_later_restarts(start_job):
     assert "undeclared state" in job.run_until_error(*job.get_members(group))
 
 
-@pytest.mark.parametrize(("group_count", "group_size"), [(1, 1), (2, 2)])
-def test_resumed_job_with_own_counter_saves_no_step(start_job, group_count, group_size):
-    sizes = {"group_count": group_count, "group_size": group_size}
-    job = start_job(ScaledTrainer, source="all_computations", **sizes)
+@pytest.mark.parametrize(
+    ("source", "group_count", "group_size"),
+    [("all_computations", 1, 1), ("all_computations", 2, 2)],
+)
+def test_resumed_job_with_own_counter_saves_no_step(start_job, source, group_count, group_size):
+    job = start_job(ScaledTrainer, source=source, group_count=group_count, group_size=group_size)
     job.wait_for_more_steps()
     job.kill(*(members := job.get_all_members()))
     start_time = time.time()
@@ -119,19 +144,63 @@ def test_resumed_job_with_own_counter_saves_no_step(start_job, group_count, grou
         member.is_exit_expected = True
     assert all(exit_code != 0 for exit_code in job.wait_for_exit(*members))
     for group in range(group_count):
-        assert "step 1 with 3 different results" in job.get_members(group)[0].read_log()
+        assert "with different results" in job.get_members(group)[0].read_log()
     assert not job.get_events("compute", start_time, is_warmup=False)
 
 
+@pytest.mark.parametrize("source", ["step", "all_computations"])
+def test_processes_are_checked_again_after_a_rollback(start_job, source):
+    options = {"checkpoint_interval": 8, "retained_checkpoints": 64}
+    job = start_job(ScaledTrainer, source=source, service_options=options)
+    status = job.wait_until(lambda status: len(status.retained_checkpoints) > 2)
+    step, members = status.retained_checkpoints[1].step, job.get_all_members()
+    for member in members:
+        member.is_exit_expected = source != "step"
+    start_time = time.time()
+
+    def request_rollback():
+        with suppress(OSError, EpochfenceError):  # A refused job never confirms the rollback.
+            send_command(job.addresses, job.token, RollBackJob(status.job_id, step, (0, 0)), 60)
+
+    threading.Thread(target=request_rollback, daemon=True).start()
+    if source == "step":
+        job.wait_for_event("compute", start_time, group=0, index=step + 1, is_warmup=False)
+        assert len(job.get_events("compute", start_time, group=0, is_warmup=True)) == 2
+    else:
+        assert 0 not in job.wait_for_exit(*members)
+        assert all("with different results" in member.read_log() for member in members)
+        assert not job.get_events("compute", start_time, index=step + 1, is_warmup=False)
+
+
+def test_resumed_job_with_a_generator_that_is_seeded_once_saves_no_step(start_job):
+    """One group may be refused before it answers the other, which then cannot continue alone."""
+    job = start_job(ScaledTrainer, source="seeded_generator", group_count=2)
+    job.wait_for_more_steps()
+    job.kill(*(members := job.get_all_members()))
+    start_time = time.time()
+    for member in members:
+        job.start(member)
+        member.is_exit_expected = True
+    wait_for_result(
+        lambda: any("with different results" in m.read_log() for m in members), "a refusal"
+    )
+    step = job.get_events("compute", start_time, is_warmup=True)[0].index
+    assert not job.get_events("saved", start_time, index=step)
+
+
 @pytest.mark.parametrize(
-    ("source", "warmup_count"), [("step", 2), ("group", 2), ("noise", 1), ("later_noise", 2)]
+    ("source", "group_count", "warmup_counts"),
+    [("step", 1, [2]), ("group", 2, [2]), ("noise", 1, range(2, 11)), ("noise", 2, range(2, 11))],
 )
-def test_correct_program_resumes(start_job, source, warmup_count):
-    job = start_job(ScaledTrainer, source=source, group_count=1)
+def test_correct_program_resumes(start_job, source, group_count, warmup_counts):
+    job = start_job(ScaledTrainer, source=source, group_count=group_count)
     job.wait_for_more_steps()
     job.kill(*job.get_all_members())
     start_time = time.time()
     job.start(*job.get_all_members())
-    job.wait_for_event("compute", start_time, is_warmup=False)
-    warmups = job.get_events("compute", start_time, is_warmup=True)
-    assert [(event.index, event.state_index) for event in warmups] == [(1, 0)] * warmup_count
+    first = job.wait_for_event("compute", start_time, group=0, is_warmup=False)
+    warmups = job.get_events("compute", start_time, group=0, is_warmup=True)
+    assert len(warmups) in warmup_counts
+    assert {(event.index, event.state_index) for event in warmups} == {
+        (first.index, first.index - 1)
+    }

@@ -1,13 +1,12 @@
 """Module attributes are no state. A resume is refused unless the program derives them."""
 
-from contextlib import suppress
+import random
 
 import pytest
 import torch
-from jobs.known_issues import check_promise, mark_known_issue
 from torch_adapter.test_differential import Program
 
-from epochfence.errors import ProgramRefusedError, StepRefusedError
+from epochfence.errors import ProgramRefusedError
 
 
 class ScaledProgram(Program):
@@ -87,39 +86,30 @@ def test_resume_with_undeclared_state_is_refused(tmp_path, create_program, subje
     assert all(actual[name].equal(value) for name, value in expected.items())
 
 
-class CheckpointingProgram(Program):
-    """Records the saved step that each `use_saved_state` block would write to a file."""
+def test_resume_of_an_unseeded_model_is_checked(tmp_path):
+    def create_program():
+        program = ChangedAttribute()
+        with torch.no_grad():
+            next(program.model.parameters()).add_(random.SystemRandom().random())
+        return program
 
-    def __init__(self, hook_name=None):
-        super().__init__()
-        self.saved_indexes = []
-        if hook_name:
-            setattr(self, hook_name, self.save_checkpoint)
-
-    def save_checkpoint(self, _):
-        with self.replica.use_saved_state() as saved_index:
-            self.saved_indexes.append(saved_index)
+    run_job(tmp_path, create_program, 1)
+    with pytest.raises(ProgramRefusedError, match="undeclared state"):
+        run_job(tmp_path, create_program, 2)
 
 
-@pytest.mark.parametrize(("hook_name", "expected"), [("begin_step", [2]), ("end_step", [3])])
-def test_program_that_saves_in_step_one_is_not_calibrated(tmp_path, hook_name, expected):
-    CheckpointingProgram(hook_name).run_job(tmp_path, 2)
-    (program := CheckpointingProgram(hook_name)).run_job(tmp_path, 3)
-    assert program.saved_indexes == expected
-
-
-def test_calibration_never_yields_the_initial_state_as_saved(tmp_path):
-    CheckpointingProgram().run_job(tmp_path, 2)
-    with pytest.raises(StepRefusedError, match="repeats step 1"):
-        CheckpointingProgram("begin_step").run_job(tmp_path, 3)
-    (program := CheckpointingProgram("begin_step")).run_job(tmp_path, 3)
-    assert program.saved_indexes == [2]
-
-
-class ChangedInOneStep(ScaledProgram):
-    def begin_step(self, index):
-        if index == 2:
-            self.model.temperature = 0.5
+def test_resume_exposes_no_earlier_state(tmp_path):
+    """A file that the loop writes without checking `is_warmup` never gets the initial weights."""
+    Program().run_job(tmp_path, 2)
+    program, observed = Program(), []
+    program.begin_step = lambda index: observed.append(
+        (index, {name: value.clone() for name, value in program.model.state_dict().items()})
+    )
+    program.run_job(tmp_path, 3)
+    (expected := Program()).run_plain(2)
+    assert [index for index, _ in observed] == [3, 3, 3]
+    for name, value in expected.model.state_dict().items():
+        assert all(state[name].equal(value) for _, state in observed)
 
 
 class ResetAfterFirstStep(ScaledProgram):
@@ -128,15 +118,7 @@ class ResetAfterFirstStep(ScaledProgram):
             self.model.temperature = index / 2
 
 
-@pytest.mark.parametrize(
-    "create_program",
-    [
-        pytest.param(ChangedInOneStep, marks=mark_known_issue("step 1 changes nothing")),
-        pytest.param(ResetAfterFirstStep, marks=mark_known_issue("step 1's assignment remains")),
-    ],
-)
-def test_attribute_of_an_earlier_step_is_restored_or_refused(tmp_path, create_program):
-    run_job(tmp_path, create_program, 2)
-    with suppress(ProgramRefusedError):
-        actual, expected = run_job(tmp_path, create_program, 3), create_program().run_plain(3)
-        check_promise(all(actual[name].equal(value) for name, value in expected.items()))
+def test_resume_repeats_no_assignment_of_the_first_step(tmp_path):
+    run_job(tmp_path, ResetAfterFirstStep, 2)
+    actual, expected = run_job(tmp_path, ResetAfterFirstStep, 3), ResetAfterFirstStep().run_plain(3)
+    assert all(actual[name].equal(value) for name, value in expected.items())

@@ -81,9 +81,9 @@ def train_stages(stream, *final_steps, factor=-1, **settings):
     with create_replica(**settings) as replica:
         loader = replica.create_loader(stream, 10)
         for final_step in final_steps:
-            for _, batch in replica.iter_batches(loader, final_step):
+            for step, batch in replica.iter_batches(loader, final_step):
                 replica.submit_gradients()
-                items += batch.tolist()
+                items += [] if step.is_warmup else batch.tolist()
             stream.scale *= factor
     return items
 

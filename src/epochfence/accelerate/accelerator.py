@@ -460,10 +460,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         objects |= {f"object_{index}": each for index, each in enumerate(self._custom_objects)}
         model = nn.ModuleList(self._models) if self._models[1:] else self._models[0]
         optimizers = [each.optimizer for each in self._optimizers]
-        # A repetition of step 1 would run the script's end of epoch 0 on the initial weights.
-        loop = FrameworkLoop(
-            self._options, model, optimizers, objects, self._override_counters, warmup_check=False
-        )
+        loop = FrameworkLoop(self._options, model, optimizers, objects, self._override_counters)
         limit = MAX_STEP if max_steps is None else max_steps
         loop.join_job(loader.source, micro_batch_count, min(epoch_count * epoch_step_count, limit))
         guard = PartialEpochGuard(

@@ -261,11 +261,6 @@ class FrameworkLoop:
         return self.step is not None and self.step.is_warmup
 
     @property
-    def is_calibration(self) -> bool:
-        """Whether the warm-up check repeats step 1, although the job has passed it."""
-        return self.is_warmup and self.replica._core._get_unsubmitted_step().is_calibration
-
-    @property
     def is_updating(self) -> bool:
         """Whether the caller is a step hook or a scheduler, which cannot call `confirm_step`."""
         return self.replica._core._is_running_task
@@ -281,8 +276,6 @@ class FrameworkLoop:
 
     def check_resumption(self, argument: str) -> None:
         """Scripts pass their last checkpoint after a restart. Only a new job cannot honor that."""
-        if self.is_calibration:
-            return
         if self.completed_index == 0 and (self.step is None or self.step.consumed_batch_count == 0):
             raise ConfigurationError(
                 f"{argument} cannot continue in a new job; rerun with the job's data directory, "

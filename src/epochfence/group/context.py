@@ -107,6 +107,9 @@ class GroupContext:
         self.finished_step = NO_STEP
         self.stop = Stop()
         self.has_computed = self.knows_saved_step = False
+        self.has_warmup_check = self.is_check_due = False
+        self.last_member_step = NO_STEP
+        """The last step that this leader has saved as a member."""
         self.sealed_epoch: EpochRecord | None = None
         """A service may have sealed the witness at the end of this epoch."""
         self.stage_end_step: int | None = None

@@ -1,7 +1,7 @@
 """The leader's logic while its group is outside the epoch."""
 
 from epochfence.group.context import Gather, GroupContext
-from epochfence.group.warmup_check import CheckPhase, WarmupCheck, create_warmup_command
+from epochfence.group.warmup_check import CheckPhase, LearnerCheck, create_warmup_command
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol.records import Checksums, StepValue, TransferRecord
 from epochfence.protocol.service_messages import (
@@ -25,7 +25,7 @@ class HealDriver:
         self._warmup_request: Warmup | None = None
         """The service's request that came with the newest target."""
         self._warmup: Gather[ranks.Computed] | None = None
-        self._check = WarmupCheck(context)
+        self._check = LearnerCheck(context)
         context.broadcast_command(ranks.CancelReduce())
         self._stop_ranks(restores_initial_state)
 
@@ -108,7 +108,7 @@ class HealDriver:
                     self._context.record_computation(self._warmup.get_replies())
                     self._warmup = None
                     self._check.finish_warmup()
-            case ranks.CalibrationPlanned() | ranks.WarmupCompared():
+            case ranks.WarmupCompared():
                 self._check.handle_reply(rank, reply)
             case TransferFailed() if self.transfer:
                 if reply.transfer_id == self.transfer.transfer_id:
@@ -165,18 +165,30 @@ class HealDriver:
 
     @property
     def _is_ready(self) -> bool:
-        check = self._check
-        if check.needs_initial_state or check.phase is CheckPhase.REFUSED:
-            return False
-        return not (self._warmup or self._is_warmup_due or (check.is_running and self._may_warm_up))
+        phase = self._check.phase
+        is_checking = phase is not CheckPhase.ENDED and self._may_warm_up
+        return not (
+            self._warmup or self._is_warmup_due or is_checking or phase is CheckPhase.REFUSED
+        )
 
-    def _prepare_heal(self, opening: OpenTransfer, target: StepValue) -> bool:
-        """Return False while the warm-up check still needs the initial state."""
+    def _request_check(self, target: StepValue) -> None:
+        """Check a process whose own steps have not led to `target`: a new or a rolled back one."""
         context = self._context
-        can_calibrate = all(reply.can_calibrate for reply in self._rollback.get_replies())
-        is_checked = can_calibrate and 0 < target.step < context.final_step
-        warmup = None if context.stall_reason else self._warmup_request
-        return self._check.prepare_heal(is_checked, warmup, opening.sources)
+        checksums = tuple(reply.checksum for reply in self._rollback.get_replies())
+        is_new = not context.has_computed and target.step > 0 and checksums != target.checksums
+        if context.has_warmup_check and (is_new or target.step < context.last_member_step):
+            context.is_check_due, context.last_member_step = True, target.step
+        self._check.start_check()
+
+    def _repeat_warmup(self) -> bool:
+        """Return whether the warm-up check keeps the ranks at their target."""
+        if not (self._check.is_repeating and self._may_warm_up):
+            return False
+        assert self._target is not None and self._target_warmup is not None
+        if self.get_checksums() != self._target.checksums:
+            return self._has_installed_state
+        self._check.repeat_warmup(self._target.step + 1, self._target_warmup)
+        return True
 
     @property
     def _has_installed_state(self) -> bool:
@@ -208,9 +220,9 @@ class HealDriver:
         final_step = max(context.final_step, min_final_step)
         if self._opening and newest and not context.is_finished:
             if not self._is_started:
-                if self._prepare_heal(self._opening, newest):
-                    self._start_heal(self._opening, newest)
-            elif (
+                self._request_check(newest)
+                self._start_heal(self._opening, newest)
+            elif self._repeat_warmup() or (
                 self._is_warmup_due
                 and not self._start_warmup(self._opening)
                 and self._has_installed_state

@@ -115,6 +115,7 @@ class GroupMachine:
             self._has_new_rank = False
             joins = self.ranks.get_joins()
             self.context.has_computed = all(join.description.has_computed for join in joins)
+            self.context.has_warmup_check = all(j.description.has_warmup_check for j in joins)
         if self._has_new_final_step:
             self._has_new_final_step = False
             self._announce_final_step()

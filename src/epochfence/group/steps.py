@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from epochfence.group.audit import StepAudit
 from epochfence.group.context import Gather, GroupContext
+from epochfence.group.warmup_check import CheckPhase, MemberCheck, create_warmup_command
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol.adoption import has_same_update
 from epochfence.protocol.batch_counts import get_batch_count
@@ -28,8 +29,10 @@ from epochfence.protocol.schedule import (
     compute_list_digest,
     count_batches_before,
     count_contributors,
+    find_suspect,
     get_batch_list,
     is_step_audited,
+    list_contributors,
     select_warmup_batch,
 )
 from epochfence.protocol.service_messages import (
@@ -42,6 +45,7 @@ from epochfence.protocol.service_messages import (
     StorageFailed,
     ToService,
     UpdateAbsent,
+    Warmup,
 )
 from epochfence.protocol.stripe_sources import select_sources
 
@@ -110,6 +114,9 @@ class StepDriver:
         self._gradient: Gradient | None = None
         self._next_gradient: Gradient | None = None
         self._audit = StepAudit(context)
+        self._check = MemberCheck(context)
+        self._probed_group: int | None = None
+        """A learner waits for a warm-up on that group's batch."""
         self._last_compute_id = 0
         """The ranks keep only the sum of this request."""
         self._reduced: Gather[ranks.Reduced] | None = None
@@ -171,6 +178,7 @@ class StepDriver:
         if self._gradient and self._gradient.is_reproducible != epoch.schedule.is_reproducible:
             self._gradient = None
         self._offers = directive.offers
+        self._check.enter_epoch(self.step)
         known = self._directory | additions
         self._directory = {group: known[group] for group in epoch.groups}
         head = self.commit.value if self.commit else self._get_adopted_value()
@@ -202,7 +210,7 @@ class StepDriver:
         # Another epoch may have reached equal bytes with other contributors.
         if commit.epoch != self.epoch.number and self._get_adopted_value() is None:
             return
-        self.commit = commit
+        self.commit, self._context.last_member_step = commit, commit.value.step
         # The next acknowledgement syncs it. Until then the last one stands for this step.
         self._context.progress = replace(self._context.progress, commit=commit)
         self._context.broadcast_command(ranks.CommitStep(commit.value, commit.epoch))
@@ -381,6 +389,34 @@ class StepDriver:
         audited = (first_index, computed) if is_audited else audited
         return Gradient(step, indexes, computed, verified, *details, audited=audited)
 
+    def _describe_warmup(self, batch_index: int) -> Warmup:
+        schedule, step = self._schedule, self.step
+        return Warmup(
+            count_contributors(schedule, step),
+            count_batches_before(schedule, step),
+            batch_index,
+            fixed_batch_count=get_batch_count(schedule.batch_counts, step),
+            is_reproducible=schedule.is_reproducible,
+        )
+
+    def _advance_check(self) -> bool:
+        """Return whether the warm-up check has ended. All groups repeat the same batch in it."""
+        others = set(list_contributors(self._schedule, self.step)) - {self._context.group}
+        self._check.peer = self._directory[min(others)] if others else None
+        warmup = self._describe_warmup(select_warmup_batch(self._schedule, self.step))
+        self._check.advance(self.step, warmup)
+        return self._check.phase is CheckPhase.ENDED
+
+    def _start_probe(self, group: int) -> None:
+        """It precedes the contribution, after which the program expects the step's update."""
+        schedule, self._probed_group = self._schedule, None
+        batch_list = get_batch_list(schedule, self.step, group)
+        if batch_list and not find_suspect(schedule, batch_list[0]):
+            gather: Gather[ranks.Computed] = self._context.create_gather()
+            warmup = self._describe_warmup(batch_list[0])
+            command = create_warmup_command(gather.request_id, self.step, warmup)
+            self._context.broadcast_command(replace(command, is_check=True, probed_group=group))
+
     def _complete_gradient(self, batch_list: tuple[int, ...]) -> bool:
         """Return whether the last computation that `batch_list` needs has been requested."""
         gradient = self._gradient if self._gradient and self._gradient.step == self.step else None
@@ -400,6 +436,8 @@ class StepDriver:
             and (not gradient.computed.is_complete or gradient.is_rejected)
         ):
             return False
+        if self._probed_group is not None and not is_continued:
+            self._start_probe(self._probed_group)
         self._gradient = self._start_compute(
             self.step, batch_list, gradient if is_continued else None
         )
@@ -408,6 +446,8 @@ class StepDriver:
     def _may_speculate(self, batch_list: tuple[int, ...]) -> bool:
         """A retried step is saved first, since a crash on the next list would be blamed on it."""
         schedule, step = self._schedule, self.step
+        if self._probed_group is not None or self._check.phase is not CheckPhase.ENDED:
+            return False
         if not schedule.batch_counts:
             return True
         is_retry = bool(schedule.isolated) and schedule.first_step == step
@@ -453,6 +493,8 @@ class StepDriver:
             context.finish_at(step - 1)
             return
         batch_list, is_requested = self._get_batch_list(step), True
+        if batch_list and self._check.phase is not CheckPhase.ENDED and not self._advance_check():
+            return
         # A member with weight zero needs the gradient's layout. If no peer has one yet, the peers
         # are in their first computation too, so this warm-up delays nobody.
         if batch_list or not (context.has_computed or self._is_layout_served):
@@ -544,6 +586,10 @@ class StepDriver:
                         *self.attempt_order, reply.peers, reply.reason, reply.is_link_fault
                     )
                     self._report_outcome(failure)
+            case ranks.WarmupCompared():
+                self._check.handle_reply(rank, reply)
+            case ranks.ProbeRequested():
+                self._probed_group = reply.group
             case StorageFailed() if self._phase is AttemptPhase.APPLYING:
                 # The write may have been this attempt's, which then gets no other outcome.
                 self._outcome = reply

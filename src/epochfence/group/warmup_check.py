@@ -1,11 +1,11 @@
-"""Decides whether a new process's steps depend on the earlier steps of their process. No I/O.
+"""Decides whether a process's steps depend on the earlier steps of that process. No I/O.
 
-The learner first *calibrates*: its first computation is step 1 on the initial state, which was also
-another process's first computation. Unless the results are identical, the program depends on its
-group, its machine or noise, and the check ends. Otherwise it repeats step 1, which needs no other
-process and so also covers a resume. In a running job, it then computes a member's current step.
+Every computation of the check is a warm-up on the job's current state. A result that changes in
+one direction when it is repeated shows undeclared state. Any other difference may be noise or
+depend on the group, so it counts only if two processes with equal histories have identical results.
 """
 
+from collections.abc import Callable
 from enum import Enum, auto
 
 from msgspec.structs import replace
@@ -13,33 +13,31 @@ from msgspec.structs import replace
 from epochfence.errors import UNDECLARED_STATE_PREFIX
 from epochfence.group.context import Gather, GroupContext
 from epochfence.protocol import rank_messages as ranks
+from epochfence.protocol.rank_messages import CheckOutcome
 from epochfence.protocol.records import Address, Directory, StepValue
 from epochfence.protocol.service_messages import GradientMismatch, Refusal, Warmup
 
 REQUIRED_MISMATCH_COUNT = 3
 """One step may differ for another reason, such as a flipped bit or a change by one group."""
-REQUIRED_DISTINCT_RESULT_COUNT = 3
-"""Of step 1. A first computation may differ from all later ones, as after a lazy initialization."""
 MAX_INCONCLUSIVE_COUNT = 2
 MAX_LISTED_DIFFERENCES = 3
 
 
 class CheckPhase(Enum):
-    UNSTARTED = auto()
-    PLANNING = auto()
-    """The ranks fetch the inputs of step 1. The heal waits, since it replaces the initial state."""
-    CALIBRATING = auto()
-    REPEATING = auto()
+    ENDED = auto()
     WARMUP_DUE = auto()
     COMPUTING = auto()
     COMPARING = auto()
-    ENDED = auto()
+    """The ranks compare a warm-up with a member's computation of the same step and batch."""
+    REPETITION_DUE = auto()
+    REPEATING = auto()
+    CONFIRMATION_DUE = auto()
+    CONFIRMING = auto()
+    """The ranks find out whether two processes with equal histories have identical results."""
     REFUSED = auto()
 
 
-def create_warmup_command(
-    request_id: int, step: int, warmup: Warmup, *, is_calibration: bool = False
-) -> ranks.Compute:
+def create_warmup_command(request_id: int, step: int, warmup: Warmup) -> ranks.Compute:
     return ranks.Compute(
         request_id,
         step,
@@ -47,141 +45,76 @@ def create_warmup_command(
         is_warmup=True,
         contributor_count=warmup.contributor_count,
         consumed_batch_count=warmup.consumed_batch_count,
-        is_calibration=is_calibration,
         fixed_batch_count=warmup.fixed_batch_count,
         is_reproducible=warmup.is_reproducible,
     )
 
 
-class WarmupCheck:
-    def __init__(self, context: GroupContext) -> None:
-        self._context = context
-        self.phase = CheckPhase.UNSTARTED
-        self._plans: Gather[ranks.CalibrationPlanned] | None = None
+class _RepetitionCheck:
+    """Repeats one warm-up until the ranks have classified the series of its results."""
+
+    def __init__(self, context: GroupContext, phase: CheckPhase) -> None:
+        self._context, self.phase = context, phase
         self._results: Gather[ranks.WarmupCompared] | None = None
-        self._calibration_count = 0
-        self._compared: tuple[StepValue, int, tuple[Address, ...]] | None = None
-        """The state of the latest warm-up, and the group that computes the same batch on it."""
-        self._mismatched_steps: list[int] = []
-        self._inconclusive_count = 0
+        self._repeated_step = 0
+        self._finding: tuple[str, tuple[str, ...]] = ("", ())
+        """The observation and the differing values that a refusal names."""
 
-    @property
-    def is_running(self) -> bool:
-        return self.phase not in (CheckPhase.UNSTARTED, CheckPhase.ENDED)
-
-    @property
-    def needs_initial_state(self) -> bool:
-        phases = CheckPhase.PLANNING, CheckPhase.CALIBRATING, CheckPhase.REPEATING
-        return self.phase in phases
-
-    def needs_warmup(self, target: StepValue) -> bool:
-        is_new_step = self._compared is None or self._compared[0].step != target.step
-        return self.phase is CheckPhase.WARMUP_DUE and is_new_step
-
-    def prepare_heal(self, is_checked: bool, warmup: Warmup | None, sources: Directory) -> bool:
-        """Return whether the heal may start. `warmup` is None unless the job is running."""
-        context = self._context
-        if self.phase is CheckPhase.UNSTARTED and not is_checked:
-            self.phase = CheckPhase.ENDED
-        elif self.phase is CheckPhase.UNSTARTED:
-            self.phase, self._plans = CheckPhase.PLANNING, context.create_gather()
-            member = sources.get(warmup.reference[0]) if warmup and warmup.reference else None
-            for rank in context.joined_ranks:
-                source = member[rank] if member else None
-                context.send_command(rank, ranks.PlanCalibration(self._plans.request_id, source))
-        return not (self.needs_initial_state or self.phase is CheckPhase.REFUSED)
-
-    def begin_warmup(self, target: StepValue, warmup: Warmup, sources: Directory) -> Warmup:
-        """Return what the ranks compute on `target`."""
-        if self.phase is not CheckPhase.WARMUP_DUE:
-            return warmup
-        if not (warmup.reference and warmup.reference[0] in sources):
-            self._count_inconclusive_result()
-            return warmup
-        group, batch_index = warmup.reference
-        self.phase, self._compared = CheckPhase.COMPUTING, (target, group, sources[group])
-        warmup = replace(warmup, batch_index=batch_index, reference=None)
-        if self._mismatched_steps:  # Computing the step twice reveals noise that began later.
-            gather: Gather[ranks.Computed] = self._context.create_gather()
-            command = create_warmup_command(gather.request_id, target.step + 1, warmup)
-            self._context.broadcast_command(command)
-        return warmup
-
-    def finish_warmup(self) -> None:
-        if self.phase is not CheckPhase.COMPUTING:
-            return
-        assert self._compared is not None
-        context, (target, _, sources) = self._context, self._compared
-        self.phase, self._results = CheckPhase.COMPARING, context.create_gather()
-        for rank in context.joined_ranks:
-            request = (self._results.request_id, sources[rank], target.checksums[rank])
-            context.send_command(rank, ranks.CompareWarmup(*request))
-
-    def handle_reply(
-        self, rank: int, reply: ranks.CalibrationPlanned | ranks.WarmupCompared
+    def _request_results(
+        self, phase: CheckPhase, create_command: Callable[[int, int], ranks.RankCommand]
     ) -> None:
-        if isinstance(reply, ranks.CalibrationPlanned):
-            if self._plans and self._plans.add_reply(rank, reply.request_id, reply):
-                self._start_calibration()
-        elif self._results and self._results.add_reply(rank, reply.request_id, reply):
-            results = [result.differences for result in self._results.get_replies()]
-            if self.needs_initial_state:
-                self._review_calibration(results)
+        """`create_command` receives the request id and the rank."""
+        self.phase, self._results = phase, self._context.create_gather()
+        for rank in self._context.joined_ranks:
+            self._context.send_command(rank, create_command(self._results.request_id, rank))
+
+    def repeat_warmup(self, step: int, warmup: Warmup) -> None:
+        """Request the next repetition if it is due. The ranks hold the state before `step`."""
+        if self.phase is CheckPhase.REPETITION_DUE:
+            self._repeated_step = step
+            self._request_results(
+                CheckPhase.REPEATING,
+                lambda request_id, _: replace(
+                    create_warmup_command(request_id, step, warmup), is_check=True
+                ),
+            )
+
+    def handle_reply(self, rank: int, reply: ranks.WarmupCompared) -> None:
+        if not (self._results and self._results.add_reply(rank, reply.request_id, reply)):
+            return
+        result = max(self._results.get_replies(), key=lambda each: each.outcome)
+        if self.phase is not CheckPhase.REPEATING:
+            self._review_comparison(result)
+        elif result.outcome is CheckOutcome.INCOMPLETE:
+            self.phase = CheckPhase.REPETITION_DUE
+        elif result.outcome < CheckOutcome.DIFFERENT:
+            self._review_reproduction()
+        else:
+            observation = f"has repeated step {self._repeated_step} with different results"
+            self._finding = observation, result.differences
+            if result.outcome is CheckOutcome.DRIFTING:
+                # Every restart repeats this comparison, so the refusal is not stored.
+                self._refuse_program(is_stored=False)
             else:
-                self._review_comparison(results)
+                self._start_confirmation()
 
-    def _start_calibration(self) -> None:
-        assert self._plans is not None
-        warmups = {plan.warmup for plan in self._plans.get_replies()}
-        if len(warmups) > 1 or (warmup := warmups.pop()) is None:
-            self.phase = CheckPhase.ENDED
-            return
-        self.phase = CheckPhase.REPEATING if self._calibration_count else CheckPhase.CALIBRATING
-        self._calibration_count += 1
-        self._results = self._context.create_gather()
-        command = create_warmup_command(self._results.request_id, 1, warmup, is_calibration=True)
-        self._context.broadcast_command(command)
+    def _review_comparison(self, result: ranks.WarmupCompared) -> None:
+        raise NotImplementedError
 
-    def _review_calibration(self, results: list[tuple[str, ...] | None]) -> None:
-        assert self._plans is not None
-        differences = next(filter(None, results), None)
-        if None in results:
-            self.phase = CheckPhase.ENDED
-        elif self.phase is CheckPhase.REPEATING and not differences:
-            has_member = all(plan.is_comparable for plan in self._plans.get_replies())
-            self.phase = CheckPhase.WARMUP_DUE if has_member else CheckPhase.ENDED
-        elif differences and self._calibration_count == REQUIRED_DISTINCT_RESULT_COUNT:
-            # Every restart repeats this comparison, so the refusal is not stored.
-            observation = f"has computed step 1 with {self._calibration_count} different results"
-            self._refuse_program(observation, differences, is_stored=False)
-        else:
-            self._start_calibration()
+    def _review_reproduction(self) -> None:
+        self._end_check()
 
-    def _count_inconclusive_result(self) -> None:
-        self._inconclusive_count += 1
-        may_retry = self._inconclusive_count < MAX_INCONCLUSIVE_COUNT
-        self.phase = CheckPhase.WARMUP_DUE if may_retry else CheckPhase.ENDED
+    def _start_confirmation(self) -> None:
+        raise NotImplementedError
 
-    def _review_comparison(self, results: list[tuple[str, ...] | None]) -> None:
-        if differences := next(filter(None, results), None):
-            assert self._compared is not None
-            self._mismatched_steps.append(self._compared[0].step + 1)
-            self.phase = CheckPhase.WARMUP_DUE
-            if len(self._mismatched_steps) == REQUIRED_MISMATCH_COUNT:
-                steps = ", ".join(map(str, self._mismatched_steps))
-                observation = f"differs from group {self._compared[1]} in steps {steps}"
-                self._refuse_program(observation, differences, is_stored=True)
-        elif None in results:
-            self._count_inconclusive_result()
-        else:
-            self.phase = CheckPhase.ENDED
+    def _end_check(self) -> None:
+        self.phase, self._context.is_check_due = CheckPhase.ENDED, False
 
-    def _refuse_program(
-        self, observation: str, differences: tuple[str, ...], *, is_stored: bool
-    ) -> None:
+    def _refuse_program(self, *, is_stored: bool) -> None:
         context, self.phase = self._context, CheckPhase.REFUSED
+        observation, differences = self._finding
         reason = (
-            f"{UNDECLARED_STATE_PREFIX}: on the same state and batch, the new process of "
+            f"{UNDECLARED_STATE_PREFIX}: on the same state and batch, the process of "
             f"group {context.group} {observation} "
             f"({', '.join(differences[:MAX_LISTED_DIFFERENCES])}). A step depends on a value that "
             "a restart loses, such as a counter, a random generator, a module attribute or a "
@@ -193,3 +126,151 @@ class WarmupCheck:
         if is_stored:
             context.broadcast_command(ranks.RecordRefusal(reason))
         context.broadcast_command(Refusal(reason, is_fatal=True))
+
+
+class MemberCheck(_RepetitionCheck):
+    """Checks a group that was admitted without a warm-up, as at a resume or after a rollback."""
+
+    def __init__(self, context: GroupContext) -> None:
+        super().__init__(
+            context, CheckPhase.REPETITION_DUE if context.is_check_due else CheckPhase.ENDED
+        )
+        self.peer: tuple[Address, ...] | None = None
+        """The ranks of another contributor, which may be repeating the same warm-up."""
+        self._asked_peer: tuple[Address, ...] | None = None
+        self._is_unconfirmed = False
+
+    def enter_epoch(self, step: int) -> None:
+        """A peer that was refused before it answered has ended the epoch, so ask another one."""
+        if self._is_unconfirmed and step == self._repeated_step:
+            self.phase = CheckPhase.CONFIRMATION_DUE
+
+    def advance(self, step: int, warmup: Warmup) -> None:
+        if self.phase is CheckPhase.CONFIRMATION_DUE:
+            self._start_confirmation()
+        else:
+            self.repeat_warmup(step, warmup)
+
+    def _start_confirmation(self) -> None:
+        self._is_unconfirmed = False
+        self._asked_peer = self.peer
+        if peer := self.peer:
+            self._request_results(
+                CheckPhase.CONFIRMING,
+                lambda request_id, rank: ranks.CompareRepetition(request_id, peer[rank]),
+            )
+        else:
+            self._end_check()
+
+    def _review_comparison(self, result: ranks.WarmupCompared) -> None:
+        if result.outcome is CheckOutcome.EQUAL:
+            self._refuse_program(is_stored=True)
+        elif result.outcome is CheckOutcome.UNAVAILABLE and self.peer != self._asked_peer:
+            self.phase = CheckPhase.CONFIRMATION_DUE
+        else:
+            self._is_unconfirmed = result.outcome is CheckOutcome.UNAVAILABLE
+            self._end_check()
+
+
+class LearnerCheck(_RepetitionCheck):
+    """Checks a learner of a running job. A warm-up that matches a member's step ends the check."""
+
+    def __init__(self, context: GroupContext) -> None:
+        super().__init__(context, CheckPhase.ENDED)
+        self._compared: tuple[StepValue, int, Directory] | None = None
+        """The state of the latest warm-up, the group that computes its batch, and all addresses."""
+        self._prober: int | None = None
+        self._mismatched_steps: list[int] = []
+        self._inconclusive_count = 0
+        self._has_reproduced = False
+
+    @property
+    def is_repeating(self) -> bool:
+        return self.phase in (CheckPhase.REPETITION_DUE, CheckPhase.REPEATING)
+
+    def start_check(self) -> None:
+        if self._context.is_check_due and self.phase is CheckPhase.ENDED:
+            self.phase = CheckPhase.WARMUP_DUE
+
+    def needs_warmup(self, target: StepValue) -> bool:
+        is_new_step = self._compared is None or self._compared[0].step != target.step
+        return self.phase is CheckPhase.WARMUP_DUE and is_new_step
+
+    def begin_warmup(self, target: StepValue, warmup: Warmup, sources: Directory) -> Warmup:
+        """Return what the ranks compute on `target`."""
+        if self.phase is not CheckPhase.WARMUP_DUE:
+            return warmup
+        if not (warmup.reference and warmup.reference[0] in sources):
+            self._count_inconclusive_result()
+            return warmup
+        group, batch_index = warmup.reference
+        self.phase, self._compared = CheckPhase.COMPUTING, (target, group, sources)
+        self._prober = warmup.prober if warmup.prober in sources else None
+        return replace(warmup, batch_index=batch_index, reference=None)
+
+    def finish_warmup(self) -> None:
+        if self.phase is not CheckPhase.COMPUTING:
+            return
+        assert self._compared is not None
+        target, group, sources = self._compared
+        self._request_results(
+            CheckPhase.COMPARING,
+            lambda request_id, rank: ranks.CompareWarmup(
+                request_id, sources[group][rank], target.checksums[rank]
+            ),
+        )
+
+    def _count_inconclusive_result(self) -> None:
+        self._inconclusive_count += 1
+        if not self._has_reproduced:
+            self.phase = CheckPhase.REPETITION_DUE
+        elif self._inconclusive_count < MAX_INCONCLUSIVE_COUNT:
+            self.phase = CheckPhase.WARMUP_DUE
+        else:
+            self._end_check()
+
+    def _review_reproduction(self) -> None:
+        self._has_reproduced = True
+        if self._mismatched_steps:
+            self.phase = CheckPhase.WARMUP_DUE
+        else:
+            self._end_check()
+
+    def _review_comparison(self, result: ranks.WarmupCompared) -> None:
+        assert self._compared is not None
+        target, group, _ = self._compared
+        if self.phase is CheckPhase.CONFIRMING and result.outcome is CheckOutcome.EQUAL:
+            self._refuse_program(is_stored=True)
+        elif self.phase is CheckPhase.CONFIRMING or result.outcome is CheckOutcome.EQUAL:
+            self._end_check()
+        elif result.outcome is CheckOutcome.UNAVAILABLE:
+            self._count_inconclusive_result()
+        else:
+            self._mismatched_steps.append(target.step + 1)
+            steps = ", ".join(map(str, self._mismatched_steps))
+            self._finding = f"differs from group {group} in steps {steps}", result.differences
+            if not self._has_reproduced:
+                self.phase = CheckPhase.REPETITION_DUE
+            elif len(self._mismatched_steps) < REQUIRED_MISMATCH_COUNT:
+                self.phase = CheckPhase.WARMUP_DUE
+            else:
+                self._start_confirmation()
+
+    def _start_confirmation(self) -> None:
+        """Let a second member compute one batch of the compared member."""
+        if self._compared is None or not self._mismatched_steps:
+            self._end_check()
+            return
+        target, group, sources = self._compared
+        if (prober := self._prober) is not None:
+            self._request_results(
+                CheckPhase.CONFIRMING,
+                lambda request_id, rank: ranks.CompareMembers(
+                    request_id, sources[prober][rank], group, sources[group][rank], target.step
+                ),
+            )
+        elif self._has_reproduced:
+            # Without a second member, a dependence on the group equals undeclared state.
+            self._refuse_program(is_stored=True)
+        else:
+            self._end_check()

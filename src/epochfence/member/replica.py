@@ -175,10 +175,6 @@ class Replica:
         self._runtime: MemberRuntime | None = None
         self._identity: JobIdentity | None = None
         self._unsubmitted: Compute | None = None
-        self._is_in_first_step = False
-        """The loop's body runs for step 1, before or after its submission."""
-        self._is_calibrating = False
-        """The state is the initial one, although the job has passed step 1."""
         self._refused_gradients: Gradients | None = None
         self._is_wait_refused = self._is_iterator_new = False
         self._step_started_at = 0.0
@@ -438,7 +434,7 @@ class Replica:
         if self._unsubmitted is not None and self._batches.yielded:
             executor.withdraw_gradients(self._unsubmitted)
             self._step_started_at = time.monotonic()
-        self._is_wait_refused = self._is_iterator_new = self._is_in_first_step = False
+        self._is_wait_refused = self._is_iterator_new = False
         while self._unsubmitted is None:
             if self._finished_step >= final_step:
                 executor.threads.wait_for_readers()
@@ -459,13 +455,11 @@ class Replica:
                 self._batches.begin_computation(command)
                 self._has_trained |= not command.is_warmup
         self._weight, self._has_parts = None, False
-        self._is_in_first_step = self._unsubmitted.step == 1
         return self._create_step(self._unsubmitted, self._batches.begin_step(accumulate=accumulate))
 
     def _wait_for_command(self, *, remove: bool) -> Compute | Finish:
         self._confirmed_step = NO_STEP  # A rollback may lower the step during this wait.
         command = self._executor.trainer.run_until_step(remove=remove)
-        self._is_calibrating = isinstance(command, Compute) and command.is_calibration
         if isinstance(command, Finish):
             self._confirmed_step = command.step
         elif command.is_warmup:
@@ -748,22 +742,9 @@ class Replica:
                 "the state is no saved step, since this process is still joining or healing; "
                 "call use_saved_state inside or after the loop over iter_steps"
             )
-        self._prevent_stale_output()
         self._executor.threads.wait_for_readers()
         with self.extend_deadline(timeout):
             yield self._get_state_step(self._executor)
-
-    def _prevent_stale_output(self) -> None:
-        """In a calibration, the block could replace an output file with the initial state."""
-        if self._is_in_callback or self.settings.has_partial_warmups:
-            return
-        if self._is_in_first_step or self._is_calibrating:
-            self._executor.warmup_check.disable_calibration()
-        if self._is_calibrating:
-            raise StepRefusedError(
-                "use_saved_state was called while the warm-up check repeats step 1 on the initial "
-                "state; check step.is_warmup first. A restart of this process skips the check"
-            )
 
     def _find_first_pending(self) -> int:
         """Return the lowest batch that steps after the unsubmitted one will have, or else 0."""

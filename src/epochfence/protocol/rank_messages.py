@@ -5,6 +5,8 @@ executes them in order on its training thread. A reply repeats the `request_id` 
 the leader ignores replies to commands that it has superseded.
 """
 
+from enum import IntEnum, auto
+
 from epochfence.protocol.inputs import Declaration, ReplacementNotice
 from epochfence.protocol.records import (
     Address,
@@ -42,7 +44,6 @@ from epochfence.protocol.service_messages import (
     StripeCopied,
     TensorDigests,
     TransferFailed,
-    Warmup,
 )
 from epochfence.protocol.uploads import StripeUploaded, UploadLocation, UploadStripe
 
@@ -77,8 +78,10 @@ class Compute(Message, frozen=True):
     is_speculative: bool = False
     contributor_count: int = 0
     consumed_batch_count: int = 0
-    is_calibration: bool = False
-    """This warm-up repeats step 1 on the initial state, and is answered with WarmupCompared."""
+    is_check: bool = False
+    """A repetition or a probe of the warm-up check. A repetition answers WarmupCompared."""
+    probed_group: int | None = None
+    """This probe computes a batch of that group for a learner's comparison, and has no answer."""
     fixed_batch_count: int = 0
     """The batches of all groups in this step, or 0 without a fixed global batch."""
     is_reproducible: bool = False
@@ -239,12 +242,23 @@ class LogStack(Message, frozen=True):
     reason: str
 
 
-class PlanCalibration(Message, frozen=True):
-    """Finds another process's sample of step 1. Answered with CalibrationPlanned."""
+class CompareRepetition(Message, frozen=True):
+    """Compares the first repetition with that of `source`. Answered with WarmupCompared."""
 
     request_id: int
-    source: Address | None
-    """This member of a running job is asked first. Otherwise the rank reads its own record."""
+    source: Address
+
+
+class CompareMembers(Message, frozen=True):
+    """Compares `source` with `prober` on a batch of `source`. Answered with WarmupCompared."""
+
+    request_id: int
+    prober: Address
+    group: int
+    """The group of `source`."""
+    source: Address
+    after_step: int
+    """A probe of a later step is compared."""
 
 
 class CompareWarmup(Message, frozen=True):
@@ -278,6 +292,7 @@ class RankDescription(Record, frozen=True):
     """A step that the rank has applied, and neither saved nor undone."""
     has_finished: bool = False
     """Its Replica has received a Finish."""
+    has_warmup_check: bool = False
 
 
 class LinkPosition(Record, frozen=True):
@@ -392,29 +407,38 @@ class RankPosition(Message, frozen=True):
     """In the answer to a Rollback: the state is no longer this process's initial state."""
     has_replay_mismatch: bool = False
     """The heal waits, since its snapshot suffices for the iteration."""
-    can_calibrate: bool = False
-    """The warm-up check is on, and the rank has not computed. Only a Rollback's answer sets it."""
 
 
-class CalibrationPlanned(Message, frozen=True):
-    request_id: int
-    warmup: Warmup | None
-    """The inputs of step 1. It is None without a sample of this rank's initial state."""
-    is_comparable: bool = False
-    """A member with the same program has sent the sample, and a warm-up equals a whole step."""
+class ProbeRequested(Message, frozen=True):
+    """A learner waits for this member's warm-up on the batch that `group` has in some step."""
+
+    group: int
+
+
+class CheckOutcome(IntEnum):
+    """The highest outcome of a group's ranks is the group's."""
+
+    EQUAL = auto()
+    UNAVAILABLE = auto()
+    """Another process has no comparable sample."""
+    DIFFERENT = auto()
+    INCOMPLETE = auto()
+    """The classification needs another repetition."""
+    DRIFTING = auto()
+    """Each repetition is further from the first one than the repetition before it."""
 
 
 class WarmupCompared(Message, frozen=True):
     request_id: int
-    differences: tuple[str, ...] | None
-    """It is None if the results are not comparable."""
+    outcome: CheckOutcome
+    differences: tuple[str, ...] = ()
 
 
 RankCommand = (
     EnterEpoch | Compute | Reduce | FetchUpdate | CancelReduce | Apply | StoreStep | CommitStep
     | Rollback | Heal | Follow | AbortTransfers | WriteStripe | Retain | DescribeState | Finish
     | CopyStripe | KeepStripes | ScheduleRevision | ProbeLinks | LogWarning
-    | PlanCalibration | CompareWarmup | RecordRefusal
+    | CompareRepetition | CompareMembers | CompareWarmup | RecordRefusal
     | LogStack | PrepareSource | Release | Refusal | Ping | ReplacementNotice
     | UploadStripe
     | StartScatter | RepairReduce
@@ -423,6 +447,6 @@ RankReply = (
     Join | RankHeartbeat | KeepAlive | SetFinalStep | Computed | Reduced | ReduceError | Applied
     | RankPosition | StorageFailed | CheckpointWritten | TensorDigests | TransferFailed | Leave
     | Declaration | Stop | LinksProbed | ProcessExited | StateVerified | GradientMismatch
-    | CalibrationPlanned | WarmupCompared | StripeCopied
+    | ProbeRequested | WarmupCompared | StripeCopied
     | StripeUploaded
 )  # fmt: skip

@@ -491,6 +491,8 @@ class Warmup(Message, frozen=True):
     """The warm-up check compares the learner with this contributor, on this batch of it."""
     fixed_batch_count: int = 0
     is_reproducible: bool = False
+    prober: int | None = None
+    """After a difference, this other contributor computes a batch of the `reference` group."""
 
 
 class OpenTransfer(Message, frozen=True):

@@ -69,11 +69,7 @@ class RankExecutor:
         self._collective, self.credentials = reducer, credentials
         self._has_default_directory = settings.has_default_data_directory
         self._rank, self._compute_summand = settings.rank, callbacks.compute_summand
-        self._machine = RankMachine(
-            settings.rank,
-            has_summand=bool(callbacks.compute_summand),
-            can_calibrate=settings.warmup_check,
-        )
+        self._machine = RankMachine(settings.rank, has_summand=bool(callbacks.compute_summand))
 
         self.group_wait_seconds = 0.0
 
@@ -112,7 +108,6 @@ class RankExecutor:
                 environment,
                 self.credentials,
                 partial(getattr, self._machine, "head"),
-                self.threads.run_in_pool,
                 self._send_reply,
             )
             resources.callback(self.warmup_check.cancel_requests)
@@ -179,6 +174,7 @@ class RankExecutor:
             knows_saved_step=self._machine.knows_saved_step,
             applied_step=self._machine.applied_step,
             has_finished=self._has_finished,
+            has_warmup_check=self.warmup_check.is_enabled,
         )
 
     def find_implicit_data(self) -> ImplicitData | None:
@@ -292,10 +288,8 @@ class RankExecutor:
             case messages.DescribeState():
                 digest = self.shard.compute_tensor_digests
                 self.threads.read_state(lambda: self._send_reply(messages.TensorDigests(digest())))
-            case ranks.PlanCalibration():
-                self.warmup_check.plan_calibration(effect, self.shard.position[1])
-            case ranks.CompareWarmup():
-                self.warmup_check.compare_warmup(effect)
+            case ranks.CompareWarmup() | ranks.CompareRepetition() | ranks.CompareMembers():
+                self.warmup_check.compare_samples(effect)
             case ranks.RecordRefusal():
                 self.threads.read_state(partial(self.warmup_check.record_refusal, effect.reason))
             case messages.LogWarning():
@@ -327,8 +321,8 @@ class RankExecutor:
         """Copy `gradients`, which took `seconds` to compute, on the training thread."""
         self._backend.check_bindings()
         if command.is_warmup:  # The leader requests the comparison once it has Computed.
-            self.warmup_check.finish_sample(gradients, command)
-        if command.is_calibration:  # The heal replaces the state, and fetches the gradient layout.
+            self.warmup_check.finish_sample(gradients, command, seconds)
+        if command.is_check:  # Only its sample is used.
             self._updates.withdraw_gradients(command)
             return
         if verification is None:
@@ -339,7 +333,7 @@ class RankExecutor:
         if verification is not None:
             self._states.finish_early_verification(verification, command.request_id)
         if not command.is_warmup:  # This overlaps the all-reduce.
-            self.warmup_check.finish_sample(gradients, command)
+            self.warmup_check.finish_sample(gradients, command, seconds)
 
     def may_store_early(self, command: ranks.Compute) -> bool:
         return self._updates.may_overwrite(command)

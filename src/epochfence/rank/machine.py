@@ -45,10 +45,7 @@ class _AppliedStep:
 class RankMachine:
     """Execute `take_effects` in order after every call."""
 
-    def __init__(
-        self, rank: int, *, has_summand: bool = False, can_calibrate: bool = False
-    ) -> None:
-        self._can_calibrate = can_calibrate
+    def __init__(self, rank: int, *, has_summand: bool = False) -> None:
         self._rank, self._has_summand = rank, has_summand
         self.epoch: ranks.EnterEpoch | None = None
         self.head: StepValue | None = None
@@ -185,7 +182,9 @@ class RankMachine:
         self._start_scatter()
 
     def _start_computation(self, command: ranks.Compute) -> None:
-        self._can_calibrate = False
+        if command.is_check:
+            self._effects.append(command)
+            return
         verdicts: list[bool] = []
         unverified: list[work.GradientStored] = []
         digested = [work.BatchDigested(command.request_id, "")]
@@ -418,7 +417,6 @@ class RankMachine:
                 restored.checksum,
                 restored.request_id,
                 is_copied=restored.is_copied,
-                can_calibrate=self._can_calibrate,
             )
             if command.waits_for_background:
                 self._withheld_position = position

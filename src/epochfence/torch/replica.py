@@ -411,8 +411,7 @@ class Replica:
         self._state.load_objects()
         if not is_continued:
             self._state.load_requires_grad()
-        if step is None or not self._core._get_unsubmitted_step().is_calibration:
-            self._constructor_values.report_differences()
+        self._constructor_values.report_differences()
         self._state.clear_gradients()
         self._state.gradients.release_submitted()
         self._heap.trim_after_growth()

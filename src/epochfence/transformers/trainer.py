@@ -170,12 +170,9 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
             first_index = loop.completed_index
             loop.begin_epoch(0)
             while True:
-                is_calibration = loop.is_calibration
                 with suppress(StepUndoneError):
                     self._run_steps(loop, model)
                     break
-                if is_calibration:
-                    first_index = loop.completed_index
         except BaseException as error:
             loop.leave_job(error)
             raise

@@ -27,13 +27,15 @@ def plan_warmup(state: JobState) -> Warmup | None:
         return None
     schedule, step = state.schedule, state.saved_step + 1
     batches = get_batch_indexes(schedule, step).items()
+    reference = next((entry for entry in batches if not find_suspect(schedule, entry[1])), None)
     return Warmup(
         count_contributors(schedule, step),
         count_batches_before(schedule, step),
         select_warmup_batch(schedule, step),
-        next((entry for entry in batches if not find_suspect(schedule, entry[1])), None),
+        reference,
         get_batch_count(schedule.batch_counts, step),
         schedule.is_reproducible,
+        next((group for group, _ in batches if reference and group != reference[0]), None),
     )
 
 

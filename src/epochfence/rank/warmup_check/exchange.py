@@ -3,6 +3,7 @@
 import logging
 import socket
 import threading
+import time
 from collections.abc import Callable
 
 from epochfence.errors import EpochfenceError
@@ -23,7 +24,11 @@ MAX_CONNECTION_COUNT = 64
 class SampleRequest(Record, frozen=True):
     program_digest: str
     inputs: ComputationInputs | None
-    """None requests the sample of step 1 that was a process's first computation."""
+    """None requests a probe: the member's warm-up on a batch of `probed_group`."""
+    is_repetition: bool = False
+    """The first repetition with these inputs is requested, instead of a contribution."""
+    probed_group: int = 0
+    probe_after_step: int = 0
 
 
 class SampleResponse(Record, frozen=True):
@@ -33,16 +38,22 @@ class SampleResponse(Record, frozen=True):
 
 
 def fetch_sample(
-    address: Address, token: Token, request: SampleRequest, cancelled: threading.Event
+    address: Address,
+    token: Token,
+    request: SampleRequest,
+    cancelled: threading.Event,
+    timeout: float,
 ) -> ResultSample | None:
-    """Return None if the member has no such sample, or is unreachable."""
+    """Return None if the member has no such sample after `timeout` seconds, or is unreachable."""
+    deadline = time.monotonic() + timeout
     try:
         with connect_blocking(address, Channel.SAMPLES, token, TIMEOUT_SECONDS) as connection:
             set_kernel_timeouts(connection, TIMEOUT_SECONDS, TIMEOUT_SECONDS)
             while True:
                 send_frame(connection, request)
                 response = receive_frame(connection, SampleResponse, MAX_FRAME_BYTES)
-                if not response.is_pending or cancelled.wait(POLL_SECONDS):
+                is_overdue = time.monotonic() > deadline
+                if not response.is_pending or is_overdue or cancelled.wait(POLL_SECONDS):
                     return response.sample
     except (OSError, EpochfenceError) as error:
         logger.debug("cannot fetch a sample from %s: %r", address, error)

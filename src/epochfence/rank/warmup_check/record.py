@@ -5,8 +5,6 @@ from pathlib import Path
 
 import msgspec
 
-from epochfence.rank.warmup_check.samples import ResultSample
-
 logger = logging.getLogger(__name__)
 FILE_NAME = "warmup-check.json"
 FORMAT_VERSION = 1
@@ -14,13 +12,9 @@ FORMAT_VERSION = 1
 
 class CheckRecord(msgspec.Struct, frozen=True):
     program_digest: str = ""
-    """This program has computed `first_sample`, or was refused."""
-    first_sample: ResultSample | None = None
-    """The sample of step 1, which lets later learners calibrate."""
+    """The digest of the refused program."""
     refusal: str = ""
     """Why this program was refused. A stalled job would admit its restart without a check."""
-    is_calibration_unsafe: bool = False
-    """The program reads the saved state in step 1, so a repetition could write stale outputs."""
     format: int = FORMAT_VERSION
 
 

@@ -1,10 +1,12 @@
 """Small samples of a computation's results, and their comparison. No I/O."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import combinations, pairwise
 
 import numpy as np
 
+from epochfence.protocol.rank_messages import CheckOutcome
 from epochfence.protocol.records import Record
 from epochfence.state.gradients import Gradients
 from epochfence.state.memory import Array
@@ -15,6 +17,10 @@ MAX_TENSOR_COUNT = 8
 ELEMENT_COUNT = 64
 """Per tensor. Every step reads them, and each may be a cache miss."""
 RELATIVE_TOLERANCE = 1e-3
+DISTINCT_RESULT_COUNT = 3
+"""A first computation may differ from all later ones, as after a lazy initialization."""
+DRIFT_RESULT_COUNT = 10
+"""Continuous noise orders the distances from the first of these results with probability 1/9!."""
 LOSS_KEY = f"{METRIC_PREFIX}loss"
 
 
@@ -94,26 +100,55 @@ def _compute_relative_difference(first: Array, second: Array) -> float:
     return norms[0] / max(norms[1:])
 
 
-def find_unreproduced_assignments(own: ResultSample, reference: ResultSample) -> frozenset[str]:
-    return frozenset(name for name, _ in own.assignments.items() ^ reference.assignments.items())
+def _decode_values(sample: ResultSample) -> dict[str, Array]:
+    """Return the sampled values by the names that a message gives them."""
+    tensors = {
+        "the loss" if name == LOSS_KEY else f"gradient {name!r}": np.frombuffer(data, "<f8")
+        for name, data in sample.tensors.items()
+    }
+    return tensors | {name: np.array([value]) for name, value in sample.assignments.items()}
 
 
-def describe_differences(
-    own: ResultSample, reference: ResultSample, ignored_assignments: frozenset[str]
-) -> tuple[str, ...]:
+def describe_differences(first: ResultSample, second: ResultSample) -> tuple[str, ...]:
     """Describe the values that both have, and that differ by more than RELATIVE_TOLERANCE."""
-    pairs: dict[str, tuple[Array, Array]] = {}
-    for name in own.tensors.keys() & reference.tensors.keys():
-        subject = "the loss" if name == LOSS_KEY else f"gradient {name!r}"
-        pairs[subject] = (
-            np.frombuffer(own.tensors[name], "<f8"),
-            np.frombuffer(reference.tensors[name], "<f8"),
-        )
-    for name in (own.assignments.keys() & reference.assignments.keys()) - ignored_assignments:
-        pairs[name] = np.array([own.assignments[name]]), np.array([reference.assignments[name]])
-    differences = ((_compute_relative_difference(*pair), name) for name, pair in pairs.items())
+    own, other = _decode_values(first), _decode_values(second)
+    differences = (
+        (_compute_relative_difference(own[name], other[name]), name)
+        for name in own.keys() & other.keys()
+    )
     return tuple(
         f"{name} by {difference:.1%}"
         for difference, name in sorted(differences, reverse=True)
         if difference > RELATIVE_TOLERANCE
     )
+
+
+def _is_drifting(series: Sequence[ResultSample]) -> bool:
+    """Return whether the gradients, the loss or an assignment move monotonically."""
+    first, *later = map(_decode_values, series)
+    names = [n for n in first if all(n in v and v[n].shape == first[n].shape for v in later)]
+    gradient_names = [name for name in names if name.startswith("gradient ")]
+    for subject in (gradient_names, *([name] for name in names if name not in gradient_names)):
+        with np.errstate(all="ignore"):
+            distances = [
+                sum(float(np.linalg.norm(values[name] - first[name])) for name in subject)
+                for values in later
+            ]
+        # Later distances may be equal, since a schedule can reach its final value.
+        if 0 < distances[0] < distances[1] and all(a <= b for a, b in pairwise(distances)):
+            return True
+    return False
+
+
+def classify_repetitions(series: Sequence[ResultSample]) -> tuple[CheckOutcome, tuple[str, ...]]:
+    """Classify the results of consecutive computations with the same inputs."""
+    pairs = combinations(series[:DISTINCT_RESULT_COUNT], 2)
+    if not all(describe_differences(*pair) for pair in pairs):
+        return CheckOutcome.EQUAL, ()
+    if len(series) < DISTINCT_RESULT_COUNT:
+        return CheckOutcome.INCOMPLETE, ()
+    differences = describe_differences(series[0], series[1])
+    if not _is_drifting(series):
+        return CheckOutcome.DIFFERENT, differences
+    is_complete = len(series) >= DRIFT_RESULT_COUNT
+    return CheckOutcome.DRIFTING if is_complete else CheckOutcome.INCOMPLETE, differences
