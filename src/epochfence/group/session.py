@@ -52,6 +52,8 @@ class LeaderIdentity:
     has_current_disk: bool = False
     has_exclusive_service: bool = False
     has_copied_disk: bool = False
+    left_run_number: int | None = None
+    """This is the run that the program's previous Replica has left by its close."""
 
 
 class ServiceSession:
@@ -150,6 +152,7 @@ class ServiceSession:
             identity.batch_position,
             run_number=self._context.stop.run_number,
             left_run_number=self._left_run_number,
+            is_next_replica=identity.left_run_number == self._left_run_number,
             requests_relay=self._now - self._heard_at > RELAY_DELAY_SECONDS,
         )
 

@@ -198,7 +198,8 @@ class Replica:
             resources.callback(configure_member_logging(self._get_log_fields))
             standbys = map(parse_address, previous.standbys)
             quorum = tuple(dict.fromkeys((*self.settings.quorum, *standbys)))
-            settings = replace(self.settings, quorum=quorum)
+            left_run_number = previous.left_run_number if previous.has_left else None
+            settings = replace(self.settings, quorum=quorum, left_run_number=left_run_number)
             reason = f"rank 0 of group {settings.group} has closed this Replica"
             release = Release(reason, left_run_number=previous.left_run_number)
             releases = dict.fromkeys(previous.released_process_ids, release)

@@ -57,6 +57,8 @@ class MemberSettings:
     """The launcher's memory file, which has the number of its run."""
     program_file_path: Path | None = None
     """The launcher's memory file, in which this program records its Replicas."""
+    left_run_number: int | None = None
+    """This is the run that the program's previous Replica has left by its close."""
     interface_address: IPv4Interface | IPv6Interface | None = None
     """This member's entry of `interfaces`, which also sets `advertise_host`."""
     warmup_check: bool = True

@@ -65,6 +65,8 @@ class Hello(Message, frozen=True):
     """The sender's run, if the service or its launcher has named one."""
     left_run_number: int | None = None
     """Of rank 0: that of its ProgressRecord when the Replica was opened."""
+    is_next_replica: bool = False
+    """This program's previous Replica has left run `left_run_number`, if that is not None."""
     epoch_number: int = 0
     """Of another rank: the last epoch that it has entered."""
     final_step: int = NO_STEP

@@ -146,6 +146,7 @@ class MemberClient:
                 has_current_disk=memory.is_current,
                 has_copied_disk=memory.is_copy,
                 has_exclusive_service=settings.has_exclusive_service,
+                left_run_number=settings.left_run_number,
             )
             self._leader = Leader(
                 settings,

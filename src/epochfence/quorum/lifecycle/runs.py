@@ -2,7 +2,8 @@
 
 The end of a run applies only to the processes of that run. A process learns its run from the
 service or from its launcher. One that knows none belongs to the current run, unless that has ended
-or the group's program has already closed a Replica in it.
+or the group's program has already closed a Replica in it. A lagging program's next Replica follows
+the run that its previous one has left, so that it starts no run that the others will never join.
 """
 
 from msgspec.structs import replace
@@ -50,7 +51,12 @@ def _select_run(state: JobState, group: Group, reported_number: int | None) -> i
         return group.run.number
     has_left = hello.left_run_number is not None and hello.left_run_number >= end.number
     is_over = end.has_ended or (end.is_stop_pending and not list_open_groups(state))
-    return end.number + (has_left or is_over)
+    if has_left or not is_over:
+        return end.number + has_left
+    if hello.is_next_replica and hello.left_run_number is not None:
+        # The other programs have closed this Replica already, unless its stage is new.
+        return end.number + 1 if state.is_in_new_stage(group) else hello.left_run_number + 1
+    return end.number + 1
 
 
 def _assign_run(state: JobState, group: Group, number: int) -> None:
