@@ -126,40 +126,6 @@ def test_rollback_of_a_crashing_group_starts(has_export):
 
 
 @parametrize_trigger(
-    "has_restart", False, True, "an ended run waits for a claimed step that it may not save"
-)
-def test_group_that_missed_a_stop_finishes_during_the_next_run(has_restart):
-    runner = ScenarioRunner(seed=0)
-    runner.run_script("""
-        job group_count=2 min_replicas=2
-        start A,0,1
-        save-steps A 0,1
-        hold 0 A Acknowledge
-        wait-held 0
-        reach 0 none
-        disconnect 0 A
-        release 0
-        sleep 3
-    """)
-    late_member, leaving_member = runner.job.iter_members()
-    leaving_member.send_reply(messages.Leave(can_step=False))
-    runner.run_script("wait-sent A 1 WriteCheckpoint")
-    if has_restart:
-        runner.run_script("kill A\nstart A")
-    runner.run_script("sleep 3")
-    assert leaving_member.has_exited_cleanly
-    leaving_member.has_exited_cleanly = False
-    runner.run_script("start 1\nsleep 3")
-    assert runner.job.services[0].machine.state.run_end.number == 1
-    runner.run_script("reach 0 A\nsleep 120")
-    has_exited, stall_reason = late_member.has_exited_cleanly, get_status(runner).stall_reason
-    if not has_exited:
-        late_member.send_reply(messages.Leave(can_step=True, is_from_signal=True))
-    runner.run_script("restart-hung-groups 5\nsave-steps A 0,1")
-    check_promise(has_exited, stall_reason)
-
-
-@parametrize_trigger(
     "has_left", False, True, "a leave relies on the position in a report from before the rollback"
 )
 def test_checkpoint_after_a_rollback_uses_only_groups_that_hold_its_step(has_left):

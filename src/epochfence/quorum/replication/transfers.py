@@ -199,7 +199,8 @@ def _open_transfer(state: JobState, group: Group, snapshot: Snapshot) -> None:
 def _announce_transfer(state: JobState, group: Group) -> None:
     heal = group.heal
     assert heal.transfer is not None and state.job is not None and state.head is not None
-    heal.record_announcement(state.readers.directory_version, state.min_final_step, state.now)
+    min_final_step = state.get_min_final_step(group)
+    heal.record_announcement(state.readers.directory_version, min_final_step, state.now)
     sources = state.get_directory(g for g in state.groups if g.has_reported and g is not group)
     reports = map(state.recovery.reports.get, heal.transfer.sources)
     environment = next((report.environment for report in reports if report), {})
@@ -214,7 +215,7 @@ def _announce_transfer(state: JobState, group: Group) -> None:
         state.declarations.gradient_layouts,
         id_number=state.job.id_number,
         upload=locate_upload(state, group, heal.transfer.snapshot),
-        min_final_step=state.min_final_step,
+        min_final_step=min_final_step,
         offers=_list_needed_offers(state),
     )
     state.send_message([group], message)
@@ -224,7 +225,7 @@ def _is_announcement_outdated(state: JobState, group: Group) -> bool:
     """Return whether the sources have changed, or the learner's loop waits for a dropped step."""
     if group.heal.directory_version != state.readers.directory_version:
         return True
-    return group.heal.min_final_step > max(state.min_final_step, state.saved_step)
+    return group.heal.min_final_step > max(state.get_min_final_step(group), state.saved_step)
 
 
 def _needs_transfer(state: JobState, group: Group) -> bool:

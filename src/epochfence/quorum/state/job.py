@@ -245,11 +245,10 @@ class JobState:
         """An earlier term may have saved the adopted step, so no other result may replace it."""
         return self.adopted is not None and bool(self.adopted.claims)
 
-    @property
-    def min_final_step(self) -> int:
-        """No iteration may end below a step that an earlier term may have saved."""
-        is_claimed = self.is_adopted_step_claimed and not self.run_end.has_ended
-        return self.saved_step + 1 if is_claimed else 0
+    def get_min_final_step(self, group: Group) -> int:
+        """Until its run ends, no iteration ends below a step that an earlier term may have saved."""
+        has_ended = self.run_end.has_ended or self.run_end.has_run_ended(group.run.number)
+        return self.saved_step + 1 if self.is_adopted_step_claimed and not has_ended else 0
 
     @property
     def stage_start_step(self) -> int:
@@ -287,7 +286,7 @@ class JobState:
         if session.final_step > self.saved_step:
             return True
         is_iterating = session.final_step >= 0 and not session.heartbeat.has_finished_iteration
-        is_claimed = self.min_final_step > self.saved_step
+        is_claimed = self.get_min_final_step(group) > self.saved_step
         return is_iterating and is_claimed
 
     def get_directory(self, groups: Iterable[Group]) -> Directory:
