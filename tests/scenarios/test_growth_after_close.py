@@ -1,12 +1,12 @@
 """A growth adds groups that closed a Replica of the current run while they were outside the job."""
 
-from jobs.known_issues import check_promise, parametrize_trigger
+import pytest
 from scenarios.runner import ScenarioRunner
 
 from epochfence.protocol.service_messages import Leave
 
 
-@parametrize_trigger("min_replicas", 1, 2, "the closes count against the new minimum")
+@pytest.mark.parametrize("min_replicas", [1, 2])
 def test_growth_does_not_stop_the_original_group(min_replicas):
     runner = ScenarioRunner(seed=0)
     runner.run_script("""
@@ -27,4 +27,4 @@ def test_growth_does_not_stop_the_original_group(min_replicas):
     runner.run_script(f"resize A 3 {min_replicas}\nsleep 0.5")
     runner.job.operator.restart_processes([1, 2])
     runner.run_script("wait-result 'is complete'\nsleep 10\nexpect A groups~1,2 stall_kind=None")
-    check_promise(original.is_alive, "the run of group 0 was stopped")
+    assert original.is_alive, "the run of group 0 was stopped"

@@ -75,7 +75,8 @@ def handle_leave(state: JobState, group: Group, message: Leave) -> None:
         group.departure.request_drain()
         group.run.record_drain_request(is_from_signal=message.is_from_signal)
     if not message.can_step:
-        if not group.departure.is_drain:
+        # A group outside the job has had no part in the run, which a growth may let it join.
+        if not group.departure.is_drain and group.id < state.settings.group_count:
             _record_close(state, group, message)
         departures.start_leaving(state, group, "left the job")
     state.request_advance()
