@@ -48,3 +48,10 @@ launcher now passes the stages that a program has left to its restart. A repeate
 `tests/scenarios/test_stage_faults.py` kills groups and the service in a program of three stages. With a last stage of 30 steps, 2 of 600 seeds
 left one group waiting: its admission backoff outlasted that stage, and the simulator has no launcher for which closing groups would wait.
 That is the known case of a group that misses the end. With 210 steps, all 600 seeds passed. No seed violated an invariant.
+
+## A lagging program declares its run
+
+A Replica that opened after the others had closed theirs was taken for the first of a new command. It started a run, and waited there alone. A launcher's
+memory file usually prevents that. Six ways of delaying one group under a launcher did not reproduce it, but members without a launcher did so
+at once, with shared and with distinct stage names. The stored `left_run_number` cannot decide it, since a new command reads the same number.
+The program knows whether its own previous Replica has left that run, so its `Hello` says so. Test: `tests/launcher/test_lagging_programs.py`.

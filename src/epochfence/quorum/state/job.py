@@ -246,7 +246,7 @@ class JobState:
         return self.adopted is not None and bool(self.adopted.claims)
 
     def get_min_final_step(self, group: Group) -> int:
-        """Until its run ends, no iteration ends below a step that an earlier term may have saved."""
+        """In an open run, no iteration ends below a step that an earlier term may have saved."""
         has_ended = self.run_end.has_ended or self.run_end.has_run_ended(group.run.number)
         return self.saved_step + 1 if self.is_adopted_step_claimed and not has_ended else 0
 
