@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import secrets
 import shutil
 import signal
@@ -16,7 +17,7 @@ import limited_links
 import msgspec
 
 from epochfence.errors import RefusedError
-from epochfence.protocol.records import Address, parse_addresses
+from epochfence.protocol.records import Address, parse_address
 from epochfence.protocol.status import Status
 from epochfence.testing.workload import WorkloadSettings
 from epochfence.transport.client import fetch_status
@@ -55,7 +56,6 @@ class PoolTestbed:
         self.launchers: dict[int, subprocess.Popen[bytes]] = {}
         self._service: subprocess.Popen[bytes] | None = None
         self._token = secrets.token_hex(32)
-        self._standbys: tuple[Address, ...] = ()
         (directory / "workload.json").write_bytes(msgspec.json.encode(workload))
         limited_links.create_hosts(machine_count)
 
@@ -119,15 +119,19 @@ class PoolTestbed:
             tc qdisc replace dev v{index} {limit}
             tc -n n{index} qdisc replace dev eth0 {limit}""")
 
+    def _list_standbys(self) -> list[Address]:
+        """A standby may start and take over between two requests, so only the logs name all."""
+        logs = ((self.directory / f"machine-{index}.log").read_text() for index in self.launchers)
+        lists = (re.findall(r"standbys of the quorum service: ([0-9.:, ]+)", log) for log in logs)
+        names = {name for each in lists if each for name in each[-1].split(", ")}
+        hosts = set(map(limited_links.get_host_address, self.launchers))
+        return [address for address in map(parse_address, sorted(names)) if address.host in hosts]
+
     def fetch_status(self) -> Status | None:
         """Return None while no service is active."""
-        addresses = (SERVICE, *self._standbys)
+        addresses = [SERVICE] if self._service else self._list_standbys()
         with suppress(OSError, RefusedError):
-            status = fetch_status(addresses, Credentials(self._token, RUN_ID))
-            if status.standbys:
-                named = parse_addresses(",".join(status.standbys))
-                self._standbys = tuple(dict.fromkeys((*named, *self._standbys)))
-            return status
+            return fetch_status(addresses, Credentials(self._token, RUN_ID))
         return None
 
     def wait_for_status(

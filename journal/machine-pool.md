@@ -55,6 +55,9 @@ rejected, since it crosses no router and reaches unrelated hosts. A TCP listener
 `serve` on the same host. The machines with a standby instead store the pool's hosts, and send them UDP datagrams. A new service
 could not do that alone, since it knows no machine that was absent at its takeover. A host that was never in the pool remains unreachable.
 
+At first a launcher listened only until its first status. Then a run lost both standbys, and the service just after it had started two new ones.
+Three launchers had not learned their addresses, and stayed outside the pool. A launcher now listens during every stall or outage.
+
 ## The end of a partition
 
 The wait of 3 s before a move applied only in a stall. When a partition ended, the first groups to reconnect ended the stall, and the

@@ -1,6 +1,13 @@
-"""The datagrams that lead a machine with an empty disk to the active service."""
+"""The datagrams that lead a machine without a live service to the active service."""
 
-from epochfence.launcher.pool.invitations import MIN_HOST_LIMIT, merge_hosts
+import asyncio
+import socket
+from types import SimpleNamespace
+
+from epochfence.launcher.pool.invitations import MIN_HOST_LIMIT, Invitations, merge_hosts
+from epochfence.launcher.watcher import StatusWatcher
+from epochfence.protocol.records import Address
+from epochfence.transport.credentials import Credentials
 from epochfence.transport.datagrams import decode_datagram, encode_datagram
 
 
@@ -18,3 +25,24 @@ def test_absent_hosts_are_kept_up_to_a_limit():
     for index in range(2 * MIN_HOST_LIMIT):
         hosts = merge_hosts(hosts, ["present", f"host-{index}"])
     assert len(hosts) == MIN_HOST_LIMIT and "present" in hosts
+
+
+def test_launcher_with_an_outdated_status_learns_the_active_service():
+    with socket.socket(type=socket.SOCK_DGRAM) as reservation:
+        reservation.bind(("127.0.0.1", 0))
+        quorum = (Address(*reservation.getsockname()),)
+    invitations = Invitations(SimpleNamespace(quorum=quorum, token="token", run_id="run"))
+    sender, receiver = (StatusWatcher(quorum, Credentials("token", "run")) for _ in range(2))
+    invitations.host, sender.locator.address = "127.0.0.1", Address("standby", 4000)
+    receiver.status = SimpleNamespace(group_count=1, stall_kind=None)
+
+    async def wait_for_address():
+        tasks = [
+            asyncio.create_task(invitations.receive_invitations(receiver)),
+            asyncio.create_task(invitations.send_invitations(sender, lambda: ["127.0.0.1"])),
+        ]
+        while len(receiver.quorum) == 1 and not any(task.done() for task in tasks):
+            await asyncio.sleep(0.05)
+
+    asyncio.run(asyncio.wait_for(wait_for_address(), 60))
+    assert receiver.quorum == (*quorum, sender.locator.address)

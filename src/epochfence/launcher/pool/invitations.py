@@ -1,7 +1,7 @@
-"""Leads a machine that has lost its disk to a standby that has taken over.
+"""Leads a machine that knows no live service to a standby that has taken over.
 
-Such a machine knows only `--quorum`, where no service may run. The machines with a standby store
-the pool's hosts, and send them the active service's address in a UDP datagram.
+It has lost its disk, or has missed that standby's start. The machines with a standby store the
+pool's hosts, and send them the active service's address in a UDP datagram.
 """
 
 import asyncio
@@ -41,12 +41,12 @@ class Invitations:
         """This machine's address, once it is known."""
 
     async def receive_invitations(self, watcher: StatusWatcher) -> None:
-        """Return once a service has answered."""
+        """Run until cancelled. The port is open only while no service reports saved steps."""
         await asyncio.sleep(INTERVAL_SECONDS)
-        while watcher.status is None:
+        while True:
             with suppress(OSError, ConfigurationError, UnicodeError):
                 async with asyncio.timeout(LISTEN_SECONDS):
-                    if self.host:
+                    if self.host and watcher.is_job_stalled:
                         payload = await receive_datagram(self._key, self.host, self._port)
                         watcher.locator.known.learn_addresses([parse_address(payload.decode())])
             await asyncio.sleep(INTERVAL_SECONDS / 10)
