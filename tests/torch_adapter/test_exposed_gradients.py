@@ -5,7 +5,8 @@ import pytest
 
 torch = pytest.importorskip("torch")
 
-from epochfence.torch.backward.gradients import FORMAT_KEY, GradientBuckets  # noqa: E402
+from epochfence.torch.backward.gradients import GradientBuckets  # noqa: E402
+from epochfence.torch.update_format import FORMAT_KEY  # noqa: E402
 
 
 @pytest.mark.parametrize("is_streamed", [False, True])

@@ -10,8 +10,7 @@ from torch_adapter.test_buffer_reduction import create_member
 
 from epochfence.state.gradients import GradientBuffer
 from epochfence.state.metrics import MAX_WEIGHT, scale_gradients
-from epochfence.torch.auxiliary.hyperparameters import PROPOSAL_KEY
-from epochfence.torch.backward.gradients import FORMAT_KEY
+from epochfence.torch.update_format import FORMAT_KEY, STATE_CHANGE_KEY
 
 
 @pytest.mark.parametrize(("value", "weight"), [(-1e35, 1), (1e25, MAX_WEIGHT)])
@@ -52,6 +51,6 @@ def test_update_from_before_the_native_adam_replays_with_its_nan_encoding():
     member = LocalMember(create_objects())
     compute_gradients(member.model)
     update = member.state.collect_contribution()
-    del update[PROPOSAL_KEY], update[FORMAT_KEY]
+    del update[STATE_CHANGE_KEY], update[FORMAT_KEY]
     member.state.apply_update(None, update, 1)
     assert member.model[0].view(torch.int16).equal(plain[0][0].view(torch.int16))

@@ -5,7 +5,7 @@ import torch
 from torch import nn, optim
 from torch_adapter.local_member import LocalMember
 
-from epochfence.torch.auxiliary.assignments import ASSIGNMENTS_KEY
+from epochfence.torch.update_format import ASSIGNMENTS_KEY
 
 NAMES = ("trained", "frozen", "unused", "table", "index")
 
@@ -62,5 +62,5 @@ def test_assignments_of_version_0_3_are_indexed_by_the_constructed_options():
     encoding = np.array([2, *np.float64(0.5).tobytes()], np.float64)
     rows = np.zeros((2, 3 + len(encoding)))
     rows[1] = 1, 0.5, encoding @ encoding, *encoding
-    member.state.hyperparameters.begin_update({ASSIGNMENTS_KEY: rows})
+    member.state.auxiliary.begin_update({ASSIGNMENTS_KEY: rows})
     assert [group["lr"] for group in optimizer.param_groups] == [0.1, 0.5]

@@ -114,7 +114,7 @@ def test_lowest_contributor_decides_the_schedule_and_a_replay_calls_none():
             member.apply_mean(*gradients)
             assert member.optimizer.param_groups[0]["lr"] == expected_rate
         assert len({member.get_checksum() for member in members}) == 1
-    overruled = [list(m.state.hyperparameters.proposals.overruled.values()) for m in members]
+    overruled = [list(m.state.auxiliary.changes.overruled.values()) for m in members]
     assert overruled == [[], [1], []]
 
 

@@ -154,9 +154,9 @@ def test_export_restores_requires_grad_and_metrics(tmp_path):
 def test_export_without_an_initial_mask_freezes_no_trained_layer(is_unfrozen_in_a_step, caplog):
     program = Program()
     state = TrainingState(program.model, program.optimizer)
-    state.hyperparameters.requires_grad_mask = "f0" if is_unfrozen_in_a_step else "30"
+    state.auxiliary.requires_grad_mask = "f0" if is_unfrozen_in_a_step else "30"
     exported = state.decode_exported_flags()
-    state.hyperparameters.requires_grad_mask = None
+    state.auxiliary.requires_grad_mask = None
     program.model[0].requires_grad_(not is_unfrozen_in_a_step)
     state.record_initial_flags(exported)
     state.load_requires_grad()
@@ -171,12 +171,12 @@ def test_export_without_an_initial_mask_freezes_no_trained_layer(is_unfrozen_in_
 def test_override_is_repeated_if_other_groups_replace_its_aborted_step(is_replayed):
     program = Program(lr=0.25)
     state = TrainingState(program.model, program.optimizer)
-    values = ConstructorValues(state.optimizers, state.hyperparameters, ["lr"], LoadedValues())
-    state.hyperparameters.requires_grad_mask = "f0"
-    state.hyperparameters.program_values = {"param_groups[0]['lr']": 0.25}
+    values = ConstructorValues(state.optimizers, state.auxiliary, ["lr"], LoadedValues())
+    state.auxiliary.requires_grad_mask = "f0"
+    state.auxiliary.program_values = {"param_groups[0]['lr']": 0.25}
     values.assign_overrides(6)  # Step 5 has the override, and is applied but not saved.
     assert values._confirmed_step_index == 6
-    state.hyperparameters.program_values, program.optimizer.param_groups[0]["lr"] = {}, 0.5
+    state.auxiliary.program_values, program.optimizer.param_groups[0]["lr"] = {}, 0.5
     if is_replayed:
         values.record_update(5)
     values.assign_overrides(7 if is_replayed else 9)

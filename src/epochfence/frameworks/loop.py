@@ -113,7 +113,7 @@ class FrameworkLoop:
         """Of step `completed_index`, if this process has contributed to it."""
         state = {**objects, "framework": self.values, "clipping": self._clipping}
         self.replica = Replica(model, list(optimizers), state=state, **keywords)
-        self.replica._state.hyperparameters.job_specific_names.add("framework")
+        self.replica._state.auxiliary.job_specific_names.add("framework")
         self.replica._core.settings = replace(self.replica.settings, has_partial_warmups=True)
         self.replica._wrap_update = lambda step_index: override_counters(step_index - 1)
         self.replica._state.on_optimizers_stepped = self._copy_mean_gradients

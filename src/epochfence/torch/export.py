@@ -22,7 +22,6 @@ from epochfence.torch.auxiliary.loaded_values import (
     record_loaded_values,
     take_loaded_values,
 )
-from epochfence.torch.auxiliary.requires_grad import REQUIRES_GRAD_KEY
 from epochfence.torch.device.mirror import create_state_arrays
 from epochfence.torch.model.buffers import ModelBuffers
 from epochfence.torch.model.parameters import (
@@ -41,6 +40,7 @@ from epochfence.torch.parallel.resharding import (
 )
 from epochfence.torch.tensors import is_distributed
 from epochfence.torch.training_state import TrainingState
+from epochfence.torch.update_format import REQUIRES_GRAD_KEY
 
 logger = logging.getLogger(__name__)
 
@@ -120,7 +120,7 @@ def load_export(
         buffers.load_buffers()
     else:
         training.load_objects()
-        _check_state_names(path, state, training.hyperparameters.list_saved_names())
+        _check_state_names(path, state, training.auxiliary.list_saved_names())
         if layout.parameter_groups_name not in info.inputs:
             _check_group_order(path, constructed, _describe_options(optimizer))
         _record_values(path, training, constructed_scalars, info, rank or 0)
@@ -129,7 +129,7 @@ def load_export(
 
 
 def _read_scalars_by_address(training: TrainingState) -> dict[ScalarAddress, float]:
-    owners = (training.optimizers, training.hyperparameters.schedulers.saved)
+    owners = (training.optimizers, training.auxiliary.schedulers.saved)
     return {path.get_address(*owners): value for path, value in read_scalars(*owners).items()}
 
 
@@ -158,7 +158,7 @@ def _record_values(
             "frozen in load_export, so requires_grad keeps this program's values",
             path,
         )
-    state = training.hyperparameters
+    state = training.auxiliary
     cursor_table = get_table_bytes(state.get_cursor_memory()).tobytes()
     values = LoadedValues(scalars, state.program_values, flags, state.metrics, cursor_table)
     record_loaded_values(training.optimizers, values)

@@ -61,7 +61,6 @@ from epochfence.torch.loop_phase import LoopPhase
 from epochfence.torch.model.accumulation import Accumulation
 from epochfence.torch.model.buffer_reductions import BufferReductions
 from epochfence.torch.optim.loss_scaling import OVERFLOW_KEY
-from epochfence.torch.optim.optimizer_step import SEED_KEY
 from epochfence.torch.optim.optimizers import OptimizerArgument
 from epochfence.torch.parallel.data_parallel import find_data_partition
 from epochfence.torch.parallel.dropout_masks import DropoutMaskGuard
@@ -75,6 +74,7 @@ from epochfence.torch.parallel.parallelism import (
     validate_parallelism,
 )
 from epochfence.torch.training_state import GRADIENT_DESCRIPTION, TrainingState
+from epochfence.torch.update_format import SEED_KEY
 
 if TYPE_CHECKING:
     from torch.distributed.device_mesh import DeviceMesh
@@ -137,16 +137,16 @@ class Replica:
             *training.optimizers.containers,
         ]
         validate_parallelism(model, stage_size, max_grad_norm)
-        hyperparameters, loaded = training.hyperparameters, take_loaded_values(training.optimizers)
-        hyperparameters.metrics, self._exported_flags = loaded.metrics, loaded.flags
-        hyperparameters.store_state()
-        if 0 < len(loaded.cursor_table) <= len(memory := hyperparameters.get_cursor_memory()):
+        auxiliary, loaded = training.auxiliary, take_loaded_values(training.optimizers)
+        auxiliary.metrics, self._exported_flags = loaded.metrics, loaded.flags
+        auxiliary.store_state()
+        if 0 < len(loaded.cursor_table) <= len(memory := auxiliary.get_cursor_memory()):
             memory[-len(loaded.cursor_table) :] = np.frombuffer(loaded.cursor_table, np.uint8)
         self._constructor_values = ConstructorValues(
-            training.optimizers, hyperparameters, override_hyperparameters, loaded
+            training.optimizers, auxiliary, override_hyperparameters, loaded
         )
         self._scheduler_guard = SchedulerGuard(
-            training.optimizers, hyperparameters, (state or {}).values()
+            training.optimizers, auxiliary, (state or {}).values()
         )
         self._is_flushing_denormals: bool | None = None
         """As of the first iteration, and None before it."""
@@ -191,8 +191,8 @@ class Replica:
         # The other tensors are flags and buffers, which must not hide an outlying gradient.
         self._core._has_unweighted_gradients = False
         if tracer := self._core._tracer:
-            describe_entries = hyperparameters.describe_saved_entries
-            tracer.expanded_tensors = dict.fromkeys(hyperparameters.arrays, describe_entries)
+            describe_entries = auxiliary.describe_saved_entries
+            tracer.expanded_tensors = dict.fromkeys(auxiliary.arrays, describe_entries)
         self._stream = GradientStream(self._core, model, training.gradients)
         layout = ModelLayout(model)
         self.declare_inputs = self._core.declare_inputs
@@ -288,19 +288,19 @@ class Replica:
     @property
     def metrics(self) -> dict[str, float]:
         """The means in the last applied update. They are state, so a heal restores them."""
-        return dict(self._state.hyperparameters.metrics)
+        return dict(self._state.auxiliary.metrics)
 
     def _apply_update(self, arrays: object, update: Any, step_index: int) -> object:
-        proposals = self._state.hyperparameters.proposals
+        changes = self._state.auxiliary.changes
         self._constructor_values.record_update(step_index)
-        proposals.begin_update(is_contributed=step_index == self._submitted_index)
+        changes.begin_update(is_contributed=step_index == self._submitted_index)
         with self._wrap_update(step_index):
             result = self._state.apply_update(arrays, update, step_index, self._core.update_metrics)
         self._scheduler_guard.check_schedulers()
         winner = "that of the step's batch {}" if self._is_reproducible else "group {}'s"
         differences = (
             f"{subject} differs from {winner.format(index)}, which is used"
-            for subject, index in proposals.overruled.items()
+            for subject, index in changes.overruled.items()
         )
         self._core.set_status_warning("; ".join(differences))
         return result
@@ -328,9 +328,9 @@ class Replica:
 
     def _run_callback(self, name: str, callback: Callable[[Any], object], argument: object) -> None:
         with self._expose_state(is_callback=True):
-            expected = self._state.describe_small_state()
+            expected = self._state.describe_auxiliary_state()
             callback(argument)
-            if self._state.describe_small_state() != expected:
+            if self._state.describe_auxiliary_state() != expected:
                 raise create_unsaved_change_error(
                     f"{name} changed param_groups, a scheduler, state= or requires_grad, which no "
                     "update records; change it in the next step, which can read replica.metrics"
@@ -401,7 +401,7 @@ class Replica:
             self._scheduler_guard.find_custom_schedulers()
         if self._phase is LoopPhase.ENDED:
             self._state.check_unmodified()
-        # A new iterator yields an unsubmitted step again, with its changes of small state.
+        # A new iterator yields an unsubmitted step again, with its changes of auxiliary state.
         is_continued, self._phase = self._phase is LoopPhase.COMPUTING, LoopPhase.WAITING
         with self._guard_refusal():
             step = next(steps, None)
@@ -432,7 +432,7 @@ class Replica:
             self._verifier.begin_step(step.batch_indexes[-1], record, is_inside_loop)
             self._step_index = 0 if is_discarded else step.index
             self._begin_batch(step.batch_index)
-            self._state.hyperparameters.proposals.tie_index = self._state.buffers.tie_index
+            self._state.auxiliary.changes.tie_index = self._state.buffers.tie_index
             self._dropout_guard.begin_observation()
             self._gather_waits.take_seconds()  # An evaluation is not part of the computation.
             if accumulate:
@@ -446,7 +446,7 @@ class Replica:
         """A new process compares its source with the state's."""
         if self._has_contributed or "sample_order" in self.settings.override_inputs:
             return ""
-        return str(self._state.hyperparameters.program_values.get(BATCH_DIGESTS_KEY, ""))
+        return str(self._state.auxiliary.program_values.get(BATCH_DIGESTS_KEY, ""))
 
     def _begin_batch(self, batch_index: int) -> None:
         command, self._batch_index = self._core._get_unsubmitted_step(), batch_index
@@ -534,7 +534,7 @@ class Replica:
             first_batch_index,
             micro_batch_count,
         )
-        get_table, streams, cursors = self._state.hyperparameters.get_cursor_memory, None, None
+        get_table, streams, cursors = self._state.auxiliary.get_cursor_memory, None, None
         if is_stream_factory(dataset):
             order, streams, cursors = open_streams(
                 dataset,
@@ -687,7 +687,7 @@ class Replica:
             contribution = self._state.collect_contribution(self._batch_index) | arrays
         else:
             contribution = self._state.collect_step_changes() | arrays
-        if assigned := self._state.hyperparameters.proposals.assigned_options:
+        if assigned := self._state.auxiliary.changes.assigned_options:
             self._core._record_assignments(
                 {f"param_groups[{i}][{k!r}]": v for i, k, v in assigned if isinstance(v, float)}
             )
@@ -747,7 +747,7 @@ class Replica:
         """Wait until the model equals a saved step, yield its index and extend the deadline.
 
         Changes to buffers, gradients and torch's random generator inside the block are undone.
-        `keep_additions` declares that the block removes nothing that its step added to small state.
+        `keep_additions` declares that the block removes no auxiliary state that its step has added.
         """
         step_index = self.wait_for_saved_step()
         # A nested block must not compare the buffers, which this block may change.

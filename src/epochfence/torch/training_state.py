@@ -16,11 +16,11 @@ from epochfence.state.sparse import ChangedRows
 from epochfence.state.update import GROUP_SUM_KEY
 from epochfence.streams.table import apply_cursors
 from epochfence.torch.auxiliary.assignments import read_scalars
-from epochfence.torch.auxiliary.hyperparameters import Hyperparameters
 from epochfence.torch.auxiliary.loaded_values import ExportedFlag
-from epochfence.torch.auxiliary.requires_grad import REQUIRES_GRAD_KEY, RequiresGradFlags
+from epochfence.torch.auxiliary.requires_grad import RequiresGradFlags
+from epochfence.torch.auxiliary.state import AuxiliaryState
 from epochfence.torch.backward.fragments import DeviceFragmentBuckets, FragmentBuckets, Fragments
-from epochfence.torch.backward.gradients import FORMAT_KEY, GradientBuckets
+from epochfence.torch.backward.gradients import GradientBuckets
 from epochfence.torch.data.batch_digests import verify_batch_records
 from epochfence.torch.data.stateful_streams import CURSORS_KEY
 from epochfence.torch.determinism import (
@@ -39,6 +39,12 @@ from epochfence.torch.optim.containers import ContainerStep, refuse_omitted_cont
 from epochfence.torch.optim.loss_scaling import OVERFLOW_KEY, OVERFLOW_SUMMAND, LossScaling
 from epochfence.torch.optim.optimizer_step import OptimizerStep
 from epochfence.torch.optim.optimizers import OptimizerArgument, Optimizers
+from epochfence.torch.update_format import (
+    FORMAT_KEY,
+    REQUIRES_GRAD_KEY,
+    UpdateFormat,
+    find_update_format,
+)
 
 GRADIENT_DESCRIPTION = "a parameter's grad"
 CLIPPING_EPSILON = 1e-6
@@ -72,7 +78,7 @@ class TrainingState:
         self._optimized_ids = self.optimizers.list_parameter_ids()
         trainable = {name: p for name, p in optimized.items() if p.requires_grad}
         self._frozen = {name: p for name, p in optimized.items() if not p.requires_grad}
-        self.hyperparameters = Hyperparameters(self.optimizers, scheduler, objects, group)
+        self.auxiliary = AuxiliaryState(self.optimizers, scheduler, objects, group)
         self.loss_scaling = LossScaling.find_scaler(objects)
         self._steps = [
             OptimizerStep(model, member, shares[index], index)
@@ -103,7 +109,7 @@ class TrainingState:
             **tensor_arrays,
             **self.buffers.arrays,
             **optimizer_arrays,
-            **self.hyperparameters.arrays,
+            **self.auxiliary.arrays,
         }
         self._optimized = optimized
         self._unowned: dict[str, Tensor] = {
@@ -123,7 +129,7 @@ class TrainingState:
         self.buffers.load_buffers()
         for step in self._steps:
             step.state.load_state()
-        self.hyperparameters.load_state()
+        self.auxiliary.load_state()
 
     def load_final_objects(self, expected: Mapping[str, object]) -> None:
         """Like `load_objects`, but keep the buffers if the state still equals `expected`.
@@ -146,14 +152,14 @@ class TrainingState:
         self._flags.record_initial_flags(exported)
 
     def decode_exported_flags(self) -> dict[int, ExportedFlag]:
-        initial_mask = self.hyperparameters.program_values.get(REQUIRES_GRAD_KEY)
-        mask = self.hyperparameters.requires_grad_mask
+        initial_mask = self.auxiliary.program_values.get(REQUIRES_GRAD_KEY)
+        mask = self.auxiliary.requires_grad_mask
         return self._flags.decode_exported_flags(initial_mask, mask) if mask else {}
 
     def load_requires_grad(self) -> None:
-        self._flags.load_mask(self.hyperparameters.requires_grad_mask)
-        if self.hyperparameters.is_initial:
-            self.hyperparameters.propose_program_values({REQUIRES_GRAD_KEY: self._initial_mask})
+        self._flags.load_mask(self.auxiliary.requires_grad_mask)
+        if self.auxiliary.is_initial:
+            self.auxiliary.propose_program_values({REQUIRES_GRAD_KEY: self._initial_mask})
 
     def clear_gradients(self) -> None:
         """Like `optimizer.zero_grad`, so that a second optimizer's step has a detectable effect."""
@@ -179,18 +185,18 @@ class TrainingState:
             **{
                 str(path): repr(value)
                 for path, value in read_scalars(
-                    self.optimizers, self.hyperparameters.schedulers.members
+                    self.optimizers, self.auxiliary.schedulers.members
                 ).items()
             },
-            "the scheduler": self.hyperparameters.format_schedule(),
-            **{f"state[{n!r}]": text for n, text in self.hyperparameters.format_objects().items()},
-            **({"param_groups": self.hyperparameters.format_options()} if includes_flags else {}),
+            "the scheduler": self.auxiliary.format_schedule(),
+            **{f"state[{n!r}]": text for n, text in self.auxiliary.format_objects().items()},
+            **({"param_groups": self.auxiliary.format_options()} if includes_flags else {}),
             **({REQUIRES_GRAD_KEY: self._flags.read_flags()} if includes_flags else {}),
             **({GRADIENT_DESCRIPTION: self.has_gradients()} if includes_flags else {}),
         }
 
-    def describe_small_state(self) -> object:
-        state = self.hyperparameters
+    def describe_auxiliary_state(self) -> object:
+        state = self.auxiliary
         texts = state.format_options(), state.format_schedule(), state.format_objects()
         return texts, self._flags.read_flags()
 
@@ -203,9 +209,7 @@ class TrainingState:
         self.load_objects()
         if not is_callback and self.parameters.has_new_versions():
             self.buffers.load_buffers(buffers)  # They belong to the weights that were loaded.
-        hiding = self.hyperparameters.hide_changes(
-            is_callback=is_callback, keep_additions=keep_additions
-        )
+        hiding = self.auxiliary.hide_changes(is_callback=is_callback, keep_additions=keep_additions)
         gradients = [parameter.grad for parameter in self._optimized.values()]
         self.clear_gradients()
         try:
@@ -244,7 +248,7 @@ class TrainingState:
         """Take the gradients from the parameters, and add the step's other changes."""
         self._check_step()
         self._check_gradients()
-        return self._collect_small_state() | self._collect_batch(batch_index)
+        return self._collect_auxiliary_state() | self._collect_batch(batch_index)
 
     def collect_batch_changes(self, batch_index: int) -> dict[str, Any]:
         """Take the part of a contribution that each batch of a list has."""
@@ -255,12 +259,12 @@ class TrainingState:
     def collect_step_changes(self) -> dict[str, Any]:
         """Take the part of a contribution that the batches of a list share."""
         self._check_step()
-        return self._collect_small_state()
+        return self._collect_auxiliary_state()
 
     def _check_step(self) -> None:
         self.check_unmodified()
         refuse_omitted_containers(self.optimizers)
-        if self.hyperparameters.is_initial:
+        if self.auxiliary.is_initial:
             self._flags.check_first_step()
 
     def _check_gradients(self) -> None:
@@ -281,8 +285,8 @@ class TrainingState:
             for name in sorted(step.sparse.names):
                 step.sparse.check_gradient(name, self._optimized[name].grad)
 
-    def _collect_small_state(self) -> dict[str, Any]:
-        contribution: dict[str, Any] = self.hyperparameters.collect_proposals()
+    def _collect_auxiliary_state(self) -> dict[str, Any]:
+        contribution: dict[str, Any] = self.auxiliary.collect_changes()
         contribution[REQUIRES_GRAD_KEY] = self._flags.pack_flags()
         contribution[FORMAT_KEY] = np.zeros(1, np.float32)
         return contribution
@@ -310,7 +314,7 @@ class TrainingState:
         scale = 1.0
         if (scaling := self.loss_scaling) and OVERFLOW_KEY in update:
             has_overflow, scale = bool(update[GROUP_SUM_KEY] < 0), 1 / scaling.scaler.get_scale()
-            self.hyperparameters.store_object(
+            self.auxiliary.store_object(
                 scaling.name, scaling.compute_next_state(has_overflow=has_overflow)
             )
             if has_overflow:
@@ -346,18 +350,20 @@ class TrainingState:
             self.clear_gradients()
         return ChangedRows(changed)
 
-    def _store_tensors(self, *, has_format_key: bool) -> None:
+    def _store_tensors(self, update_format: UpdateFormat) -> None:
         """Move what the optimizers and hooks have allocated or rebound into `arrays`."""
         states = [step.state for step in self._steps]
-        if has_format_key:
+        if update_format.restores_bindings:
             self.parameters.bindings.isolate_values()
             for state in states:
                 state.isolate_values()
             for state in states:
                 state.bindings.restore_memory()
         for state in states:
-            state.store_state(is_sorted=has_format_key)
-        if has_format_key:  # Last, since an entry may hold a parameter's previous memory.
+            state.store_state(is_sorted=update_format.is_sorted)
+        if (
+            update_format.restores_bindings
+        ):  # Last, since an entry may hold a parameter's previous memory.
             self.parameters.bindings.restore_memory()
 
     def apply_update(
@@ -367,40 +373,40 @@ class TrainingState:
         step_index: int,
         metrics: Mapping[str, float] | None = None,
     ) -> ChangedRows:
-        hyperparameters, batch_record = self.hyperparameters, verify_batch_records(update)
-        hyperparameters.begin_update(update)
+        auxiliary, batch_record = self.auxiliary, verify_batch_records(update)
+        auxiliary.begin_update(update)
         for step in self._steps:
             step.state.load_state()
         self.buffers.apply_changes(update)
-        # An update logged by 0.2.0 has no flags, and must replay to that version's checksum.
-        if is_current_format := REQUIRES_GRAD_KEY in update:
+        update_format = find_update_format(update)
+        if update_format.has_flags:
             self.buffers.load_buffers()
             self._flags.apply_changes(
                 update[REQUIRES_GRAD_KEY],
-                hyperparameters.requires_grad_mask,
-                is_sorted=FORMAT_KEY in update,
+                auxiliary.requires_grad_mask,
+                is_sorted=update_format.is_sorted,
             )
         scale = self._find_gradient_scale(update)
         changed_rows = ChangedRows({})
         # Flushing denormals is a flag of the calling thread, which torch's other threads may lack.
-        is_single_threaded = FORMAT_KEY in update and (
+        is_single_threaded = update_format.limits_threads and (
             is_flushing_denormals() or any(step.runs_user_code() for step in self._steps)
         )
         if scale is not None:
             with limit_threads(is_single_threaded=is_single_threaded):
                 changed_rows = self._step_optimizers(update, scale, step_index)
-        hyperparameters.finish_update(update)
-        if is_current_format:
+        auxiliary.finish_update(update)
+        if update_format.has_flags:
             self._extra_state.check_unmodified()
             self.buffers.store_buffers()
-            hyperparameters.requires_grad_mask = self._flags.encode_mask(
-                is_sorted=FORMAT_KEY in update
+            auxiliary.requires_grad_mask = self._flags.encode_mask(
+                is_sorted=update_format.is_sorted
             )
-        self._store_tensors(has_format_key=FORMAT_KEY in update)
-        hyperparameters.metrics = dict(metrics or {})
-        hyperparameters.program_values |= batch_record
-        hyperparameters.store_state()
+        self._store_tensors(update_format)
+        auxiliary.metrics = dict(metrics or {})
+        auxiliary.program_values |= batch_record
+        auxiliary.store_state()
         if CURSORS_KEY in update:
-            apply_cursors(hyperparameters.get_cursor_memory(), update[CURSORS_KEY])
+            apply_cursors(auxiliary.get_cursor_memory(), update[CURSORS_KEY])
         self.parameters.record_versions()
         return changed_rows

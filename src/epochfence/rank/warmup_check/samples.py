@@ -40,7 +40,7 @@ class ResultSample(Record, frozen=True):
     tensors: dict[str, bytes]
     """The sampled elements of the gradients and the loss, as little-endian float64."""
     assignments: dict[str, float]
-    """The values that the step has assigned to small state, such as a learning rate."""
+    """The values that the step has assigned to auxiliary state, such as a learning rate."""
 
 
 @dataclass(slots=True)

@@ -1,22 +1,16 @@
 """The numbers in `param_groups` and the schedulers."""
 
-import struct
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 
-from epochfence.state.memory import Array
 from epochfence.torch.auxiliary.loaded_values import ScalarAddress
 from epochfence.torch.auxiliary.scheduler_arguments import ASSIGNABLE_ARGUMENTS, list_schedulers
 from epochfence.torch.optim.optimizers import Optimizers
 
-ASSIGNMENTS_KEY = "assignments"
-_TYPES = (bool, int, float)
-_ENCODING = struct.Struct("<Bd")
-_MAX_ROUNDING_VARIANCE = 1e-7
-"""If one of n contributors differs in a byte, the variance is about 1 / n or more."""
+SCALAR_TYPES = (bool, int, float)
 
 
 class ScalarPath(NamedTuple):
@@ -53,11 +47,11 @@ def read_scalars(optimizer: Optimizers, scheduler: object) -> dict[ScalarPath, f
             for item_index, item in items:
                 is_tensor = isinstance(item, torch.Tensor) and item.numel() == 1
                 value = item.item() if is_tensor or isinstance(item, np.generic) else item
-                if type(value) in _TYPES:
+                if type(value) in SCALAR_TYPES:
                     scalars[ScalarPath(group_index, key, item_index)] = value
     for index, child in enumerate(list_schedulers(scheduler)):
         for key in sorted(ASSIGNABLE_ARGUMENTS.intersection(getattr(child, "__dict__", ()))):
-            if type(value := getattr(child, key)) in _TYPES:
+            if type(value := getattr(child, key)) in SCALAR_TYPES:
                 scalars[ScalarPath(index, key, None, type(child).__name__)] = value
     return scalars
 
@@ -73,19 +67,3 @@ def write_scalars(
         is_tensor = isinstance(previous, torch.Tensor)
         items[item_index or 0] = previous.fill_(value) if is_tensor else value
         group[key] = items[0] if item_index is None else type(group[key])(items)
-
-
-def unpack_assignments(paths: list[ScalarPath], rows: Array) -> dict[ScalarPath, float]:
-    """Return the assignments in an update that 0.3.0 logged, or their means where they differ.
-
-    A row has a flag, the value, the sum of the squares of its encoding's bytes, and those bytes.
-    """
-    assigned: dict[ScalarPath, float] = {}
-    for index in np.flatnonzero(rows[:, 0]):
-        path, row = paths[index], rows[index] / rows[index, 0]
-        if row[2] - np.square(row[3:]).sum() < _MAX_ROUNDING_VARIANCE:
-            type_index, value = _ENCODING.unpack(np.rint(row[3:]).astype(np.uint8).tobytes())
-            assigned[path] = _TYPES[type_index](value)
-        else:
-            assigned[path] = float(row[1])
-    return assigned

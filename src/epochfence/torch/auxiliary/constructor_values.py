@@ -6,9 +6,9 @@ from typing import Any
 
 from epochfence.errors import ConfigurationError
 from epochfence.torch.auxiliary.assignments import ScalarPath, read_scalars, write_scalars
-from epochfence.torch.auxiliary.hyperparameters import Hyperparameters
 from epochfence.torch.auxiliary.loaded_values import LoadedValues
 from epochfence.torch.auxiliary.scheduler_arguments import read_fixed_arguments
+from epochfence.torch.auxiliary.state import AuxiliaryState
 from epochfence.torch.optim.optimizers import Optimizers
 
 logger = logging.getLogger(__name__)
@@ -24,12 +24,12 @@ class ConstructorValues:
     def __init__(
         self,
         optimizer: Optimizers,
-        hyperparameters: Hyperparameters,
+        auxiliary: AuxiliaryState,
         override_keys: Iterable[str],
         loaded: LoadedValues,
     ) -> None:
-        self._optimizer, self._hyperparameters = optimizer, hyperparameters
-        self._scheduler = hyperparameters.schedulers.saved
+        self._optimizer, self._auxiliary = optimizer, auxiliary
+        self._scheduler = auxiliary.schedulers.saved
         self._values = read_scalars(optimizer, self._scheduler)
         self._fixed_arguments = read_fixed_arguments(self._scheduler)
         known_keys = {path.key for path in self._values}
@@ -42,7 +42,7 @@ class ConstructorValues:
                 f"override_hyperparameters={override_keys!r}, expected a list of keys from "
                 f"{sorted(known_keys)}"
             )
-        scheduled_indexes = hyperparameters.schedulers.list_scheduled_groups()
+        scheduled_indexes = auxiliary.schedulers.list_scheduled_groups()
         self._initial_record: dict[str, Any] = {}
         """The `program_values` of step 0, which step 1 saves."""
         self._restore_constructed_values(loaded, scheduled_indexes)
@@ -84,7 +84,7 @@ class ConstructorValues:
                 self._initial_record[str(path)] = loaded.program_values[str(path)]
 
     def _get_record(self) -> dict[str, Any]:
-        state = self._hyperparameters
+        state = self._auxiliary
         return self._initial_record if state.is_initial else state.program_values
 
     def _find_differences(self) -> dict[ScalarPath, float]:
@@ -163,7 +163,7 @@ class ConstructorValues:
         self._are_overrides_saved |= self._confirmed_step_index == step_index - 1
         if self._are_overrides_saved:
             return
-        state = self._hyperparameters
+        state = self._auxiliary
         values = {p: v for p, v in self._find_differences().items() if self._is_overridden(p)}
         write_scalars(self._optimizer, self._scheduler, values)
         for path in (path for path in values if path.key == "initial_lr"):

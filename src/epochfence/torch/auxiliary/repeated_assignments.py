@@ -1,4 +1,4 @@
-"""Detects that a block assigned to small state the value that it already had, or cleared it."""
+"""Detects that a block assigned to auxiliary state the value that it already had, or cleared it."""
 
 import copy
 import marshal

@@ -13,7 +13,6 @@ from epochfence.torch.auxiliary.loaded_values import ExportedFlag
 from epochfence.torch.model.parameters import sort_parameters
 
 logger = logging.getLogger(__name__)
-REQUIRES_GRAD_KEY = "requires_grad"
 SORTED_PREFIX = "sorted:"
 """Of a mask in name order. Before 0.5.0, masks were in registration order."""
 

@@ -27,9 +27,8 @@ from epochfence.torch.tensors import (
     view_as_tensor,
     wrap_local_tensor,
 )
+from epochfence.torch.update_format import find_update_format
 
-FORMAT_KEY = "format.5"
-"""An update without it was logged before 0.5.0, and must replay to that version's checksum."""
 PRESENCE_KEY = "presence"
 DUPLICATES_KEY = "duplicates"
 """Per dense parameter, whether an earlier pipeline stage counts it in the norm."""
@@ -248,7 +247,7 @@ class GradientBuckets:
             [key for key in update if key.startswith(ROWS_PREFIX)] if DENSITY_KEY in update else []
         )
         names = frozenset(key.removeprefix(ROWS_PREFIX) for key in keys)
-        is_sorted = FORMAT_KEY in update
+        is_sorted = find_update_format(update).is_sorted
         if names == self._sparse_names and is_sorted:
             self._other_layouts = {}  # Their buffers may be as large as the tables.
             return self

@@ -14,8 +14,8 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from epochfence.errors import create_unsaved_change_error
-from epochfence.torch.auxiliary.hyperparameters import Hyperparameters
 from epochfence.torch.auxiliary.schedulers import needs_argument
+from epochfence.torch.auxiliary.state import AuxiliaryState
 from epochfence.torch.optim.optimizers import Optimizers
 
 MAX_NESTING_DEPTH = 8
@@ -82,10 +82,10 @@ def _read_counters(scheduler: object) -> dict[str, int]:
 
 class SchedulerGuard:
     def __init__(
-        self, optimizers: Optimizers, hyperparameters: Hyperparameters, objects: Iterable[object]
+        self, optimizers: Optimizers, auxiliary: AuxiliaryState, objects: Iterable[object]
     ) -> None:
         """`objects` are those of `state=`."""
-        self._optimizers, self._hyperparameters = optimizers, hyperparameters
+        self._optimizers, self._auxiliary = optimizers, auxiliary
         self._objects = list(objects)
         self._saved = {id(each): each for each in self._objects}
         self._stepped: dict[int, object] = {}
@@ -129,7 +129,7 @@ class SchedulerGuard:
             if self._idle_candidates.pop(id(owner), None) is None:
                 return method(owner, *arguments, **keywords)
             counters, options = _read_counters(owner), self._list_options()
-            text = self._hyperparameters.format_options()
+            text = self._auxiliary.format_options()
             try:
                 result = method(owner, *arguments, **keywords)
             finally:
@@ -139,7 +139,7 @@ class SchedulerGuard:
                 and _read_counters(owner) != counters
                 and (
                     any(map(operator.is_not, options, self._list_options()))
-                    or text != self._hyperparameters.format_options()
+                    or text != self._auxiliary.format_options()
                 )
             ):
                 self._stepped[id(owner)] = owner
@@ -169,19 +169,19 @@ class SchedulerGuard:
 
     def _has_saved_counters(self, scheduler: object) -> bool:
         """Return whether `state=` depends on them. An object may only refer to `scheduler`."""
-        counters, texts = _read_counters(scheduler), self._hyperparameters.format_objects()
+        counters, texts = _read_counters(scheduler), self._auxiliary.format_objects()
         if "last_epoch" in counters:
             counters = {"last_epoch": counters["last_epoch"]}
         vars(scheduler).update({name: count + 1 for name, count in counters.items()})
         try:
-            return not counters or self._hyperparameters.format_objects() != texts
+            return not counters or self._auxiliary.format_objects() != texts
         finally:
             vars(scheduler).update(counters)
 
     def _is_saved(self, scheduler: object) -> bool:
         key = id(scheduler)
         if key not in self._saved and (
-            key in _find_contained_objects(self._hyperparameters.schedulers.saved)
+            key in _find_contained_objects(self._auxiliary.schedulers.saved)
             or (
                 key in _find_contained_objects(self._objects)
                 and self._has_saved_counters(scheduler)

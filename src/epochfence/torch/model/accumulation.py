@@ -21,17 +21,17 @@ class Accumulation(Sequence[int]):
         self._state, self._batch_indexes = state, tuple(batch_indexes)
         self._finished_count = 0
         self._buffers = state.buffers.copy_buffers()
-        self._small_state = self._describe_small_state()
+        self._auxiliary_state = self._describe_auxiliary_state()
         self._is_in_prologue = True
         self._expected_digests: dict[str, int] = {}
 
-    def _describe_small_state(self) -> object:
-        return self._state.describe_small_state() if self._is_reproducible else None
+    def _describe_auxiliary_state(self) -> object:
+        return self._state.describe_auxiliary_state() if self._is_reproducible else None
 
     def _end_prologue(self) -> None:
         if self._is_in_prologue:
             self._is_in_prologue, self._buffers = False, self._state.buffers.copy_buffers()
-            self._small_state = self._describe_small_state()
+            self._auxiliary_state = self._describe_auxiliary_state()
             self._seed_batch()  # The prologue may have drawn random numbers.
 
     def __len__(self) -> int:
@@ -62,7 +62,7 @@ class Accumulation(Sequence[int]):
 
     def check_end(self) -> None:
         """Raise if the program has changed after the last batch what only a batch contributes."""
-        if self._describe_small_state() != self._small_state:
+        if self._describe_auxiliary_state() != self._auxiliary_state:
             raise create_unsaved_change_error(
                 "param_groups, a scheduler, state= or requires_grad changed after the step began "
                 "its batches, so with --reproducible the result could depend on this group's list; "

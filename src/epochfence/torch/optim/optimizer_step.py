@@ -8,8 +8,6 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from epochfence.state.memory import Array
-from epochfence.torch.auxiliary.hyperparameters import PROPOSAL_KEY
-from epochfence.torch.auxiliary.requires_grad import REQUIRES_GRAD_KEY
 from epochfence.torch.backward.sparse_support import SparseSupport
 from epochfence.torch.checks.unsaved_state import UnsavedStateGuard
 from epochfence.torch.determinism import (
@@ -26,13 +24,15 @@ from epochfence.torch.model.parameters import MODEL_PREFIX
 from epochfence.torch.optim.optimizer_probe import validate_optimizer
 from epochfence.torch.optim.optimizer_state import OptimizerState
 from epochfence.torch.optim.shard_generators import ShardGenerators, find_shard_addresses
-
-SEED_KEY = "job_seed"
+from epochfence.torch.update_format import (
+    SEED_KEY,
+    find_update_format,
+)
 
 
 def derive_update_seed(update: Mapping[str, Any], step_index: int, optimizer_index: int) -> int:
     seed = derive_seed("update", step_index)
-    if SEED_KEY not in update:
+    if not find_update_format(update).has_job_seed:
         return seed
     return derive_seed(seed, update[SEED_KEY].item().decode(), optimizer_index)
 
@@ -66,19 +66,21 @@ class OptimizerStep:
         return not (is_elementwise(self._optimizer) and has_original_step(self._optimizer))
 
     def run_step(self, update: Mapping[str, Any], step_index: int) -> None:
-        """The keys of `update` select the arithmetic of the version that has logged it."""
-        optimizer, is_current_format = self._optimizer, REQUIRES_GRAD_KEY in update
-        square_roots = use_exact_square_roots(optimizer, uses_native_adam=PROPOSAL_KEY in update)
+        optimizer, update_format = self._optimizer, find_update_format(update)
+        uses_native_adam = update_format.uses_native_adam
+        square_roots = use_exact_square_roots(optimizer, uses_native_adam=uses_native_adam)
         seed, shards = derive_update_seed(update, step_index, self._index), {}
-        if SEED_KEY in update:
-            shards = find_shard_addresses(optimizer) if self.runs_user_code() else {}
+        if update_format.has_job_seed and self.runs_user_code():
+            shards = find_shard_addresses(optimizer)
         if keeps_gradients_unmodified(optimizer):  # That is Adam, with no hook that sees the state.
             self.state.create_zero_entries()
         with (
             limit_threads(is_single_threaded=self._is_single_threaded),
             isolate_update(seed, runs_user_code=self.runs_user_code()),
             ShardGenerators(shards, seed) if shards else nullcontext(),
-            square_roots if is_current_format else nullcontext(),
-            self._unsaved_state.check_step() if is_current_format else nullcontext(),
+            square_roots if update_format.has_exact_square_roots else nullcontext(),
+            self._unsaved_state.check_step()
+            if update_format.checks_unsaved_state
+            else nullcontext(),
         ):
             optimizer.step()

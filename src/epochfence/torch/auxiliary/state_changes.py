@@ -1,4 +1,4 @@
-"""A contributor's changes of small state, as a byte string of which the all-reduce keeps one.
+"""A contributor's changes of auxiliary state, as a byte string of which the all-reduce keeps one.
 
 The largest string wins: the one with the most changes, and among those the lowest group's.
 """
@@ -19,8 +19,8 @@ _HEADER = struct.Struct(">III")
 """The change count, the inverted group index and the length."""
 
 
-class Proposals:
-    """A proposal is compressed against the saved text, from which it differs little."""
+class StateChanges:
+    """A change is compressed against the saved text, from which it differs little."""
 
     def __init__(self, group: int) -> None:
         self.tie_index = group
@@ -31,7 +31,7 @@ class Proposals:
         self.overruled: dict[str, int] = {}
         """The subjects in which the last update differs from this group's, with their winners."""
 
-    def pack_proposal(
+    def pack_change(
         self, subject: str, value: Any, change_count: int, saved: bytes, capacity: int
     ) -> Array:
         text = self._submitted[subject] = format_json(value).encode()
@@ -45,7 +45,7 @@ class Proposals:
             )
         return np.array([data], f"S{capacity}")
 
-    def unpack_proposal(self, subject: str, array: Array, saved: bytes) -> Any:
+    def unpack_change(self, subject: str, array: Array, saved: bytes) -> Any:
         _, inverted_group, length = _HEADER.unpack_from(data := array.tobytes())
         text = zlib.decompressobj(zdict=saved).decompress(data[_HEADER.size :][:length])
         if self._submitted.pop(subject, text) != text:

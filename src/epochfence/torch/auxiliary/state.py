@@ -1,7 +1,7 @@
 """`param_groups`, schedulers and other small objects, as JSON in a byte array of fixed capacity.
 
 A contributor steps the schedulers, proposes what they and its loop have changed, and undoes it.
-The update has one proposal, so a replay calls neither the loop nor a schedule.
+The update has one contributor's changes, so a replay calls neither the loop nor a schedule.
 """
 
 import copy
@@ -18,9 +18,7 @@ from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.state.memory import Array
 from epochfence.streams.table import get_table_bytes
 from epochfence.torch.auxiliary.assignments import (
-    ASSIGNMENTS_KEY,
     read_scalars,
-    unpack_assignments,
     write_scalars,
 )
 from epochfence.torch.auxiliary.json_values import (
@@ -31,19 +29,20 @@ from epochfence.torch.auxiliary.json_values import (
     format_value,
     parse_value,
 )
-from epochfence.torch.auxiliary.proposals import Proposals
+from epochfence.torch.auxiliary.logged_assignments import apply_assignments
 from epochfence.torch.auxiliary.repeated_assignments import AssignmentObserver, copy_integers
 from epochfence.torch.auxiliary.schedulers import Schedulers
+from epochfence.torch.auxiliary.state_changes import StateChanges
 from epochfence.torch.optim.optimizers import Optimizers
+from epochfence.torch.update_format import STATE_CHANGE_KEY, find_update_format
 
 BASE_CAPACITY_BYTES = 64 << 10
 GROUP_CAPACITY_BYTES = 2 << 10
-BASE_PROPOSAL_BYTES = 1 << 10
-OBJECT_PROPOSAL_BYTES = 4 << 10
-GROUP_PROPOSAL_BYTES = 96
-PROPOSAL_KEY = "proposal"
+BASE_CHANGE_BYTES = 1 << 10
+OBJECT_CHANGE_BYTES = 4 << 10
+GROUP_CHANGE_BYTES = 96
 OVERRIDE_PRIORITY = 1 << 24
-"""Exceeds the change count of any proposal."""
+"""Exceeds the change count of any contributor."""
 _SUBJECT = "param_groups or the schedule"
 _LENGTH_BYTES = 4
 _PARAMETER_KEYS = ("params", "param_names")
@@ -195,7 +194,7 @@ def _split_encoding(encoding: bytes) -> tuple[Any, Any, list[Any]]:
     return groups, schedule, [*map(decode_value, optional), *(None, {}, {}, {})[len(optional) :]]
 
 
-class Hyperparameters:
+class AuxiliaryState:
     def __init__(
         self, optimizers: Optimizers, scheduler: object, objects: Mapping[str, Any], group: int
     ) -> None:
@@ -204,8 +203,8 @@ class Hyperparameters:
         self.schedulers = Schedulers(scheduler, optimizers, self._objects.values())
         group_count = len(optimizers.param_groups)
         self._constructed_paths = list(read_scalars(optimizers, self.schedulers.members))
-        self.proposals = Proposals(group)
-        self._proposal_bytes = BASE_PROPOSAL_BYTES + GROUP_PROPOSAL_BYTES * group_count
+        self.changes = StateChanges(group)
+        self._change_bytes = BASE_CHANGE_BYTES + GROUP_CHANGE_BYTES * group_count
         self._array = np.zeros(BASE_CAPACITY_BYTES + GROUP_CAPACITY_BYTES * group_count, np.uint8)
         self.arrays = {"hyperparameters": self._array}
         self.job_specific_names: set[str] = set()
@@ -376,11 +375,11 @@ class Hyperparameters:
             )
         write_scalars(*owners, assigned)
 
-    def collect_proposals(self) -> dict[str, Array]:
+    def collect_changes(self) -> dict[str, Array]:
         """Return the changes of the loop and of the schedulers' next step, and undo them."""
         self._check_automatic_schedulers()
         assigned, saved = self._take_changes(), self._loaded_encoding
-        self.proposals.assigned_options = assigned
+        self.changes.assigned_options = assigned
         program_values, self._proposed_values = self._proposed_values, {}
         # An override changes param_groups and a scheduler of state= together, so it wins in both.
         priority = bool(program_values) * OVERRIDE_PRIORITY
@@ -390,18 +389,18 @@ class Hyperparameters:
                 self.schedulers.set_base_lr(self._optimizers.param_groups[index])
         unstepped_schedule = encode_value(self.schedulers.get_state())
         self.schedulers.step_automatic()
-        proposal = [assigned, self._take_changes(), encode_value(self.schedulers.get_state())]
-        proposal += [unstepped_schedule, program_values]
-        pack = self.proposals.pack_proposal
-        arrays = {PROPOSAL_KEY: pack(_SUBJECT, proposal, change_count, saved, self._proposal_bytes)}
+        change = [assigned, self._take_changes(), encode_value(self.schedulers.get_state())]
+        change += [unstepped_schedule, program_values]
+        pack = self.changes.pack_change
+        arrays = {STATE_CHANGE_KEY: pack(_SUBJECT, change, change_count, saved, self._change_bytes)}
         for name, text in self.format_objects().items():
             is_changed = text != self._live_objects[name]
-            arrays[f"{PROPOSAL_KEY}.{name}"] = pack(
+            arrays[f"{STATE_CHANGE_KEY}.{name}"] = pack(
                 f"state[{name!r}]",
                 text if is_changed else None,
                 is_changed and 1 + priority,
                 saved,
-                OBJECT_PROPOSAL_BYTES,
+                OBJECT_CHANGE_BYTES,
             )
         if assigned or self.schedulers.members or self._objects:
             self._load_encoding(saved)
@@ -419,23 +418,18 @@ class Hyperparameters:
         live = (self.format_schedule(), self.format_objects())
         if self._take_changes() or live != (self._live_schedule, self._live_objects):
             self._load_encoding(self._loaded_encoding)
-        if ASSIGNMENTS_KEY in update:  # Logged by 0.3.0.
-            owners = (self._optimizers, self.schedulers.members)
-            scalars = unpack_assignments(self._constructed_paths, update[ASSIGNMENTS_KEY])
-            write_scalars(*owners, scalars)
-            for path in (path for path in scalars if path.key == "initial_lr"):
-                self.schedulers.set_base_lr(self._optimizers.param_groups[path.group_index])
-        if PROPOSAL_KEY not in update:
+        if not find_update_format(update).has_state_changes:
+            apply_assignments(update, self._constructed_paths, self._optimizers, self.schedulers)
             return
-        unpack, saved = self.proposals.unpack_proposal, self._loaded_encoding
+        unpack, saved = self.changes.unpack_change, self._loaded_encoding
         assigned, self._final_changes, self._saved_schedule, *optional = unpack(
-            _SUBJECT, update[PROPOSAL_KEY], saved
+            _SUBJECT, update[STATE_CHANGE_KEY], saved
         )
         self._unstepped_schedule, program_values = optional or (None, {})
         self.program_values |= program_values
         self._write_changes(assigned)
         self._record_options()
-        for key in (key for key in update if key.startswith(f"{PROPOSAL_KEY}.")):
+        for key in (key for key in update if key.startswith(f"{STATE_CHANGE_KEY}.")):
             name = key.partition(".")[2]
             if text := unpack(f"state[{name!r}]", update[key], saved):
                 self._saved_objects[name] = text
@@ -449,8 +443,7 @@ class Hyperparameters:
         live = self.format_objects().items()
         self._saved_objects |= {n: text for n, text in live if text != self._live_objects[n]}
         self._load_objects()
-        # An update that was logged before 0.4.0 has no proposal.
-        if PROPOSAL_KEY in update:
+        if find_update_format(update).has_state_changes:
             if self._unstepped_schedule is None or self._is_proposed_schedule_valid():
                 self.schedulers.load_state(decode_value(self._saved_schedule))
                 self._write_changes(self._final_changes)
