@@ -29,7 +29,21 @@ S3 repeats the key id and the session token in the body of a signature error, an
 | One process beside a member fetches the state | 0.0 to 9.4 s, median 5.5 s in nine runs |
 
 The wrong guess was that a read in the other direction is free. The threads were in step, so the link carried only writes and then only reads, and either delays an all-reduce.
-The last two variants do not differ beyond the noise. The target, the bytes' share of the link plus 2%, was met in one of the last three runs. The gain of the pause for a running all-reduce was not measured by itself.
+The last two variants do not differ beyond the noise. The target, the bytes' share of the link plus 2%, was met in one of the last three runs.
+
+Later runs used MinIO. The first row had 12 cores to itself. The others ran three at a time under a load of about 50, and not alternately.
+
+| Variant | Training time lost | Throughput lost above the bytes' share, in points |
+|---|---|---|
+| Unchanged | 2.9, 2.3, 2.0 s | 13, 7, 4 |
+| Unchanged, under load | 2.5, 2.1, 1.8 s | 9, 5, 2 |
+| No read-back | 1.8, 1.8, 2.0 s | 1, 2, 5 |
+| No pause | 1.6, 1.8, 1.9 s | -1, 2, 3 |
+| No pause, eight streams | 2.1, 2.2, 2.1 s | 7, 10, 8 |
+| No pause once a sampling thread finds the link busy 75% of the time | 2.0, 1.9, 2.0 s | 5, 4, 5 |
+
+On a saturated link the pause costs about 0.5 s per upload, probably because each holder's bursts then delay different steps. It stays, since it is meant to hide an upload in the computation of an ordinary job;
+that gain is still unmeasured. The adaptive variant (commit "Stop pausing uploads on a saturated link") was reverted: it missed the target too, gained about as much as the runs vary, and did nothing for exports (3.6 to 3.9 s).
 
 ## Where the real protocol needed more than the model
 

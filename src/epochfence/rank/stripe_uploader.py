@@ -2,17 +2,22 @@
 
 import os
 import threading
+import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from epochfence.errors import EpochfenceError, StorageError
 from epochfence.objectstore.chunks import UploadedShard, transfer_chunks
 from epochfence.protocol.rank_messages import RankReply
 from epochfence.protocol.uploads import StripeUploaded, UploadLocation, UploadStripe
-from epochfence.rank.upload_pacing import pace_transfer
 from epochfence.state.manifest import get_first_copy_chunks
 from epochfence.storage import CheckpointStore, files
 from epochfence.storage.export_file import ExportFile
+
+MAX_PAUSE_SECONDS = 1.0
+"""A chunk waits this long for a running all-reduce, so that an upload ends on a saturated link."""
+POLL_SECONDS = 0.005
 
 
 class StripeUploader:
@@ -46,16 +51,19 @@ class StripeUploader:
     def _run_upload(self, command: UploadStripe, cancelled: threading.Event) -> None:
         error_text = ""
         try:
-            with pace_transfer(self._is_reducing, cancelled) as wait_for_link:
-                self._upload_stripe(command, cancelled, wait_for_link)
+            self._upload_stripe(command, cancelled)
         except (EpochfenceError, OSError, RuntimeError) as error:
             error_text = f"rank {self._rank}: {error}"
         if not cancelled.is_set():
             self._send_reply(StripeUploaded(command.request_id, error_text))
 
-    def _upload_stripe(
-        self, command: UploadStripe, cancelled: threading.Event, wait_for_link: Callable[[], None]
-    ) -> None:
+    def _wait_for_link(self, cancelled: threading.Event) -> None:
+        deadline = time.monotonic() + MAX_PAUSE_SECONDS
+        while self._is_reducing() and time.monotonic() < deadline:
+            if cancelled.wait(POLL_SECONDS):
+                return
+
+    def _upload_stripe(self, command: UploadStripe, cancelled: threading.Event) -> None:
         step, checksum = command.snapshot.step, command.snapshot.checksums[self._rank]
         if (manifest := self._store.read_manifest(checksum)) is None:
             raise StorageError(f"{self._store.directory} has no checkpoint of step {step}")
@@ -79,7 +87,7 @@ class StripeUploader:
                 raise StorageError(f"{self._store.directory} lacks chunk {index} of step {step}")
             return data
 
-        location = command.location
+        location, wait_for_link = command.location, partial(self._wait_for_link, cancelled)
         indexes = get_first_copy_chunks(manifest.chunk_count, command.stripe)
         if isinstance(location, UploadLocation):
             shard = UploadedShard(location, self._rank, checksum)
