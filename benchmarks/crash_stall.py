@@ -27,10 +27,16 @@ import numpy as np
 LAYER_COUNT = 24
 TIMEOUT_SECONDS = 180
 STEADY_STEP_COUNT = 4
+COMPRESSED_TOLERANCE = 0.01
+"""Of the largest element. Adding or omitting a contributor changes most means by more."""
 
 
 def get_factor(batch_index):
     return batch_index % 13 + 1
+
+
+def get_weight(batch_index, arguments):
+    return batch_index % 3 + 1 if arguments.weighted else 1
 
 
 def run_member(arguments):
@@ -42,6 +48,8 @@ def run_member(arguments):
     while is_victim and (directory / "stay-down").exists():
         time.sleep(0.05)
     pattern = np.arange(int(arguments.mib * 2**18) // LAYER_COUNT, dtype=np.float32) % 251 + 1
+    if arguments.compression:
+        pattern += 1000  # The quantization error is a share of the largest element.
     state = {f"layer{index}": np.zeros_like(pattern) for index in range(LAYER_COUNT)}
     applied = {}
 
@@ -59,13 +67,17 @@ def run_member(arguments):
     def record_saved_step(saved):
         if not saved.index or saved.index not in applied:
             return
-        expected = statistics.fmean(map(get_factor, saved.batch_indexes.values()))
-        is_correct = bool(np.allclose(applied[saved.index], expected, rtol=1e-5))
+        indexes = saved.batch_indexes.values()
+        weights = [get_weight(index, arguments) for index in indexes]
+        expected = statistics.fmean(map(get_factor, indexes), weights)
+        tolerance = COMPRESSED_TOLERANCE if arguments.compression else 1e-5
+        is_correct = bool(np.allclose(applied[saved.index], expected, rtol=tolerance))
         event = [time.monotonic(), saved.index, len(saved.batch_indexes), is_correct]
         with open(directory / f"saved-{group}-{rank}", "a") as file:
             print(json.dumps(event), file=file)
 
-    with Replica(state, apply_update, on_saved=record_saved_step) as replica:
+    options = {"gradient_compression": "int8"} if arguments.compression else {}
+    with Replica(state, apply_update, on_saved=record_saved_step, **options) as replica:
         for step in replica.iter_steps(1_000_000):
             time.sleep(arguments.forward_seconds)
             started_at, request = time.monotonic(), directory / "crash"
@@ -73,6 +85,8 @@ def run_member(arguments):
                 delay = float(request.read_text())
                 request.unlink()
                 threading.Timer(delay, os.kill, (os.getpid(), signal.SIGKILL)).start()
+            if arguments.weighted:
+                replica.set_gradient_weight(get_weight(step.batch_index, arguments))
             gradient = pattern * get_factor(step.batch_index)
             for index, name in enumerate(reversed(state), 1):
                 ready_at = started_at + arguments.backward_seconds * index / LAYER_COUNT
@@ -132,9 +146,9 @@ def measure_crashes(job, arguments):
     stalls, admission_stalls = [], []
     for index in range(arguments.crashes):
         (job.directory / "stay-down").touch()
-        (job.directory / "delay").write_text(
-            str(reduce_seconds * (index + 0.5) / arguments.crashes)
-        )
+        first_phase, last_phase = arguments.phases
+        phase = first_phase + (last_phase - first_phase) * (index + 0.5) / arguments.crashes
+        (job.directory / "delay").write_text(str(reduce_seconds * phase))
         (job.directory / "delay").rename(job.directory / "crash")
         gaps = job.wait_for_steps(len(job.read_steps()) - 1, group_count - 1, 2)
         stalls.append(max(gaps) - step_seconds)
@@ -164,6 +178,11 @@ def main():
     parser.add_argument("--forward-seconds", type=float, default=0.1)
     parser.add_argument("--backward-seconds", type=float, default=0.2)
     parser.add_argument("--crashes", type=int, default=10)
+    parser.add_argument(
+        "--phases", type=float, nargs=2, default=(0, 1), help="the crashes' range, in all-reduces"
+    )
+    parser.add_argument("--weighted", action="store_true", help="unequal gradient weights")
+    parser.add_argument("--compression", action="store_true", help="int8")
     parser.add_argument("--python", default=sys.executable, help="that of the version to measure")
     parser.add_argument("--member", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
