@@ -3,6 +3,7 @@
 import asyncio
 import random
 import threading
+import time
 from contextlib import ExitStack
 
 import numpy as np
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from epochfence.protocol.records import Address
+from epochfence.repair import download
 from epochfence.repair.coverage import Coverage
 from epochfence.repair.download import ResultDownload
 from epochfence.repair.server import AttemptKey, Results, ResultServer
@@ -100,6 +102,36 @@ def test_silent_source_does_not_prevent_the_repair(serve_results):
     with create_listener("127.0.0.1", [0], TOKEN) as silent:
         source = serve_results(create_results([*QUARTERS, WITHHELD]))
         assert download_results(create_results([]), [Address(*silent.getsockname()), source])
+
+
+def test_request_to_a_stopped_source_is_repeated_before_its_timeout(serve_results, monkeypatch):
+    """The second source answers only once the first has stopped with an open request."""
+    monkeypatch.setattr(download, "SILENCE_TIMEOUT_SECONDS", 60)
+    monkeypatch.setattr(download, "LATE_INVENTORY_SECONDS", 60)
+    monkeypatch.setattr(download, "INVENTORY_TIMEOUT_SECONDS", 60)
+    has_stopped, may_continue = threading.Event(), threading.Event()
+    eighths = [(0, start, 50_000) for start in range(0, 400_000, 50_000)]
+
+    class StoppedResults(Results):
+        def get_bytes(self, span):
+            has_stopped.set()
+            may_continue.wait(30)
+            return super().get_bytes(span)
+
+    class LateResults(Results):
+        def get_bytes(self, span):
+            assert has_stopped.wait(30)
+            return super().get_bytes(span)
+
+    whole = create_results([*eighths, WITHHELD])
+    sources = [kind(KEY, whole.outputs, whole.spans) for kind in (StoppedResults, LateResults)]
+    start_time = time.monotonic()
+    try:
+        spans = download_results(create_results([]), list(map(serve_results, sources)))
+    finally:
+        may_continue.set()
+    assert sorted(spans) == sorted(whole.spans)
+    assert time.monotonic() - start_time < 20
 
 
 def test_source_with_a_result_outside_the_update_is_ignored(serve_results):

@@ -5,11 +5,12 @@ withheld block exist only once every gradient is verified, so any complete set i
 """
 
 import logging
+import math
 import socket
 import threading
 import time
 from collections import Counter, deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
@@ -17,7 +18,8 @@ from xxhash import xxh3_64_intdigest
 from epochfence.errors import ProtocolError, RefusedError
 from epochfence.protocol.records import Address
 from epochfence.repair.coverage import Coverage, Span
-from epochfence.repair.server import Inventory, ResultRequest, Results
+from epochfence.repair.server import Inventory, ResultRequest, Results, shorten_retransmissions
+from epochfence.state.memory import Array
 from epochfence.transport.blocking import receive_frame, send_frame, set_kernel_timeouts, shut_down
 from epochfence.transport.credentials import Token
 from epochfence.transport.handshake import Channel
@@ -36,6 +38,8 @@ MIN_REQUEST_BYTES = 96 << 10
 REQUESTS_PER_SOURCE = 32
 """Small requests let fast sources do the work of slow ones, and keep the links' queues short."""
 MAX_OPEN_REQUEST_COUNT = 2
+MIN_OVERDUE_SECONDS, OVERDUE_FACTOR = 0.03, 2
+"""The open requests are overdue after this many times the duration that the rate so far implies."""
 
 
 class _Round:
@@ -43,9 +47,25 @@ class _Round:
 
     def __init__(self, lengths: list[int], held: list[Span], source_count: int) -> None:
         self.claimed, self.offered = Coverage(lengths, held), Coverage(lengths, held)
+        self.received = Coverage(lengths, held)
         self.holder_counts: Counter[Span] = Counter()
-        self.unanswered_count = self.running_count = source_count
+        self.unanswered_count = source_count
+        self.busy_groups: set[int] = set()
+        """The sources that have answered, and have open requests or may claim a span."""
+        self.idle_groups: set[int] = set()
+        """Those whose spans are all claimed."""
         self.is_started = self.is_ended = False
+        self.started_at = self.progressed_at = 0.0
+        self.received_bytes = self.open_bytes = 0
+
+    def get_overdue_time(self) -> float:
+        """Return when the link is idle if no span arrives, so that duplicates delay nothing."""
+        if not (self.received_bytes and self.idle_groups):
+            return math.inf
+        rate = self.received_bytes / max(MIN_OVERDUE_SECONDS, self.progressed_at - self.started_at)
+        return self.progressed_at + max(
+            MIN_OVERDUE_SECONDS, OVERDUE_FACTOR * self.open_bytes / rate
+        )
 
 
 class ResultDownload:
@@ -106,16 +126,29 @@ class ResultDownload:
             )
             if current.offered.is_complete:
                 wait_for(has_all_answers, LATE_INVENTORY_SECONDS)
-                current.is_started = True
+                current.is_started, current.started_at = True, time.monotonic()
                 self._condition.notify_all()
-                wait_for(
-                    lambda: (
-                        self._results is None or current.running_count == current.unanswered_count
-                    )
-                )
+                self._wait_for_spans(current)
             current.is_ended = True
             self._condition.notify_all()
             return current.is_started and self._results is not None
+
+    def _wait_for_spans(self, current: _Round) -> None:
+        """One lost packet can stop a flow for seconds, so idle sources repeat overdue requests."""
+        while self._results is not None and current.busy_groups:
+            if current.received.is_complete:
+                return
+            if (seconds := current.get_overdue_time() - time.monotonic()) > 0:
+                self._condition.wait(min(seconds, SILENCE_TIMEOUT_SECONDS))
+            else:
+                self._release_claims(current)
+
+    def _release_claims(self, current: _Round) -> None:
+        current.claimed = Coverage(self._lengths, self._held)
+        current.busy_groups |= current.idle_groups
+        current.idle_groups.clear()
+        current.progressed_at = time.monotonic()
+        self._condition.notify_all()
 
     def _use_source(self, current: _Round, group: int) -> None:
         has_answered, connection = False, None
@@ -127,14 +160,16 @@ class ResultDownload:
             with self._condition:
                 self._connections.add(connection)
             set_kernel_timeouts(connection, SILENCE_TIMEOUT_SECONDS, SILENCE_TIMEOUT_SECONDS)
+            shorten_retransmissions(connection)
             send_frame(connection, ResultRequest(self._key))
             spans = receive_frame(connection, Inventory, MAX_INVENTORY_BYTES).spans
             if not all(map(current.offered.is_valid, spans)):
                 raise ProtocolError("an inventory has a result outside the update")
             has_answered = True
-            self._download_spans(
-                connection, self._iter_requests(current, self._offer_spans(current, spans))
-            )
+            useful = self._offer_spans(current, group, spans)
+            while self._wait_for_work(current, group):
+                self._download_spans(connection, current, useful)
+                self._mark_idle(current, group)
         except (OSError, RefusedError, KeyError) as error:
             logger.debug("cannot copy results from group %d: %r", group, error)
             with self._condition:
@@ -142,13 +177,15 @@ class ResultDownload:
         finally:
             with self._condition:
                 current.unanswered_count -= not has_answered
-                current.running_count -= 1
+                current.busy_groups.discard(group)
                 if connection is not None:
                     self._connections.discard(connection)
                     connection.close()
                 self._condition.notify_all()
 
-    def _offer_spans(self, current: _Round, spans: tuple[Span, ...]) -> list[tuple[int, Span]]:
+    def _offer_spans(
+        self, current: _Round, group: int, spans: tuple[Span, ...]
+    ) -> list[tuple[int, Span]]:
         """Wait for the round's start, and return the useful spans with their indexes."""
         with self._condition:
             useful = [entry for entry in enumerate(spans) if not current.claimed.has_span(entry[1])]
@@ -156,6 +193,7 @@ class ResultDownload:
                 current.offered.add_span(span)
                 current.holder_counts[span] += 1
             current.unanswered_count -= 1
+            current.busy_groups.add(group)
             self._condition.notify_all()
             self._condition.wait_for(lambda: current.is_started or current.is_ended)
             # The rarest come first, since no other source can take them over at the end.
@@ -164,32 +202,46 @@ class ResultDownload:
     def _count_bytes(self, span: Span) -> int:
         return span[2] * self._item_bytes[span[0]]
 
-    def _iter_requests(
-        self, current: _Round, useful: list[tuple[int, Span]]
-    ) -> Iterator[dict[int, Span]]:
-        """Claim each request's spans just before it is sent."""
-        useful_bytes = sum(self._count_bytes(span) for _, span in useful)
-        min_bytes = max(MIN_REQUEST_BYTES, useful_bytes // REQUESTS_PER_SOURCE)
-        remaining = deque(useful)
-        while remaining and not current.is_ended and self._results is not None:
-            request, byte_count = {}, 0
-            with self._condition:
-                while remaining and byte_count < min_bytes:
-                    index, span = remaining.popleft()
-                    if not current.claimed.has_span(span):
-                        current.claimed.add_span(span)
-                        request[index] = span
-                        byte_count += self._count_bytes(span)
-            if request:
-                yield request
+    def _wait_for_work(self, current: _Round, group: int) -> bool:
+        """Return False once the round has ended."""
+        with self._condition:
+            self._condition.wait_for(lambda: current.is_ended or group in current.busy_groups)
+            return not current.is_ended
+
+    def _mark_idle(self, current: _Round, group: int) -> None:
+        with self._condition:
+            current.busy_groups.remove(group)
+            current.idle_groups.add(group)
+            self._condition.notify_all()
+
+    def _claim_spans(
+        self, current: _Round, remaining: deque[tuple[int, Span]], min_bytes: int
+    ) -> dict[int, Span]:
+        """Return the spans of the next request by their indexes, or none if all are claimed."""
+        request, byte_count = {}, 0
+        with self._condition:
+            is_running = not current.is_ended and self._results is not None
+            while is_running and remaining and byte_count < min_bytes:
+                index, span = remaining.popleft()
+                if not current.claimed.has_span(span):
+                    current.claimed.add_span(span)
+                    request[index] = span
+                    byte_count += self._count_bytes(span)
+            current.open_bytes += byte_count
+        return request
 
     def _download_spans(
-        self, connection: socket.socket, requests: Iterator[dict[int, Span]]
+        self, connection: socket.socket, current: _Round, useful: list[tuple[int, Span]]
     ) -> None:
-        open_requests: deque[dict[int, Span]] = deque()
+        """Return once all of `useful` is claimed, and this source's part of it has arrived."""
+        useful_bytes = sum(self._count_bytes(span) for _, span in useful)
+        min_bytes = max(MIN_REQUEST_BYTES, useful_bytes // REQUESTS_PER_SOURCE)
+        remaining, open_requests = deque(useful), deque[dict[int, Span]]()
         buffer = np.empty(0, np.uint8)
         while True:
-            while len(open_requests) < MAX_OPEN_REQUEST_COUNT and (request := next(requests, None)):
+            while len(open_requests) < MAX_OPEN_REQUEST_COUNT and (
+                request := self._claim_spans(current, remaining, min_bytes)
+            ):
                 send_frame(connection, ResultRequest(self._key, tuple(request)))
                 open_requests.append(request)
             if not open_requests:
@@ -197,16 +249,26 @@ class ResultDownload:
             for span in open_requests.popleft().values():
                 byte_count = self._count_bytes(span)
                 buffer = buffer if len(buffer) >= byte_count else np.empty(byte_count, np.uint8)
-                unfilled = (data := buffer[:byte_count]).data
-                while unfilled:
-                    unfilled = unfilled[
-                        receive_buffers(connection, [unfilled], socket.MSG_WAITALL) :
-                    ]
-                    self._received_at = time.monotonic()
-                # A span may overlap verified elements, so it is verified before it is copied.
-                if xxh3_64_intdigest(data.data) != span[3]:
-                    raise ProtocolError(f"a result of {byte_count} bytes has an incorrect checksum")
-                with self._condition:
-                    if self._results is not None:
-                        self._results.get_bytes(span)[:] = data
-                        self._held.append(span)
+                self._receive_span(connection, current, span, buffer[:byte_count])
+
+    def _receive_span(
+        self, connection: socket.socket, current: _Round, span: Span, data: Array
+    ) -> None:
+        unfilled = data.data
+        while unfilled:
+            unfilled = unfilled[receive_buffers(connection, [unfilled], socket.MSG_WAITALL) :]
+            self._received_at = time.monotonic()
+        # A span may overlap verified elements, so it is verified before it is copied.
+        if xxh3_64_intdigest(data.data) != span[3]:
+            raise ProtocolError(f"a result of {len(data)} bytes has an incorrect checksum")
+        with self._condition:
+            if self._results is not None and not current.received.has_span(span):
+                self._results.get_bytes(span)[:] = data
+                self._held.append(span)
+                current.received.add_span(span)
+            current.received_bytes += len(data)
+            current.open_bytes -= len(data)
+            current.progressed_at = self._received_at
+            # While no source is idle, neither the round's end nor a duplicate is near.
+            if current.idle_groups or current.received.is_complete:
+                self._condition.notify_all()

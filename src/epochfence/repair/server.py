@@ -24,6 +24,11 @@ TCP_RTO_MIN_US = 45
 MIN_RETRANSMISSION_TIMEOUT_US = 20_000
 
 
+def shorten_retransmissions(connection: socket.socket) -> None:
+    with suppress(OSError):  # Before Linux 6.15.
+        connection.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MIN_US, MIN_RETRANSMISSION_TIMEOUT_US)
+
+
 class AttemptKey(Record, frozen=True):
     """Results of different attempts may have different gradients, and are never combined."""
 
@@ -80,10 +85,7 @@ class ResultServer:
     def _serve_connection(self, connection: socket.socket) -> None:
         try:
             set_kernel_timeouts(connection, IDLE_TIMEOUT_SECONDS, IDLE_TIMEOUT_SECONDS)
-            with suppress(OSError):  # Before Linux 6.15.
-                connection.setsockopt(
-                    socket.IPPROTO_TCP, TCP_RTO_MIN_US, MIN_RETRANSMISSION_TIMEOUT_US
-                )
+            shorten_retransmissions(connection)
             while True:
                 self._serve_request(
                     connection, receive_frame(connection, ResultRequest, MAX_REQUEST_BYTES)
