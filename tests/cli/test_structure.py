@@ -31,7 +31,7 @@ def test_only_the_transport_package_reads_and_writes_network_sockets():
     }
     assert "transport/stream.py" in modules
     outside = {name for name in modules if not name.startswith(("transport/", "testing/"))}
-    assert outside == {"rank/watchdog.py"}  # It reads a socket pair from its parent process.
+    assert outside == {"rank/watchdog.py", "aggregator/process.py"}  # Each reads a socket pair.
 
 
 def test_a_public_class_name_has_one_meaning():

@@ -5,8 +5,6 @@ import itertools
 import socket
 import time
 from collections.abc import Callable, Mapping
-from functools import partial
-from operator import attrgetter
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -18,23 +16,20 @@ from epochfence.group.context import (
     SendToRanks,
 )
 from epochfence.group.dialer import Dialer, RefusalPolicy, draw_delay, sleep_with_jitter
-from epochfence.group.links import RECONNECT_TIMEOUT_SECONDS
 from epochfence.group.machine import MAX_FREQUENT_GROUP_COUNT, GroupMachine
+from epochfence.group.rank_connections import RankConnections
 from epochfence.group.session import LeaderIdentity
 from epochfence.monitoring.history import HistoryWriter
 from epochfence.protocol.discovery import ServiceInfo
 from epochfence.protocol.member_settings import MemberSettings
-from epochfence.protocol.own_checksums import CHECKSUM_FIELDS, select_own_checksums
 from epochfence.protocol.rank_messages import Join, RankCommand, RankReply
 from epochfence.protocol.records import Address, HardState, ProgressRecord
 from epochfence.protocol.service_messages import (
     Directive,
     FromService,
     Heartbeat,
-    KeepAlive,
     PackedProposal,
     Ping,
-    ProcessExited,
     RankRefused,
     Refusal,
     Release,
@@ -42,16 +37,14 @@ from epochfence.protocol.service_messages import (
     Vote,
 )
 from epochfence.system.run_file import read_run
-from epochfence.transport.connection import Connection, is_process_dead
+from epochfence.transport.connection import Connection
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.packing import unpack_proposal
-from epochfence.transport.sockets import EXTENDED_USER_TIMEOUT_MS, extend_user_timeout
 
 WELCOME_TIMEOUT_SECONDS = 10.0
 PROBE_SECONDS = 1.0
 REDIAL_SPREAD_SECONDS_PER_GROUP = 0.005
 STORAGE_RETRY_SECONDS = 1.0
-_get_ranks, _get_command = attrgetter("ranks"), attrgetter("command")
 
 
 class RecordStore(Protocol):
@@ -82,7 +75,6 @@ class Leader:
         previous_releases: Mapping[int, Release],
     ) -> None:
         """`previous_releases` has the ranks of the program's previous Replica, by process id."""
-        self._previous_releases = previous_releases
         self._addresses, self._memory, self._history = settings.quorum, memory, history
         self._execute_locally, self._refusals = execute_locally, refusals
         self._machine = GroupMachine(identity, *memory.load_records(), time.monotonic())
@@ -94,8 +86,14 @@ class Leader:
         self._session_changed: dict[Address, asyncio.Event] = {}
         self._addresses_changed = asyncio.Event()
         self._was_responsive = False
-        self._ranks: dict[int, Connection[RankReply]] = {}
-        self._reconnect_waits: set[asyncio.Task[None]] = set()
+        self.ranks = RankConnections(
+            self._machine,
+            credentials,
+            previous_releases,
+            self._execute_or_defer,
+            self._report_refusal,
+        )
+        self._has_other_ranks = identity.group_size > 1
         self._is_executing = self._is_closed = self._is_execution_scheduled = False
         self._reconnect_at = 0.0
         self._run_file_path = settings.run_file_path
@@ -117,10 +115,7 @@ class Leader:
         self._is_closed = True
         for session, _ in list(self._sessions.values()):
             session.close()
-        for connection in list(self._ranks.values()):
-            connection.close()
-        for task in self._reconnect_waits:
-            task.cancel()
+        self.ranks.close()
 
     def release_from_run(self, run_number: int, release: Release) -> None:
         """Release the ranks if they belong to run `run_number`, which has ended."""
@@ -131,7 +126,8 @@ class Leader:
             self._execute_effects()
 
     def advance(self) -> None:
-        self._machine.advance(time.monotonic())
+        self._machine.advance(now := time.monotonic())
+        self.ranks.advance(now)
         if self._was_responsive and not self._machine.service.is_responsive:
             self._wake_dialers()
         self._was_responsive = self._machine.service.is_responsive
@@ -160,24 +156,12 @@ class Leader:
         self._is_executing = True
         try:
             while effects := self._machine.take_effects():
-                if self._ranks:
-                    self._send_commands(effects)
+                if self._has_other_ranks:
+                    self.ranks.send_commands([e for e in effects if type(e) is SendToRanks])
                 for effect in effects:
                     self._execute_effect(effect)
         finally:
             self._is_executing = False
-
-    def _send_commands(self, effects: list[GroupEffect]) -> None:
-        """Send consecutive commands for the same ranks with one system call per rank."""
-        sends = [effect for effect in effects if type(effect) is SendToRanks]
-        for ranks, batch in itertools.groupby(sends, _get_ranks):
-            commands = list(map(_get_command, batch))
-            if CHECKSUM_FIELDS.keys().isdisjoint(map(type, commands)):
-                Connection.broadcast_messages(filter(None, map(self._ranks.get, ranks)), commands)
-                continue
-            for rank in filter(self._ranks.__contains__, ranks):
-                own_commands = [select_own_checksums(command, rank) for command in commands]
-                Connection.broadcast_messages((self._ranks[rank],), own_commands)
 
     def _execute_effect(self, effect: GroupEffect) -> None:
         if isinstance(effect, SendToRanks):
@@ -199,69 +183,13 @@ class Leader:
         self._machine.handle_persisted(error, time.monotonic())
         self._execute_effects()
 
-    # The ranks.
-
-    async def attach_rank(self, client: socket.socket) -> None:
-        join: Join | None = None
-
-        def handle_message(message: RankReply) -> None:
-            nonlocal join
-            if isinstance(message, KeepAlive):
-                self.handle_reply(message.rank, message)
-            elif isinstance(message, ProcessExited):
-                self._close_exited_rank(message)
-                connection.close()
-            elif isinstance(message, Join) and self._admit_rank(message, connection):
-                join = message
-                connection.frame_timeout = EXTENDED_USER_TIMEOUT_MS / 1000
-                connection.on_message = partial(self.handle_reply, join.rank)
-            else:
-                connection.close()
-
-        def handle_close() -> None:
-            if join and self._ranks.get(join.rank) is connection and not self._is_closed:
-                task = asyncio.create_task(self._wait_for_reconnection(join, connection))
-                self._reconnect_waits.add(task)
-                task.add_done_callback(self._reconnect_waits.discard)
-
-        connection: Connection[RankReply] = Connection(RankReply, handle_message, handle_close)
-        await connection.attach_client(extend_user_timeout(client))
-
-    async def _wait_for_reconnection(self, join: Join, closed: Connection[RankReply]) -> None:
-        deadline = time.monotonic() + RECONNECT_TIMEOUT_SECONDS
-        if not await is_process_dead(join.address):
-            await asyncio.sleep(max(0.0, deadline - time.monotonic()))
-        if self._ranks.get(join.rank) is closed:
-            self._remove_rank(join.rank)
-
-    def _remove_rank(self, rank: int) -> None:
-        self._ranks.pop(rank).close()
-        self._machine.handle_rank_lost(rank, "its connection closed", time.monotonic())
-        self._execute_or_defer()
-
-    def _close_exited_rank(self, exited: ProcessExited) -> None:
-        process_id = self._machine.ranks.find_process_id(exited.rank)
-        if process_id == exited.process_id and exited.rank in self._ranks:
-            self._remove_rank(exited.rank)
-
     def list_linked_processes(self) -> tuple[int, ...]:
         return self._machine.released_process_ids
 
-    def _admit_rank(self, join: Join, connection: Connection[RankReply]) -> bool:
-        if release := self._previous_releases.get(join.process_id):
-            connection.send_message(release)  # It was paused or cut off, and missed the first one.
-            return False
-        if refusal := self._machine.handle_join(join, time.monotonic()):
-            connection.send_message(refusal)
-            if (session := self._context.session) in self._sessions:
-                report = RankRefused(join.group, join.address.host, refusal.reason)
-                self._sessions[session][0].send_message(report)
-            return False
-        if replaced := self._ranks.get(join.rank):
-            replaced.close()
-        self._ranks[join.rank] = connection
-        self._execute_or_defer()
-        return True
+    def _report_refusal(self, join: Join, refusal: Refusal) -> None:
+        if (session := self._context.session) in self._sessions:
+            report = RankRefused(join.group, join.address.host, refusal.reason)
+            self._sessions[session][0].send_message(report)
 
     # The service.
 

@@ -13,6 +13,7 @@ from epochfence.protocol.rank_messages import (
     RankCommand,
     RankHeartbeat,
     RankReply,
+    UseAggregator,
 )
 from epochfence.protocol.records import Address
 from epochfence.protocol.service_messages import KeepAlive, Leave, Ping, Refusal, Stop
@@ -20,7 +21,7 @@ from epochfence.protocol.service_messages import KeepAlive, Leave, Ping, Refusal
 RECONNECT_TIMEOUT_SECONDS = 1.0
 """A live rank without a connection is lost after this time."""
 MAX_RESENT_REPLY_COUNT = 64
-_UNCOUNTED_COMMANDS = frozenset((Ping, Refusal))
+_UNCOUNTED_COMMANDS = frozenset((Ping, Refusal, UseAggregator))
 _UNCOUNTED_REPLIES = frozenset((RankHeartbeat, KeepAlive, Leave, Stop))
 """They are periodic, or every new connection repeats them."""
 

@@ -169,7 +169,8 @@ class GroupMachine:
         if refusal := self.ranks.check_join(join, self.service.get_job_id(), now):
             return refusal
         link, cause = self._links.get(join.rank), "was restarted"
-        if link and self.ranks.find_process_id(join.rank) == join.process_id:
+        is_same_process = link and self.ranks.find_process_id(join.rank) == join.process_id
+        if is_same_process and self.ranks.is_complete:
             self._run_deferred_work()
         if link and not link.is_continued_by(join, self._address):
             link = None

@@ -111,6 +111,9 @@ class RankTable:
     def get_missing(self) -> list[int]:
         return [rank for rank in range(self._group_size) if rank not in self._ranks]
 
+    def list_silent_ranks(self, since: float) -> list[int]:
+        return [rank for rank, entry in self._ranks.items() if entry.heard_at < since]
+
     def get_joins(self) -> list[Join]:
         return [self._ranks[rank].join for rank in self.get_ranks()]
 

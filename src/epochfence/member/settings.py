@@ -10,6 +10,7 @@ from epochfence.errors import ConfigurationError
 from epochfence.protocol.failure_domains import parse_failure_domain
 from epochfence.protocol.inputs import INPUT_NAME_PATTERN
 from epochfence.protocol.member_settings import (
+    DEFAULT_AGGREGATOR_FAN_OUT,
     MemberSettings,
     get_default_directory,
     get_rank_directory,
@@ -24,7 +25,7 @@ from epochfence.transport.handshake import load_token
 from epochfence.transport.interfaces import parse_interfaces
 
 ValueT = TypeVar("ValueT")
-MAX_GROUP_SIZE = 4096
+MAX_GROUP_SIZE = 8192
 
 
 class SettingKeywords(TypedDict, total=False):
@@ -51,6 +52,7 @@ class SettingKeywords(TypedDict, total=False):
     connect_timeout: float | None
     gradient_compression: str | None
     warmup_check: bool | None
+    aggregator_fan_out: int | None
 
 
 def parse_port_range(text: str) -> range:
@@ -64,6 +66,12 @@ def parse_port_range(text: str) -> range:
 def _parse_index(text: str) -> int:
     if not 0 <= int(text) < MAX_GROUP_COUNT:
         raise ValueError(f"expected a non-negative integer below {MAX_GROUP_COUNT}")
+    return int(text)
+
+
+def _parse_fan_out(text: str) -> int:
+    if int(text) < 1:
+        raise ValueError("expected a positive integer")
     return int(text)
 
 
@@ -158,6 +166,8 @@ def load_settings(**keywords: Unpack[SettingKeywords]) -> MemberSettings:
         program_file_path=read_setting("program_file", Path),
         failure_domain=read_setting("failure_domain", parse_failure_domain) or "",
         interface_address=interface_address,
+        aggregator_fan_out=read_setting("aggregator_fan_out", _parse_fan_out)
+        or DEFAULT_AGGREGATOR_FAN_OUT,
         warmup_check=read_setting("warmup_check", _parse_boolean) is not False,
         gradient_compression=read_setting("gradient_compression", _parse_compression),
     )

@@ -9,6 +9,9 @@ from epochfence.protocol.records import Address
 from epochfence.protocol.schedule import BatchPosition
 
 DEFAULT_DATA_DIRECTORY = Path(".epochfence")
+DEFAULT_AGGREGATOR_FAN_OUT = 64
+MIN_AGGREGATOR_COUNT = 4
+"""A group that would have fewer has none."""
 
 
 def get_default_directory(quorum: tuple[Address, ...]) -> Path:
@@ -69,3 +72,12 @@ class MemberSettings:
     """Off, since it changes the arithmetic. Set it if the all-reduce outlasts the backward pass:
     "int4" sends 27% of the bytes of bfloat16. See journal/gradient-compression.md."""
     failure_domain: str = ""
+    aggregator_fan_out: int = DEFAULT_AGGREGATOR_FAN_OUT
+
+    @property
+    def aggregated_ranks(self) -> range:
+        """The ranks that connect to their leader through this member's aggregator."""
+        fan_out = self.aggregator_fan_out
+        if self.group_size <= MIN_AGGREGATOR_COUNT * fan_out or self.rank % fan_out:
+            return range(0)
+        return range(self.rank + 1, min(self.rank + 1 + fan_out, self.group_size))

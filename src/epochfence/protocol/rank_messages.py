@@ -275,6 +275,12 @@ class RecordRefusal(Message, frozen=True):
     reason: str
 
 
+class UseAggregator(Message, frozen=True):
+    """The rank moves its link to this aggregator, unless it cannot connect to it."""
+
+    address: Address
+
+
 # Rank to leader.
 
 
@@ -440,7 +446,7 @@ RankCommand = (
     | CopyStripe | KeepStripes | ScheduleRevision | ProbeLinks | LogWarning
     | CompareRepetition | CompareMembers | CompareWarmup | RecordRefusal
     | LogStack | PrepareSource | Release | Refusal | Ping | ReplacementNotice
-    | UploadStripe
+    | UploadStripe | UseAggregator
     | StartScatter | RepairReduce
 )  # fmt: skip
 RankReply = (

@@ -14,6 +14,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
+from epochfence.aggregator.process import AggregatorProcess, AggregatorSettings
 from epochfence.errors import RefusedError
 from epochfence.group.dialer import Dialer, LocalHostFinder, RefusalPolicy, sleep_with_jitter
 from epochfence.group.leader import Leader, RecordStore
@@ -130,6 +131,22 @@ class MemberClient:
         self._leader_heard_at = 0.0
         self._link_failure: str | None = None
         self._link_lost = asyncio.Event()
+        self._link_address: Address | None = None
+        """The address of the leader, or of the aggregator through which `_link` reaches it."""
+        self._move_task: asyncio.Task[None] | None = None
+        self._aggregator: AggregatorProcess | None = None
+        if children := settings.aggregated_ranks:
+            ports = (settings.ports.start, settings.ports.stop)
+            self._aggregator = AggregatorProcess(
+                AggregatorSettings(
+                    settings.token,
+                    Channel.GROUP,
+                    self.address.host,
+                    ports,
+                    children.start,
+                    len(children),
+                )
+            )
         self._leader: Leader | None = None
         if settings.rank == 0:
             assert memory is not None
@@ -183,6 +200,10 @@ class MemberClient:
             self._is_released = True
             # The port closes first, so that the service's probe finds the member gone.
             self._listener.close()
+            if self._move_task:
+                self._move_task.cancel()
+            if self._aggregator:
+                self._aggregator.close()
             if self._link:
                 self._link.close()
             if self._leader:
@@ -257,7 +278,14 @@ class MemberClient:
 
     async def _accept_client(self, client: socket.socket, channel: int) -> None:
         if channel == Channel.GROUP and self._leader:
-            await self._leader.attach_rank(client)
+            await self._leader.ranks.attach_rank(client)
+        elif channel == Channel.AGGREGATOR and self._leader:
+            await self._leader.ranks.attach_aggregator(client)
+        elif channel == Channel.RECALL:
+            client.close()
+            if self._link and self._redirect and self._link_address != self._redirect.leader:
+                self._link.close()
+                self._handle_link_closed(self._link)
         elif channel == Channel.PROBE:
             await answer_probe(client)
         else:
@@ -266,7 +294,7 @@ class MemberClient:
     def _get_receiver(self) -> Address | None:
         if self._leader:
             return self._leader.service_address
-        return self._redirect.leader if self._link and self._redirect else None
+        return self._link_address if self._link else None
 
     def _report_receiver(self) -> None:
         self._reported_receiver = self._get_receiver()
@@ -281,6 +309,9 @@ class MemberClient:
         self._report_receiver()
         if self._leader:
             self._leader.advance()
+        if self._aggregator:
+            leader = self.address if self._leader else self._redirect and self._redirect.leader
+            self._aggregator.maintain_child(leader, time.monotonic())
         if self.history and (counts := self._executor.count_stale_messages()) != self._stale_counts:
             self._stale_counts = counts
             self.history.write_event("counters", counts)
@@ -411,9 +442,27 @@ class MemberClient:
         if old_link := self._link:
             old_link.close()
             self._handle_link_closed(old_link)
+        await self._open_link(connected, redirect, redirect.leader, is_direct=is_direct)
 
+    async def _move_link(self, redirect: Redirect, aggregator: Address) -> None:
+        old_link = self._link
+        with suppress(OSError, RefusedError):
+            connected = await connect_async(aggregator, Channel.GROUP, self._executor.credentials)
+            if old_link and old_link is self._link:
+                await self._open_link(connected, redirect, aggregator, is_direct=True)
+            else:
+                connected.close()
+
+    async def _open_link(
+        self, connected: socket.socket, redirect: Redirect, address: Address, *, is_direct: bool
+    ) -> None:
         def receive_command(command: ranks.RankCommand) -> None:
             self._is_link_accepted = type(command) is not Refusal
+            if type(command) is ranks.UseAggregator:
+                if self._move_task is None or self._move_task.done():
+                    move = self._move_link(redirect, command.address)
+                    self._move_task = self._loop.create_task(move)
+                return
             self._leader_link.record_command(command, redirect.leader)
             self._handle_command(expand_own_checksums(command, self._settings.rank))
 
@@ -422,7 +471,10 @@ class MemberClient:
         )
         await link.attach_socket(extend_user_timeout(connected))
         if link.is_open:
+            if self._link:
+                self._link.close()
             self._link, self._redirect, self._leader_heard_at = link, redirect, time.monotonic()
+            self._link_address = address
             first = self._leader_link.create_first_messages(
                 self._create_join(), is_direct=is_direct
             )

@@ -65,6 +65,9 @@ class Channel(IntEnum):
     PROBE = 6
     SAMPLES = 7
     RESULTS = 8
+    AGGREGATOR = 9
+    RECALL = 10
+    """A leader tells a rank behind an aggregator to connect directly. No frame follows."""
 
 
 class ClientRefusedError(RefusedError):

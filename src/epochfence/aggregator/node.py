@@ -1,0 +1,158 @@
+"""An aggregator: it forwards its children's messages in batches, and its parent's to each child."""
+
+import asyncio
+import itertools
+import math
+import socket
+from collections import Counter
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any
+
+from msgspec import Raw
+
+from epochfence.aggregator.frames import ChildMessages, Registration
+from epochfence.errors import RefusedError
+from epochfence.protocol.rank_messages import RankHeartbeat, RankReply
+from epochfence.protocol.records import Address
+from epochfence.transport.connection import Connection
+from epochfence.transport.credentials import Credentials
+from epochfence.transport.handshake import Channel
+from epochfence.transport.listener import accept_clients
+from epochfence.transport.sockets import connect_async, extend_user_timeout
+
+MESSAGE_DELAY_SECONDS = 0.005
+"""A message waits this long for those of the other children, unless all have sent its type."""
+HEARTBEAT_DELAY_SECONDS = 0.04
+RECONNECT_SECONDS = 0.5
+MAX_BATCH_MESSAGE_COUNT = 256
+_ParentFrame = list[tuple[list[int], list[Raw]]]
+
+
+@dataclass(frozen=True)
+class ChildProtocol:
+    message_type: Any
+    heartbeat_type: type
+
+
+CHILD_PROTOCOLS = {Channel.GROUP: ChildProtocol(RankReply, RankHeartbeat)}
+
+
+class Aggregator:
+    """It has children only while it has a connection to its parent."""
+
+    def __init__(self, credentials: Credentials, channel: Channel, registration: Registration):
+        self._credentials, self._channel, self._registration = credentials, channel, registration
+        self._protocol = CHILD_PROTOCOLS[channel]
+        self._loop = asyncio.get_running_loop()
+        self._parent_address: Address | None = None
+        self._parent: Connection[_ParentFrame] | None = None
+        self._parent_changed = asyncio.Event()
+        self._children: dict[int, Connection[Any]] = {}
+        self._tunnel_ids = itertools.count()
+        self._batch: ChildMessages[Any] = ChildMessages([], [])
+        self._type_counts: Counter[type] = Counter()
+        self._flush_at = math.inf
+        self._timer: asyncio.TimerHandle | None = None
+
+    def set_parent(self, address: Address) -> None:
+        if address != self._parent_address:
+            self._parent_address = address
+            self._parent_changed.set()
+
+    async def run(self, listener: socket.socket) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(accept_clients(listener, self._credentials, self._accept_child))
+            await self._parent_changed.wait()
+            while True:
+                self._parent_changed.clear()
+                with suppress(OSError, RefusedError):
+                    await self._serve_parent()
+                await asyncio.sleep(RECONNECT_SECONDS)
+
+    async def _serve_parent(self) -> None:
+        assert self._parent_address is not None
+        connected = await connect_async(self._parent_address, Channel.AGGREGATOR, self._credentials)
+        parent: Connection[_ParentFrame] = Connection(
+            _ParentFrame, self._deliver_messages, self._parent_changed.set
+        )
+        await parent.attach_socket(extend_user_timeout(connected))
+        self._parent = parent
+        parent.send_message(ChildMessages([], [], self._registration))
+        await self._parent_changed.wait()
+        self._parent = None
+        parent.close()
+        while self._children:
+            self._children.popitem()[1].close()
+        self._flush_batch()
+
+    async def _accept_child(self, client: socket.socket, channel: int) -> None:
+        parent = self._parent
+        if channel != self._channel or parent is None:
+            client.close()
+            return
+        tunnel_id = -1
+
+        def open_tunnel(message: object) -> None:
+            # The parent relies on ids that ascend in the order of their first messages.
+            nonlocal tunnel_id
+            if self._parent is not parent:
+                child.close()
+                return
+            tunnel_id = next(self._tunnel_ids)
+            self._children[tunnel_id] = child
+            child.on_message = forward_message
+            forward_message(message)
+
+        def forward_message(message: object) -> None:
+            self._add_message(tunnel_id, message)
+
+        def close_tunnel() -> None:
+            if self._children.pop(tunnel_id, None):
+                self._add_message(tunnel_id, None)
+
+        child: Connection[Any] = Connection(self._protocol.message_type, open_tunnel, close_tunnel)
+        await child.attach_client(extend_user_timeout(client))
+
+    def _add_message(self, tunnel_id: int, message: object) -> None:
+        batch, message_type = self._batch, type(message)
+        batch.tunnel_ids.append(tunnel_id)
+        batch.messages.append(message)
+        if message_type is self._protocol.heartbeat_type:
+            delay = HEARTBEAT_DELAY_SECONDS
+        else:
+            self._type_counts[message_type] += 1
+            is_complete = self._type_counts[message_type] >= self._registration.child_count
+            if is_complete:
+                del self._type_counts[message_type]
+            delay = 0.0 if is_complete or message is None else MESSAGE_DELAY_SECONDS
+        if len(batch.messages) >= MAX_BATCH_MESSAGE_COUNT:
+            self._flush_batch()
+        elif (flush_at := self._loop.time() + delay) < self._flush_at:
+            if self._timer:
+                self._timer.cancel()
+            self._flush_at, self._timer = flush_at, self._loop.call_later(delay, self._flush_batch)
+
+    def _flush_batch(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        batch, self._batch = self._batch, ChildMessages([], [])
+        self._flush_at, self._timer = math.inf, None
+        if self._parent and batch.messages:
+            self._parent.send_message(batch)
+
+    def _deliver_messages(self, deliveries: _ParentFrame) -> None:
+        """Each child gets its messages of this frame in one write."""
+        written: set[Connection[Any]] = set()
+        for tunnel_ids, messages in deliveries:
+            if not messages:
+                for tunnel_id in self._children.keys() & tunnel_ids:
+                    self._children.pop(tunnel_id).close()
+                continue
+            children = list(filter(None, map(self._children.get, tunnel_ids)))
+            for child in children:
+                child.coalesce_frames()
+            written.update(children)
+            Connection.broadcast_messages(children, messages)
+        for child in written:
+            child.flush_frames()

@@ -1,0 +1,94 @@
+"""The parent's end of an aggregator's connection."""
+
+import socket
+from collections.abc import Callable, Sequence
+from typing import Any, Generic
+
+from epochfence.aggregator.frames import ChildMessages, Delivery, Registration
+from epochfence.transport.connection import Connection
+from epochfence.transport.framing import MessageT
+
+MAX_FRAME_DELIVERY_COUNT = 128
+"""This bounds the size of a frame, in which each child may get a message of its own."""
+
+
+class Tunnel(Generic[MessageT]):
+    """A child's connection behind an aggregator. It is used like a Connection."""
+
+    __slots__ = ("id", "on_close", "on_message", "uplink")
+    on_message: Callable[[MessageT], None]
+    on_close: Callable[[], None]
+    """It is called when the child or the aggregator closes the tunnel, but not by `close`."""
+
+    def __init__(self, uplink: "Uplink[MessageT]", tunnel_id: int) -> None:
+        self.uplink, self.id = uplink, tunnel_id
+
+    def send_message(self, message: object) -> None:
+        self.uplink.queue_messages([self.id], [message])
+        self.uplink.flush_messages()
+
+    def close(self) -> None:
+        if self.uplink.tunnels.pop(self.id, None):
+            self.uplink.queue_messages([self.id], [])
+            self.uplink.flush_messages()
+
+
+class Uplink(Generic[MessageT]):
+    def __init__(
+        self,
+        message_type: Any,
+        on_tunnel: Callable[[Tunnel[MessageT]], None],
+        on_change: Callable[["Uplink[MessageT]"], None],
+        on_read_end: Callable[[], None],
+    ) -> None:
+        """`on_tunnel` sets a new tunnel's callbacks. `on_change` follows `registration`."""
+        self._on_tunnel, self._on_change = on_tunnel, on_change
+        frame_type: Any = ChildMessages[message_type]
+        self._connection: Connection[ChildMessages[MessageT]] = Connection(
+            frame_type, self._dispatch_messages, self._handle_close, on_read_end
+        )
+        self.registration: Registration | None = None
+        """It is None before the first frame, and after the connection has closed."""
+        self.tunnels: dict[int, Tunnel[MessageT]] = {}
+        self._last_tunnel_id = -1
+        self._deliveries: list[Delivery] = []
+
+    async def attach_client(self, accepted: socket.socket) -> None:
+        await self._connection.attach_client(accepted)
+
+    def _dispatch_messages(self, frame: ChildMessages[MessageT]) -> None:
+        if frame.registration:
+            self.registration = frame.registration
+            self._on_change(self)
+        tunnels = self.tunnels
+        for tunnel_id, message in zip(frame.tunnel_ids, frame.messages, strict=False):
+            if (tunnel := tunnels.get(tunnel_id)) is None:
+                if tunnel_id <= self._last_tunnel_id:  # This side has closed it.
+                    continue
+                self._last_tunnel_id = tunnel_id
+                tunnel = tunnels[tunnel_id] = Tunnel(self, tunnel_id)
+                self._on_tunnel(tunnel)
+            if message is None:
+                tunnels.pop(tunnel_id).on_close()
+            else:
+                tunnel.on_message(message)
+
+    def _handle_close(self) -> None:
+        self.registration = None
+        self._on_change(self)
+        while self.tunnels:
+            self.tunnels.popitem()[1].on_close()
+
+    def queue_messages(self, tunnel_ids: list[int], messages: Sequence[object]) -> None:
+        self._deliveries.append((tunnel_ids, list(messages)))
+        if len(self._deliveries) >= MAX_FRAME_DELIVERY_COUNT:
+            self.flush_messages()
+
+    def flush_messages(self) -> None:
+        if self._deliveries:
+            deliveries, self._deliveries = self._deliveries, []
+            self._connection.send_message(deliveries)
+
+    def close(self) -> None:
+        self.flush_messages()
+        self._connection.close()
