@@ -128,13 +128,13 @@ class RankConnections:
     # Connections.
 
     async def attach_rank(self, client: socket.socket) -> None:
-        def handle_message(message: RankReply) -> None:
-            if self._handle_first_message(connection, message) and isinstance(message, Join):
-                nonlocal rank
-                rank, connection.frame_timeout = message.rank, EXTENDED_USER_TIMEOUT_MS / 1000
-            self._on_input()
-
         rank: int | None = None
+
+        def handle_message(message: RankReply) -> None:
+            nonlocal rank
+            if self._handle_first_message(connection, message) and isinstance(message, Join):
+                rank, connection.frame_timeout = message.rank, EXTENDED_USER_TIMEOUT_MS / 1000
+
         connection: Connection[RankReply] = Connection(
             RankReply, handle_message, lambda: self._handle_close(rank, connection), self._on_input
         )

@@ -310,8 +310,10 @@ class MemberClient:
         if self._leader:
             self._leader.advance()
         if self._aggregator:
-            leader = self.address if self._leader else self._redirect and self._redirect.leader
-            self._aggregator.maintain_child(leader, time.monotonic())
+            leader = self._redirect.leader if self._redirect else None
+            self._aggregator.maintain_child(
+                self.address if self._leader else leader, time.monotonic()
+            )
         if self.history and (counts := self._executor.count_stale_messages()) != self._stale_counts:
             self._stale_counts = counts
             self.history.write_event("counters", counts)

@@ -79,6 +79,7 @@ class LightweightMember:
         settings: MemberSettings,
         behavior: Behavior,
         on_saved: Callable[[int, int], None] | None = None,
+        client_type: type[MemberClient] = MemberClient,
     ) -> None:
         """`on_saved` gets the step and the epoch."""
         self._rank, self._behavior, self._on_saved = settings.rank, behavior, on_saved
@@ -94,9 +95,7 @@ class LightweightMember:
         self._transfer_id: str | None = None
         self._copied_seconds = 0.0
         self._machine = RankMachine(settings.rank)
-        self._client = MemberClient(
-            settings, self, None if settings.rank else VolatileRecords(), {}
-        )
+        self._client = client_type(settings, self, None if settings.rank else VolatileRecords(), {})
         self.send_reply = self._client.send_reply
         runner = RankRunner(self._machine, self._execute_effect, self.send_reply)
         self._runner, self._complete = runner, runner.handle_completion
@@ -249,23 +248,29 @@ def _print_saved_step(step: int, epoch: int) -> None:
 
 
 async def run_members(
-    base: MemberSettings, groups: range, behavior: Behavior, *, prints_steps: bool = False
+    base: MemberSettings,
+    groups: range,
+    behavior: Behavior,
+    *,
+    prints_steps: bool = False,
+    rank_range: range | None = None,
 ) -> None:
-    """Run every rank of `groups` until all are released."""
+    """Run `rank_range`, or else every rank, of `groups` until all are released."""
+    rank_range = rank_range or range(base.group_size)
     members: list[LightweightMember] = []
     for group in groups:
-        for rank in range(base.group_size):
+        for rank in rank_range:
             # Each member starts at another port of the range, so that none has to search.
             ports = base.ports[len(members) :] or base.ports
-            is_observed = prints_steps and (group, rank) == (groups[0], base.group_size - 1)
+            is_observed = prints_steps and (group, rank) == (groups[0], rank_range[-1])
             settings = replace(base, group=group, rank=rank, ports=ports)
             on_saved = _print_saved_step if is_observed else None
             members.append(LightweightMember(settings, behavior, on_saved))
 
     def drain_groups() -> None:
         loop.remove_signal_handler(signal.SIGTERM)  # A second SIGTERM ends the process.
-        for leader in members[:: base.group_size]:
-            leader.send_reply(messages.Leave(can_step=True))
+        for member in members[:: len(rank_range)]:
+            member.send_reply(messages.Leave(can_step=True))
 
     loop = asyncio.get_running_loop()
     loop.add_signal_handler(signal.SIGTERM, drain_groups)
@@ -290,6 +295,9 @@ def run_command(arguments: Sequence[str] | None = None) -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--groups", type=parse_group_range, required=True, metavar="FIRST-LAST")
+    parser.add_argument(
+        "--ranks", type=parse_group_range, metavar="FIRST-LAST", help="default: all"
+    )
     parser.add_argument("--group-size", type=int, help="default: EPOCHFENCE_GROUP_SIZE, or 1")
     parser.add_argument("--quorum", help="default: EPOCHFENCE_QUORUM")
     parser.add_argument("--history-dir", help="default: EPOCHFENCE_HISTORY_DIR, or no history")
@@ -308,7 +316,7 @@ def run_command(arguments: Sequence[str] | None = None) -> None:
         history_dir=options.history_dir,
     )
     raise_file_limit()
-    member_count = len(options.groups) * base.group_size
+    member_count = len(options.groups) * len(options.ranks or range(base.group_size))
     file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
     if 0 < file_limit < member_count * FILES_PER_MEMBER:
         raise ConfigurationError(
@@ -317,7 +325,15 @@ def run_command(arguments: Sequence[str] | None = None) -> None:
         )
     gc.set_threshold(GC_THRESHOLD)
     behavior = Behavior(options.compute_seconds, options.heal_seconds, options.final_step)
-    uvloop.run(run_members(base, options.groups, behavior, prints_steps=options.print_steps))
+    uvloop.run(
+        run_members(
+            base,
+            options.groups,
+            behavior,
+            prints_steps=options.print_steps,
+            rank_range=options.ranks,
+        )
+    )
 
 
 if __name__ == "__main__":
