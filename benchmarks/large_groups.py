@@ -1,0 +1,200 @@
+"""Measures the control plane of groups of thousands of ranks, and prints one JSON object per case.
+
+    python benchmarks/large_groups.py 16x1024 16x8192
+    python benchmarks/large_groups.py 3x8192 --real-ranks 8192
+
+The service and every leader are real, in a process each. So are the first `--real-ranks` ranks of
+group 0 and their aggregators. Each other block of 64 ranks is a stand-in: one lightweight member,
+whose real messages are sent once per rank over an aggregator's connection. No member carries data.
+"""
+
+import argparse
+import asyncio
+import itertools
+import json
+import secrets
+import statistics
+import sys
+import tempfile
+import time
+from dataclasses import replace
+from pathlib import Path
+
+import msgspec
+import uvloop
+from real_jobs import get_cpu_seconds
+
+from epochfence.aggregator.frames import ChildMessages, Registration
+from epochfence.group.machine import HEARTBEAT_SECONDS
+from epochfence.member.settings import load_settings
+from epochfence.protocol.member_settings import DEFAULT_AGGREGATOR_FAN_OUT as FAN_OUT
+from epochfence.protocol.own_checksums import expand_own_checksums
+from epochfence.protocol.rank_messages import RankCommand
+from epochfence.protocol.records import Address
+from epochfence.rank.client import MemberClient
+from epochfence.testing.cluster import Cluster, has_epoch_saved_step
+from epochfence.testing.lightweight import Behavior, LightweightMember
+from epochfence.transport.connection import Connection
+from epochfence.transport.handshake import Channel
+from epochfence.transport.sockets import connect_async
+
+LEADER_PORT, FIRST_RANK_PORT = 10_000, 10_100
+RANKS_PER_PROCESS = 512
+TIMEOUT_SECONDS = 180
+decode_command = msgspec.msgpack.Decoder(RankCommand).decode
+
+
+class StandInClient(MemberClient):
+    """Speaks for the block of ranks that starts at its own. Its `quorum` is the leader."""
+
+    _uplink = None
+
+    async def run(self):
+        settings, executor = self._settings, self._executor
+        block = range(settings.rank, min(settings.rank + FAN_OUT, settings.group_size))
+        self._tunnel_ids = list(range(len(block)))
+        while True:
+            try:
+                socket = await connect_async(settings.quorum[0], Channel.AGGREGATOR, settings.token)
+                break
+            except OSError:
+                await asyncio.sleep(HEARTBEAT_SECONDS)
+        frame_type = list[tuple[list[int], list[msgspec.Raw]]]
+        self._uplink = Connection(frame_type, self._handle_deliveries, lambda: None)
+        await self._uplink.attach_socket(socket)
+        join = self._create_join()
+        joins = [msgspec.structs.replace(join, rank=rank) for rank in block]
+        registration = Registration(self.address, block.start, len(block))
+        self._uplink.send_message(ChildMessages(self._tunnel_ids, joins, registration))
+        # An aggregator sends the heartbeats of one interval in two or three frames.
+        for ids in itertools.cycle((self._tunnel_ids[::2], self._tunnel_ids[1::2])):
+            await asyncio.sleep(HEARTBEAT_SECONDS / 2)
+            self.send_reply(executor.create_heartbeat(), ids)
+
+    def _handle_deliveries(self, deliveries):
+        for tunnel_ids, payloads in deliveries:
+            for command in map(decode_command, payloads) if 0 in tunnel_ids else ():
+                self._leader_link.record_command(command, self._settings.quorum[0])
+                self._handle_command(expand_own_checksums(command, self._settings.rank))
+
+    def send_reply(self, reply, tunnel_ids=None):
+        if self._uplink and self._uplink.is_open:
+            payload = msgspec.Raw(msgspec.msgpack.encode(self._leader_link.record_reply(reply)))
+            tunnel_ids = tunnel_ids or self._tunnel_ids
+            self._uplink.send_message(ChildMessages(tunnel_ids, [payload] * len(tunnel_ids)))
+
+
+async def run_stand_ins(leader, compute_seconds):
+    base = load_settings(quorum=leader)
+    members = [
+        LightweightMember(replace(base, rank=rank), Behavior(compute_seconds), None, StandInClient)
+        for rank in range(base.rank, base.group_size, FAN_OUT)
+    ]
+    await asyncio.gather(*(member.run() for member in members))
+
+
+def create_group(cluster, group, real_count, compute_seconds):
+    """Return the leader's node, followed by the others."""
+    pace = f"--compute-seconds={compute_seconds}"
+    real = [sys.executable, "-m", "epochfence.testing.lightweight", f"--groups={group}", pace]
+    leader = cluster.create_member(group, 0, command=[*real, "--ranks=0", "--print-steps"])
+    leader.environment["EPOCHFENCE_PORT_RANGE"] = f"{LEADER_PORT}-{FIRST_RANK_PORT - 1}"
+    nodes = [leader]
+    for first in range(1, real_count, RANKS_PER_PROCESS):
+        ranks = f"--ranks={first}-{min(first + RANKS_PER_PROCESS, real_count) - 1}"
+        nodes.append(cluster.create_member(group, first, command=[*real, ranks]))
+        nodes[-1].environment["EPOCHFENCE_PORT_RANGE"] = f"{FIRST_RANK_PORT}-32767"
+    if real_count < cluster.group_size:
+        address = Address(leader.address.host, LEADER_PORT)
+        command = [sys.executable, __file__, f"--leader={address}", pace]
+        nodes.append(cluster.create_member(group, real_count, command=command))
+    return nodes
+
+
+def read_saved_steps(leader):
+    lines = leader.read_log().split("\n")[:-1]
+    return [json.loads(line) for line in lines if line.startswith('{"step"')]
+
+
+def wait_for_saved_step(leader, predicate):
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        if step := next(filter(predicate, read_saved_steps(leader)), None):
+            return step["time"]
+        time.sleep(0.05)
+    raise TimeoutError(f"no step was saved: {leader.read_log()[-2000:]}")
+
+
+def measure_case(group_count, group_size, options, directory):
+    with Cluster(
+        directory,
+        group_count=group_count,
+        group_size=group_size,
+        environment={"EPOCHFENCE_HISTORY_DIR": ""},
+        token=secrets.token_hex(16),
+    ) as cluster:
+        real_counts = [min(options.real_ranks, group_size), *[1] * (group_count - 1)]
+        groups = [
+            create_group(cluster, *e, options.compute_seconds) for e in enumerate(real_counts)
+        ]
+        leader, service = groups[0][0], cluster.services[0]
+        started_at = time.time()
+        cluster.start(service, *itertools.chain(*groups))
+        before = cluster.wait_until(
+            lambda s: len(s.groups) == group_count and has_epoch_saved_step(s), TIMEOUT_SECONDS
+        )
+        figures = {"start_seconds": time.time() - started_at, "start_epochs": before.epoch}
+        time.sleep(options.warmup_seconds)
+        first, start = [get_cpu_seconds([node]) for node in (leader, service)], time.time()
+        time.sleep(options.seconds)
+        last, end = [get_cpu_seconds([node]) for node in (leader, service)], time.time()
+        times = [step["time"] for step in read_saved_steps(leader) if step["time"] > start]
+        rounds = [1000 * (b - a - options.compute_seconds) for a, b in itertools.pairwise(times)]
+        status = cluster.wait_for_step(0)
+        figures |= {
+            "round_count": len(rounds),
+            "round_p50_ms": statistics.median(rounds),
+            "round_p99_ms": statistics.quantiles(rounds, n=100, method="inclusive")[98],
+            "leader_cores": (last[0] - first[0]) / (end - start),
+            "service_cores": (last[1] - first[1]) / (end - start),
+            "removals": status.counters["removals"],
+        }
+        cluster.kill(service)
+        time.sleep(1)
+        restarted_at, known_step = time.time(), read_saved_steps(leader)[-1]["step"]
+        cluster.start(service)
+        # The first commit may be one that the previous process had logged.
+        saved_at = wait_for_saved_step(leader, lambda step: step["step"] > known_step + 1)
+        status = cluster.wait_for_step(0)
+        figures["restart_seconds"] = saved_at - restarted_at
+        figures["restart_removals"] = status.counters["removals"]
+        time.sleep(options.warmup_seconds)
+        lost_at = time.time()
+        cluster.kill(*groups[-1])
+        saved_at = wait_for_saved_step(leader, lambda step: step["epoch"] > status.epoch)
+        figures["group_loss_seconds"] = saved_at - lost_at
+    return {name: round(value, 3) for name, value in figures.items()}
+
+
+def run_benchmark():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("cases", nargs="*", default=["16x1024", "16x8192"], metavar="GROUPSxSIZE")
+    parser.add_argument("--real-ranks", type=int, default=FAN_OUT + 1)
+    parser.add_argument("--seconds", type=float, default=20.0)
+    parser.add_argument("--warmup-seconds", type=float, default=4.0)
+    parser.add_argument("--compute-seconds", type=float, default=0.0)
+    parser.add_argument("--leader", help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    if options.leader:
+        uvloop.run(run_stand_ins(options.leader, options.compute_seconds))
+        return
+    for case in options.cases:
+        with tempfile.TemporaryDirectory() as directory:
+            figures = measure_case(*map(int, case.split("x")), options, Path(directory))
+        print(json.dumps({"case": case, **figures}), flush=True)
+
+
+if __name__ == "__main__":
+    run_benchmark()
