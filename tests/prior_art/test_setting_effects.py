@@ -36,6 +36,7 @@ SETTING_TEST_FILES = (
     "scenarios/test_job_settings.py",
     "uploads/test_resume.py",
     "uploads/test_uploads.py",
+    "aggregator/test_large_groups.py",
 )
 MEMBER_SETTINGS = SettingKeywords.__optional_keys__
 
