@@ -86,8 +86,9 @@ class StandInClient(MemberClient):
 
 async def run_stand_ins(leader, compute_seconds):
     base = load_settings(quorum=leader)
+    behavior = Behavior(compute_seconds, block_size=FAN_OUT)
     members = [
-        LightweightMember(replace(base, rank=rank), Behavior(compute_seconds), None, StandInClient)
+        LightweightMember(replace(base, rank=rank), behavior, None, StandInClient)
         for rank in range(base.rank, base.group_size, FAN_OUT)
     ]
     await asyncio.gather(*(member.run() for member in members))
@@ -97,6 +98,7 @@ def create_group(cluster, group, real_count, compute_seconds):
     """Return the leader's node, followed by the others."""
     pace = f"--compute-seconds={compute_seconds}"
     real = [sys.executable, "-m", "epochfence.testing.lightweight", f"--groups={group}", pace]
+    real.append(f"--block-size={FAN_OUT}")
     leader = cluster.create_member(group, 0, command=[*real, "--ranks=0", "--print-steps"])
     leader.environment["EPOCHFENCE_PORT_RANGE"] = f"{LEADER_PORT}-{FIRST_RANK_PORT - 1}"
     nodes = [leader]

@@ -56,6 +56,8 @@ class Behavior:
     heal_seconds: float = 0.0
     """The duration of a copy, counting only the time in which a transfer is open."""
     final_step: int = ENDLESS_FINAL_STEP
+    block_size: int = 1
+    """Each block of this many ranks above 0 has equal checksums, so one can stand in for all."""
 
 
 class VolatileRecords:
@@ -212,7 +214,9 @@ class LightweightMember:
                 self._ended.set_result(None)
 
     def _get_checksum(self, step: int) -> str:
-        return xxhash.xxh3_128_hexdigest(b"%d" % step, self._rank)
+        return xxhash.xxh3_128_hexdigest(
+            b"%d" % step, math.ceil(self._rank / self._behavior.block_size)
+        )
 
     def _finish_compute(self, request_id: int) -> None:
         self._computation_count -= 1
@@ -303,6 +307,7 @@ def run_command(arguments: Sequence[str] | None = None) -> None:
     parser.add_argument("--history-dir", help="default: EPOCHFENCE_HISTORY_DIR, or no history")
     parser.add_argument("--compute-seconds", type=_parse_seconds, default=0.0)
     parser.add_argument("--heal-seconds", type=_parse_seconds, default=0.0)
+    parser.add_argument("--block-size", type=int, default=1, help="ranks with equal checksums")
     parser.add_argument("--final-step", type=int, default=ENDLESS_FINAL_STEP)
     parser.add_argument(
         "--print-steps", action="store_true", help="print the first group's saved steps as JSON"
@@ -324,7 +329,9 @@ def run_command(arguments: Sequence[str] | None = None) -> None:
             f"the limit is {file_limit}; use more processes"
         )
     gc.set_threshold(GC_THRESHOLD)
-    behavior = Behavior(options.compute_seconds, options.heal_seconds, options.final_step)
+    behavior = Behavior(
+        options.compute_seconds, options.heal_seconds, options.final_step, options.block_size
+    )
     uvloop.run(
         run_members(
             base,
