@@ -7,10 +7,12 @@ import socket
 from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 from msgspec import Raw
 
+from epochfence.aggregator.batch import MessageBatch
 from epochfence.aggregator.frames import ChildMessages, Registration
 from epochfence.errors import RefusedError
 from epochfence.protocol.rank_messages import RankHeartbeat, RankReply
@@ -50,7 +52,7 @@ class Aggregator:
         self._parent_changed = asyncio.Event()
         self._children: dict[int, Connection[Any]] = {}
         self._tunnel_ids = itertools.count()
-        self._batch: ChildMessages[Any] = ChildMessages([], [])
+        self._batch = MessageBatch()
         self._type_counts: Counter[type] = Counter()
         self._flush_at = math.inf
         self._timer: asyncio.TimerHandle | None = None
@@ -101,11 +103,8 @@ class Aggregator:
                 return
             tunnel_id = next(self._tunnel_ids)
             self._children[tunnel_id] = child
-            child.on_message = forward_message
-            forward_message(message)
-
-        def forward_message(message: object) -> None:
-            self._add_message(tunnel_id, message)
+            child.on_message = partial(self._add_message, tunnel_id)
+            self._add_message(tunnel_id, message, is_first=True)
 
         def close_tunnel() -> None:
             if self._children.pop(tunnel_id, None):
@@ -114,10 +113,9 @@ class Aggregator:
         child: Connection[Any] = Connection(self._protocol.message_type, open_tunnel, close_tunnel)
         await child.attach_client(extend_user_timeout(client))
 
-    def _add_message(self, tunnel_id: int, message: object) -> None:
-        batch, message_type = self._batch, type(message)
-        batch.tunnel_ids.append(tunnel_id)
-        batch.messages.append(message)
+    def _add_message(self, tunnel_id: int, message: object, *, is_first: bool = False) -> None:
+        self._batch.add_message(tunnel_id, message, is_first=is_first)
+        message_type = type(message)
         if message_type is self._protocol.heartbeat_type:
             delay = HEARTBEAT_DELAY_SECONDS
         else:
@@ -126,7 +124,7 @@ class Aggregator:
             if is_complete:
                 del self._type_counts[message_type]
             delay = 0.0 if is_complete or message is None else MESSAGE_DELAY_SECONDS
-        if len(batch.messages) >= MAX_BATCH_MESSAGE_COUNT:
+        if self._batch.message_count >= MAX_BATCH_MESSAGE_COUNT:
             self._flush_batch()
         elif (flush_at := self._loop.time() + delay) < self._flush_at:
             if self._timer:
@@ -136,10 +134,10 @@ class Aggregator:
     def _flush_batch(self) -> None:
         if self._timer:
             self._timer.cancel()
-        batch, self._batch = self._batch, ChildMessages([], [])
+        batch, self._batch = self._batch, MessageBatch()
         self._flush_at, self._timer = math.inf, None
-        if self._parent and batch.messages:
-            self._parent.send_message(batch)
+        if self._parent and batch.message_count:
+            self._parent.send_message(batch.create_frame())
 
     def _deliver_messages(self, deliveries: _ParentFrame) -> None:
         """Each child gets its messages of this frame in one write."""

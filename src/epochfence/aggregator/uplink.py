@@ -1,7 +1,8 @@
 """The parent's end of an aggregator's connection."""
 
 import socket
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
+from types import NoneType
 from typing import Any, Generic
 
 from epochfence.aggregator.frames import ChildMessages, Delivery, Registration
@@ -29,6 +30,7 @@ class Tunnel(Generic[MessageT]):
 
     def close(self) -> None:
         if self.uplink.tunnels.pop(self.id, None):
+            self.uplink.senders.pop(self.id, None)
             self.uplink.queue_messages([self.id], [])
             self.uplink.flush_messages()
 
@@ -40,8 +42,15 @@ class Uplink(Generic[MessageT]):
         on_tunnel: Callable[[Tunnel[MessageT]], None],
         on_change: Callable[["Uplink[MessageT]"], None],
         on_read_end: Callable[[], None],
+        on_messages: Callable[[list[int], list[MessageT]], None] | None = None,
     ) -> None:
-        """`on_tunnel` sets a new tunnel's callbacks. `on_change` follows `registration`."""
+        """`on_tunnel` sets a new tunnel's callbacks. `on_change` follows `registration`.
+
+        `on_messages` gets each frame that has only tunnels in `senders`, instead of `on_message`.
+        """
+        self._on_messages = on_messages
+        self.senders: dict[int, int] = {}
+        """The owner's number for each open tunnel whose child it has admitted."""
         self._on_tunnel, self._on_change = on_tunnel, on_change
         frame_type: Any = ChildMessages[message_type]
         self._connection: Connection[ChildMessages[MessageT]] = Connection(
@@ -60,6 +69,11 @@ class Uplink(Generic[MessageT]):
         if frame.registration:
             self.registration = frame.registration
             self._on_change(self)
+        senders: list[Any] = list(map(self.senders.get, frame.tunnel_ids))
+        messages: list[Any] = frame.messages
+        if self._on_messages and None not in senders and NoneType not in map(type, messages):
+            self._on_messages(senders, messages)
+            return
         tunnels = self.tunnels
         for tunnel_id, message in zip(frame.tunnel_ids, frame.messages, strict=False):
             if (tunnel := tunnels.get(tunnel_id)) is None:
@@ -69,6 +83,7 @@ class Uplink(Generic[MessageT]):
                 tunnel = tunnels[tunnel_id] = Tunnel(self, tunnel_id)
                 self._on_tunnel(tunnel)
             if message is None:
+                self.senders.pop(tunnel_id, None)
                 tunnels.pop(tunnel_id).on_close()
             else:
                 tunnel.on_message(message)
@@ -79,8 +94,8 @@ class Uplink(Generic[MessageT]):
         while self.tunnels:
             self.tunnels.popitem()[1].on_close()
 
-    def queue_messages(self, tunnel_ids: list[int], messages: Sequence[object]) -> None:
-        self._deliveries.append((tunnel_ids, list(messages)))
+    def queue_messages(self, tunnel_ids: list[int], messages: list[Any]) -> None:
+        self._deliveries.append((tunnel_ids, messages))
         if len(self._deliveries) >= MAX_FRAME_DELIVERY_COUNT:
             self.flush_messages()
 

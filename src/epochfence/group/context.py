@@ -2,6 +2,7 @@
 
 from collections import deque
 from dataclasses import dataclass, field
+from operator import attrgetter
 from typing import Generic, TypeVar
 
 from epochfence.protocol.rank_messages import Computed, Finish, RankCommand, RankReply
@@ -16,6 +17,7 @@ from epochfence.protocol.records import (
 from epochfence.protocol.service_messages import Stop, ToService
 
 ReplyT = TypeVar("ReplyT", bound=RankReply)
+_get_request_id = attrgetter("request_id")
 
 
 class SendToService(Record, frozen=True):
@@ -60,8 +62,17 @@ class Gather(Generic[ReplyT]):
         self.replies[rank] = reply
         return len(self.replies) == self.rank_count
 
+    def add_early_replies(self, ranks: list[int], replies: list[ReplyT]) -> bool:
+        """Record all of `replies` and return True, unless one is stale, repeated or the last."""
+        added = dict(zip(ranks, replies, strict=True))
+        is_early = len(ranks) == len(added) < self.rank_count - len(self.replies)
+        is_current = set(map(_get_request_id, replies)) == {self.request_id}
+        if is_added := is_early and is_current and self.replies.keys().isdisjoint(ranks):
+            self.replies.update(added)
+        return is_added
+
     def get_replies(self) -> list[ReplyT]:
-        return [self.replies[rank] for rank in range(self.rank_count)]
+        return list(map(self.replies.__getitem__, range(self.rank_count)))
 
 
 class ComputeTimes:

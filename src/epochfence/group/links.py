@@ -4,6 +4,7 @@ Both sides count the messages of a rank's process, whose Join states its counts.
 """
 
 from collections import deque
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -66,9 +67,11 @@ class RankLink:
         self._reply_count = join.link.reply_count
         self._duplicate_count = join.link.resent_reply_count
 
-    def record_command(self, command: RankCommand) -> None:
+    @staticmethod
+    def record_command(links: Iterable["RankLink"], command: RankCommand) -> None:
         if type(command) not in _UNCOUNTED_COMMANDS:
-            self._unconfirmed.append(command)
+            for link in links:
+                link._unconfirmed.append(command)
 
     def _confirm_commands(self, command_count: int) -> None:
         while self._unconfirmed and self._confirmed_count < command_count:
@@ -77,9 +80,9 @@ class RankLink:
 
     def accept_reply(self, reply: RankReply) -> bool:
         """Return False for a resent reply that must be dropped."""
-        if type(reply) is RankHeartbeat:
-            self._confirm_commands(reply.command_count)
         if type(reply) in _UNCOUNTED_REPLIES:
+            if type(reply) is RankHeartbeat and reply.command_count > self._confirmed_count:
+                self._confirm_commands(reply.command_count)
             return True
         if self._duplicate_count:
             self._duplicate_count -= 1

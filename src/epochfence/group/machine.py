@@ -5,6 +5,7 @@ the group's current role.
 """
 
 import math
+from itertools import compress, groupby
 
 from msgspec.structs import replace
 
@@ -54,6 +55,7 @@ _MERGED_REPLIES = frozenset(
 )
 """Their handlers read no summary of the ranks, so one update follows a series of them."""
 _STEP_REPLIES = frozenset((ranks.Computed, ranks.Reduced, ranks.Applied))
+_FREQUENT_REPLIES = _STEP_REPLIES | {ranks.StateVerified, ranks.RankHeartbeat}
 
 
 class GroupMachine:
@@ -132,8 +134,8 @@ class GroupMachine:
         for effect in effects:
             if type(effect) is SendToRanks:
                 self.ranks.record_command(effect.ranks, effect.command)
-                for link in filter(None, map(self._links.get, effect.ranks)):
-                    link.record_command(effect.command)
+                links = filter(None, map(self._links.get, effect.ranks))
+                RankLink.record_command(links, effect.command)
         return effects
 
     def _set_time(self, now: float) -> None:
@@ -457,8 +459,45 @@ class GroupMachine:
             return
         if self._are_ranks_changed and type(reply) not in _MERGED_REPLIES:
             self._run_deferred_work()
-        context, role = self.context, self.role
         self.ranks.record_message(rank, reply, now)
+        self._dispatch_reply(rank, reply, now)
+
+    def handle_rank_messages(
+        self, senders: list[int], replies: list[ranks.RankReply], now: float
+    ) -> None:
+        """Equals `handle_rank_message` for each, but is faster for runs of one type.
+
+        The senders are joined ranks above 0.
+        """
+        self._set_time(now)
+        stop = 0
+        for reply_type, grouped in groupby(replies, type):
+            run = list(grouped)
+            run_senders = senders[stop : (stop := stop + len(run))]
+            if reply_type in _FREQUENT_REPLIES and len(run) > 1 and not self._are_ranks_changed:
+                self._handle_frequent_replies(run_senders, run, now)
+            else:
+                for rank, reply in zip(run_senders, run, strict=True):
+                    self.handle_rank_message(rank, reply, now)
+
+    def _handle_frequent_replies(
+        self, senders: list[int], replies: list[ranks.RankReply], now: float
+    ) -> None:
+        are_new = [*map(RankLink.accept_reply, map(self._links.__getitem__, senders), replies)]
+        senders, replies = [*compress(senders, are_new)], [*compress(replies, are_new)]
+        if not replies:
+            return
+        self.ranks.record_step_messages(senders, replies, now)
+        if type(replies[0]) is ranks.RankHeartbeat:
+            return
+        driver = self.role if type(self.role) is StepDriver and not self._is_broken else None
+        if driver and len(replies) > 1 and driver.add_early_replies(senders[:-1], replies[:-1]):
+            senders, replies = senders[-1:], replies[-1:]
+        for rank, reply in zip(senders, replies, strict=True):
+            self._dispatch_reply(rank, reply, now)
+
+    def _dispatch_reply(self, rank: int, reply: ranks.RankReply, now: float) -> None:
+        context, role = self.context, self.role
         # These are nearly all replies, and only the last rank's can advance the step.
         if type(reply) in _STEP_REPLIES and type(role) is StepDriver and not self._is_broken:
             if role.gather_reply(rank, reply, now):

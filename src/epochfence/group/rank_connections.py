@@ -164,6 +164,9 @@ class RankConnections:
     def _handle_reply(self, rank: int, reply: RankReply) -> None:
         self._machine.handle_rank_message(rank, reply, time.monotonic())
 
+    def _handle_replies(self, ranks: list[int], replies: list[RankReply]) -> None:
+        self._machine.handle_rank_messages(ranks, replies, time.monotonic())
+
     def _admit_rank(self, join: Join, connection: RankConnection) -> bool:
         if release := self._previous_releases.get(join.process_id):
             connection.send_message(release)  # It was paused or cut off, and missed the first one.
@@ -180,6 +183,7 @@ class RankConnections:
         self._connections[rank], self._joins[rank], self._receivers = connection, join, None
         connection.on_message = partial(self._handle_reply, rank)
         if isinstance(connection, Tunnel):
+            connection.uplink.senders[connection.id] = rank
             self._direct_ranks.discard(rank)
         else:
             self._direct_ranks.add(rank)
@@ -210,7 +214,11 @@ class RankConnections:
 
     async def attach_aggregator(self, client: socket.socket) -> None:
         uplink: Uplink[RankReply] = Uplink(
-            RankReply, self._attach_tunnel, self._record_aggregator, self._on_input
+            RankReply,
+            self._attach_tunnel,
+            self._record_aggregator,
+            self._on_input,
+            self._handle_replies,
         )
         await uplink.attach_client(extend_user_timeout(client))
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Set
 from dataclasses import dataclass, field
+from typing import Any
 
 from epochfence.protocol.rank_messages import (
     Computed,
@@ -42,6 +43,16 @@ class _Rank:
 
     def mark_idle(self, now: float) -> None:
         self.idle_at, self.interrupted_seconds = now, 0.0
+
+    def record_heartbeat(self, heartbeat: RankHeartbeat, now: float) -> None:
+        self.heartbeat = heartbeat
+        if heartbeat.extension_seconds or self.extended_until > now:
+            self.extended_until = now + heartbeat.extension_seconds
+        if heartbeat.is_blocked:
+            self.idle_at, self.interrupted_seconds = now, 0.0
+        elif self.is_gil_held:
+            self.subtract_interruption(now)
+        self.heartbeat_at, self.is_gil_held = now, False
 
     def subtract_interruption(self, now: float) -> None:
         """The time since the last heartbeat was a pause or a GIL hold, which is no progress."""
@@ -246,6 +257,21 @@ class RankTable:
             rank.heard_at = now
             rank.subtract_interruption(now)
 
+    def record_step_messages(self, ranks: list[int], messages: list[Any], now: float) -> None:
+        """Like `record_message` for joined ranks, and for one type that every step has."""
+        entries, message_type = [*map(self._ranks.__getitem__, ranks)], type(messages[0])
+        for entry in entries:
+            entry.heard_at = now
+        if message_type is RankHeartbeat:
+            for entry, message in zip(entries, messages, strict=True):
+                entry.record_heartbeat(message, now)
+        elif message_type in (Computed, Reduced):
+            for entry in entries:
+                entry.idle_at, entry.interrupted_seconds = now, 0.0
+        if message_type is Computed:
+            for entry, message in zip(entries, messages, strict=True):
+                entry.gradient_layout = message.gradient_layout
+
     def record_message(self, rank: int, message: RankReply, now: float) -> None:
         entry = self._ranks.get(rank)
         if entry is None:
@@ -254,14 +280,7 @@ class RankTable:
             return
         entry.heard_at = now
         if type(message) is RankHeartbeat:
-            entry.heartbeat = message
-            if message.extension_seconds or entry.extended_until > now:
-                entry.extended_until = now + message.extension_seconds
-            if message.is_blocked:
-                entry.mark_idle(now)
-            elif entry.is_gil_held:
-                entry.subtract_interruption(now)
-            entry.heartbeat_at, entry.is_gil_held = now, False
+            entry.record_heartbeat(message, now)
         elif type(message) is KeepAlive:
             entry.is_gil_held = True
         elif type(message) is Computed:

@@ -543,6 +543,21 @@ class StepDriver:
             sources = select_sources(others, self._offers, rank)
             context.send_command(rank, ranks.FetchUpdate(self._reduced.request_id, value, sources))
 
+    def add_early_replies(self, senders: list[int], replies: list[Any]) -> bool:
+        """Record replies of one type, and return True, if all are current and none is the last."""
+        gather: Gather[Any] | None = None
+        match replies[0]:
+            case ranks.Computed(request_id):
+                gathers = (g.computed for g in (self._next_gradient, self._gradient) if g)
+                gather = next((each for each in gathers if each.request_id == request_id), None)
+            case ranks.StateVerified() if self._gradient and all(r.is_intact for r in replies):
+                gather = self._gradient.verified
+            case ranks.Reduced() if self.is_reducing:
+                gather = self._reduced
+            case ranks.Applied():
+                gather = self._applied
+        return gather is not None and gather.add_early_replies(senders, replies)
+
     def gather_reply(self, rank: int, reply: ranks.RankReply, now: float) -> bool:
         """Record a Computed, Reduced or Applied. Return whether it completes its command."""
         if type(reply) is ranks.Computed:

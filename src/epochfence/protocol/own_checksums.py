@@ -44,6 +44,10 @@ def _convert_command(
 
 def select_own_checksums(command: ranks.RankCommand, rank: int) -> ranks.RankCommand:
     """Return the wire form of `command` for `rank`."""
+    if type(command) is ranks.CommitStep:  # Every step has one, and this takes a tenth of the time.
+        value, own = command.value, slice(rank, rank + 1)
+        own_value = StepValue(value.step, value.checksums[own], value.update_checksums[own])
+        return ranks.CommitStep(own_value, command.epoch)
     return _convert_command(command, lambda checksums: checksums[rank : rank + 1])
 
 
