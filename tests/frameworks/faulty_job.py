@@ -27,14 +27,15 @@ class FaultyRun(programs.Run):
     def configure_faults(self, group, is_first_run, has_rollback):
         self.group, self.is_first_run, self.awaits_rollback = group, is_first_run, has_rollback
         self.mismatch_steps, self.saved_steps = set(MISMATCH_STEPS * is_first_run), [0]
-        self.options = {"on_saved": self.observe_step, "on_rollback": self.observe_rollback}
+        self.options |= {"on_saved": self.observe_step, "on_rollback": self.observe_rollback}
 
     def observe_rollback(self, _):
         self.awaits_rollback = False
 
     def observe_step(self, saved):
         self.saved_steps.append(saved.index)
-        self.record("saved", saved.index, batches=sorted(saved.batch_indexes.values()))
+        batches = sorted(index for indexes in saved.batch_lists.values() for index in indexes)
+        self.record("saved", saved.index, batches=batches, groups=[*saved.batch_lists])
         is_first_victim = self.group == 0 and self.is_first_run
         if saved.index == (FATAL_STEP if is_first_victim else self.fatal_step):
             os.kill(os.getpid(), signal.SIGKILL)
@@ -78,7 +79,7 @@ class FaultyJob:
         self.directory, self.framework, self.keywords = directory, framework, keywords
         self._context = multiprocessing.get_context("forkserver")  # Imports take many seconds.
         self._context.set_forkserver_preload(PRELOADED_MODULES)
-        self._processes, self.group_keywords = ExitStack(), {}
+        self._processes, self.group_keywords, self.service_options = ExitStack(), {}, {}
 
     def _start_program(self, name, environment, faults=None, **keywords):
         arguments = (self.directory, self.framework, self.keywords | keywords, name)
@@ -105,6 +106,7 @@ class FaultyJob:
         )
 
     def _start_cluster(self, **options):
+        options |= self.service_options
         options |= {"checkpoint_interval": 4, "retained_checkpoints": 8, "retention_interval": 4}
         cluster = Cluster(self.directory, group_count=3, command=["true"], service_options=options)
         self._processes.enter_context(cluster).start(cluster.services[0])
@@ -128,11 +130,13 @@ class FaultyJob:
                 )
             assert self._wait_for_exit(*groups) == 0
 
-    def resume_job(self, expected_code=0, **service_options):
+    def resume_job(self, expected_code=0, awaited_groups=(0, 1, 2), **service_options):
         with self._processes:
             cluster = self._start_cluster(**service_options)
             groups = [self._start_group(cluster, group, False, False) for group in range(3)]
-            assert self._wait_for_exit(*groups) == expected_code
+            assert (
+                self._wait_for_exit(*(groups[group] for group in awaited_groups)) == expected_code
+            )
 
     def read_records(self, pattern="[012]"):
         """Return (time, program, kind, step, values), oldest first."""
@@ -154,6 +158,6 @@ class FaultyJob:
             for batch_indexes in self.list_saved_batches()
             for offset in range(count)
         ]
-        batches = programs.RecordedBatches(batches)
+        batches = programs.RecordedBatches(batches, self.service_options.get("batches_per_step", 3))
         with self._processes:
             assert self._wait_for_exit(self._start_program("reference", {}, batches=batches)) == 0

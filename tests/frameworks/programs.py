@@ -24,11 +24,11 @@ MAX_NORM = 0.5
 class RecordedBatches:
     """A batch sampler whose passes continue one list of micro-batches."""
 
-    def __init__(self, batches):
-        self.batches = batches
+    def __init__(self, batches, batches_per_step):
+        self.batches, self._batches_per_step = batches, batches_per_step
 
     def __len__(self):
-        return SAMPLE_COUNT // BATCH_SIZE // 3
+        return SAMPLE_COUNT // BATCH_SIZE // self._batches_per_step
 
     def __iter__(self):
         return (self.batches.pop(0) for _ in range(len(self)))
@@ -48,6 +48,8 @@ class Run:
     batches: RecordedBatches | None = None
     """The samples of each micro-batch, for a run without epochfence."""
     arguments: dict = field(default_factory=dict)
+    dropout_rate: float = 0.0
+    has_wrong_gradients: bool = False
 
     def create_model(self):
         torch.manual_seed(0)
@@ -57,8 +59,11 @@ class Run:
             intermediate_size=288,
             num_hidden_layers=1,
             num_attention_heads=2,
+            attention_dropout=self.dropout_rate,
         )
         model = transformers.LlamaForCausalLM(config)
+        if self.has_wrong_gradients:
+            model.lm_head.weight.register_hook(lambda gradient: gradient * 1.01)
         return model.bfloat16() if self.precision == "bfloat16" else model
 
     def create_loaders(self, *, is_masked=False):

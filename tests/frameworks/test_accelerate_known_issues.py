@@ -6,7 +6,7 @@ from contextlib import suppress
 from sys import exit as exit_process
 
 import pytest
-from frameworks.script_job import ScriptJob
+from frameworks.script_job import ScriptJob, roll_back_during_update
 from frameworks.test_accelerate_scripts import Training
 
 from epochfence.frameworks.options import JobOptions
@@ -59,7 +59,7 @@ def test_exit_with_code_zero_ends_the_run(tmp_path, statement):
 
 
 def count_applied_steps(script, aborted_step):
-    """The first attempt of `aborted_step` is aborted."""
+    """The first attempt of `aborted_step` is aborted. Without one, step 11 returns to step 0."""
 
     def corrupt_gradient(gradient):
         return gradient * (factors.pop() if factors and training.weight == aborted_step - 1 else 1)
@@ -67,7 +67,9 @@ def count_applied_steps(script, aborted_step):
     def count_step(_):
         counts[-1] += training.accelerator.sync_gradients
 
-    training, factors, counts = Training(script), [float("nan")], []
+    training, factors, counts = Training(script), [float("nan")] * bool(aborted_step), []
+    if not aborted_step:
+        roll_back_during_update(training.model.weight, 11)
     training.model.weight.register_hook(corrupt_gradient)
     for _ in training.iter_epochs(2):
         counts.append(0)
@@ -80,7 +82,7 @@ NO_EPILOGUE = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("aborted_step", [11, pytest.param(1, marks=NO_EPILOGUE)])
+@pytest.mark.parametrize("aborted_step", [11, 1, pytest.param(None, marks=NO_EPILOGUE)])
 def test_each_epoch_has_an_applied_step(tmp_path, aborted_step):
     (counts,) = ScriptJob(tmp_path, count_applied_steps).run_groups(aborted_step=aborted_step)
     assert 0 not in counts

@@ -46,9 +46,14 @@ def assert_equal_to_reference(job, precision="float32"):
 
 
 @each_framework
-@pytest.mark.parametrize("precision", TOLERANCES)
-def test_job_with_aborts_a_kill_and_a_heal_equals_the_framework(tmp_path, framework, precision):
-    job = FaultyJob(tmp_path, framework, precision=precision)
+@pytest.mark.parametrize(
+    ("precision", "is_speculative"), [*((name, False) for name in TOLERANCES), ("float32", True)]
+)
+def test_job_with_aborts_a_kill_and_a_heal_equals_the_framework(
+    tmp_path, framework, precision, is_speculative
+):
+    options = {"speculative_callbacks": is_speculative}
+    job = FaultyJob(tmp_path, framework, precision=precision, options=options)
     job.run_with_faults()
     records = assert_equal_to_reference(job, precision)
     sizes = list(map(len, job.list_saved_batches()))

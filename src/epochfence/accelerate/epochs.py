@@ -4,6 +4,7 @@ import inspect
 import logging
 import os
 import sys
+import traceback
 from collections.abc import Iterator
 from contextlib import ExitStack
 from enum import Enum, auto
@@ -18,9 +19,9 @@ from epochfence.accelerate.barrier import ScriptBarrier
 from epochfence.accelerate.exits import is_leaving_loop, observe_exit_calls
 from epochfence.accelerate.partial_epoch import PartialEpochGuard
 from epochfence.accelerate.pending_steps import PendingSteps
-from epochfence.errors import ConfigurationError
+from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.frameworks.gradient_guard import GradientGuard
-from epochfence.frameworks.loop import FrameworkLoop, StepUndoneError
+from epochfence.frameworks.loop import FrameworkLoop, StepRestartError, StepUndoneError
 from epochfence.member.replica import MAX_STEP
 from epochfence.protocol.script_positions import ScriptPosition
 
@@ -52,6 +53,18 @@ def _exit_for_restart() -> NoReturn:
     os._exit(1)
 
 
+def _exit_with_refusal() -> NoReturn:
+    """A restarted process would `break` on the same batch."""
+    error = create_unsaved_change_error(
+        "the script left its loop after a batch that did not end its step, since this group has "
+        "several batches per step; decide only if accelerator.sync_gradients is true after "
+        "optimizer.step()"
+    )
+    traceback.print_exception(error)
+    sys.stdout.flush()
+    os._exit(1)
+
+
 class EpochDriver:
     def __init__(
         self,
@@ -77,6 +90,8 @@ class EpochDriver:
         """The arguments of the dry run's `backward` calls."""
         self._epoch = 0
         self._is_epoch_complete = self._is_exit_undone = False
+        self._is_restart_pending = False
+        """Whether the undone iteration is followed by another batch for the same step."""
         self._is_last_batch = self._has_reported_end = False
         """Whether the latest batch ends its epoch, and whether the script has read that."""
         self._trigger_step: int | None = None
@@ -149,6 +164,7 @@ class EpochDriver:
     def _wait_for_position(self) -> None:
         """Revert the changes since an undone step, and wait until the job's step is saved."""
         self.loop.revert_changes()
+        self._is_restart_pending = self.loop.is_restarted = False
         while True:
             try:
                 self.loop.wait_until_saved()
@@ -203,6 +219,10 @@ class EpochDriver:
 
     def _begin_step(self) -> bool:
         """Return False if the script's epoch has no further step."""
+        if self._is_restart_pending:
+            self._is_restart_pending, self._index_before_jump = False, None
+            self.loop.restart_step()
+            return True
         if self._is_epoch_stale:
             self.phase = BodyPhase.UNDONE
             return False
@@ -232,12 +252,16 @@ class EpochDriver:
                 self._pause.close()
                 self.phase = BodyPhase.COMPUTATION
             batches, self._loss = self.loop.load_batches(), 0.0
-            batches = batches[-1:] if self.phase is BodyPhase.DRY_RUN else batches
+            if self.phase is BodyPhase.DRY_RUN:
+                batches = batches[-1:]
+            else:
+                self.loop.record_step_start()
             step = self.loop.step
-            has_peers = step and max(self._process_count, step.contributor_count) > 1
+            has_peers = step and max(self._process_count, step.batch_count) > 1
             self._gradient_guards = {} if has_peers else None
             step_index = self.loop.completed_index + (self.phase is BodyPhase.COMPUTATION)
             is_last_step = step_index % self._epoch_step_count == 0
+            is_last_step &= self.phase is BodyPhase.DRY_RUN or not self.loop.has_further_batches
             for index, batch in enumerate(batches, 1):
                 self.is_first_micro_batch = index == 1
                 self.is_last_micro_batch = index == len(batches)
@@ -347,6 +371,10 @@ class EpochDriver:
                 self._barrier.has_moved.set()
                 self.loop.submit_step({"loss": self._loss})
                 self._position = index + 1, 0, 0
+        except StepRestartError:
+            trigger_step, self._is_restart_pending = self._trigger_step, True
+            self._mark_undone(index)
+            self._trigger_step = trigger_step
         except StepUndoneError:
             self._mark_undone(index)
         except BaseException as error:
@@ -391,7 +419,8 @@ class EpochDriver:
     def confirm_step(self) -> bool:
         """Return whether the model equals a saved step that may be logged or written."""
         self.finish_if_abandoned()
-        if self._is_discarded:
+        # The first batch of a step has made the calls of its computation, and met the other groups.
+        if self._is_discarded or (self.loop.is_restarted and self.is_computing):
             return False
         index = self.loop.completed_index
         try:
@@ -408,6 +437,8 @@ class EpochDriver:
     def _finish_job(self) -> None:
         """Leave the job, or end the process if the script has left its loop on an undone step."""
         loop = self.loop
+        if self._is_restart_pending and loop.has_batch_list:
+            _exit_with_refusal()
         # A promoted spare or a healed group jumps to the step on which the others have left.
         if self._is_exit_undone and (loop.is_warmup or not loop.has_finished_group()):
             _exit_for_restart()

@@ -1,11 +1,12 @@
 """Lets a framework's loop, which expects consecutive steps, run on a Replica.
 
 After an optimizer step, a framework runs an epilogue: it steps schedulers, logs, evaluates and
-saves. The epilogue of step N runs inside step N + 1, whose update records its changes. So a saved
-state precedes its epilogue, and after any discontinuity a group first repeats that epilogue.
+saves. The epilogue of step N runs once N is saved, inside step N + 1, whose update records its
+changes. If the job asks for step N + 1 again, for another batch or after an abort, the computation
+restarts from a snapshot that follows the epilogue. After any other discontinuity, such as a heal,
+a group has only the saved state, and first repeats its epilogue.
 """
 
-import copy
 import logging
 import math
 import threading
@@ -13,7 +14,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from typing import Any, SupportsFloat
 
 from torch import Tensor, nn
@@ -28,6 +29,7 @@ from epochfence.frameworks.options import WORLD_SIZE_INPUT, JobOptions
 from epochfence.frameworks.output import OutputWriter
 from epochfence.frameworks.output_directories import OutputDirectories
 from epochfence.frameworks.preparation import PreparationLock
+from epochfence.frameworks.snapshots import StateSnapshot
 from epochfence.frameworks.zero_gradients import ZeroGradients
 from epochfence.protocol.steps import SavedStep, Step
 from epochfence.state.metrics import UNWEIGHTED_PREFIX, Metrics
@@ -45,6 +47,18 @@ _latest_writers: dict[str, OutputWriter] = {}
 
 class StepUndoneError(Exception):
     """The job is not at the step that the framework's loop has reached."""
+
+
+class StepRestartError(StepUndoneError):
+    """The job needs another batch for the same step. `restart_step` prepares for it."""
+
+
+@dataclass(frozen=True)
+class _Snapshot:
+    state: StateSnapshot
+    buffers: list[Any]
+    gradient_mask: str
+    """It marks the parameters that had a gradient."""
 
 
 def _get_batch_size(loader: DataLoader[Any]) -> int | None:
@@ -131,6 +145,12 @@ class FrameworkLoop:
         self._reported_keys = deque[object](maxlen=2)
         self.is_undone = False
         """Whether the job has undone step `completed_index`, and the loop is still at it."""
+        self._is_confirmed = False
+        """Whether step `completed_index` is known to be saved."""
+        self._step_start: _Snapshot | None = None
+        """The state before the first batch of the step in progress."""
+        self.is_restarted = False
+        """Whether this process has submitted another batch for the step in progress."""
         self._is_open = self._has_entered_epoch = False
         self.is_interrupted = False
         """Whether an exception has closed it, so that the model may equal no saved step."""
@@ -244,7 +264,8 @@ class FrameworkLoop:
     def _begin_step(self) -> None:
         self._initial_buffers, self._gradient_guard = [], None
         self.step, self.gradient_norm = next(self._steps, None), None
-        self.is_undone = self._has_streamed = False
+        self.is_undone = self._has_streamed = self._is_confirmed = self.is_restarted = False
+        self._step_start = None
         if self.step is None:
             with self.replica.use_saved_state() as step_index:
                 self.completed_index = step_index
@@ -258,7 +279,17 @@ class FrameworkLoop:
 
     @property
     def is_warmup(self) -> bool:
-        return self.step is not None and self.step.is_warmup
+        """An audit's batch is no warm-up here, since it must be computed like the step's own."""
+        return self.step is not None and self.step.is_warmup and not self.is_restarted
+
+    @property
+    def has_batch_list(self) -> bool:
+        """Whether this group may compute several batches for this step, even without a fault."""
+        return self.step is not None and self.replica._core._batches.is_summed
+
+    @property
+    def has_further_batches(self) -> bool:
+        return self.step is not None and len(self.replica._core._batches.remaining) > 1
 
     @property
     def is_updating(self) -> bool:
@@ -318,8 +349,31 @@ class FrameworkLoop:
         batches: list[Any] = loader.load_batch(batch_index, forecast)
         if step is None:
             loader.close()
-        seed_generators(derive_seed("step", self._seed, batch_index, 0))
+        self.seed_batch()
         return batches
+
+    def seed_batch(self) -> None:
+        batch_index = self.step.batch_index if self.step else 0
+        seed_generators(derive_seed("step", self._seed, batch_index, 0))
+
+    def seed_step_start(self) -> None:
+        """For a hook that runs once per step, so that it depends on no group's first batch."""
+        seed_generators(derive_seed("step start", self._seed, self.completed_index))
+
+    def record_step_start(self) -> None:
+        """Call after `load_batches`. Each further batch of the step begins with this state."""
+        if not (self.is_restarted or self.is_warmup):
+            self._step_start = self._create_snapshot()
+
+    def restart_step(self) -> None:
+        """Call after StepRestartError, and before `load_batches`."""
+        assert self._step_start is not None and self.is_restarted
+        self.clear_exposed_gradients()
+        self._restore_snapshot(self._step_start)
+        if (mask := self._step_start.gradient_mask).strip("0"):
+            self._expose_gradients(self._zero_gradients.create_gradients(mask), is_undone=True)
+            self._zero_gradients.reset_gradients(mask)
+            self._has_exposed_gradients = False
 
     def run_backward(
         self, loss: Tensor, *, is_last: bool, weight: Any = None, **keywords: Any
@@ -359,7 +413,7 @@ class FrameworkLoop:
         """The update's gradients are views of arrays that the core stores and reuses."""
         if GRADIENT_MASK_KEY in self.values:
             self.values[GRADIENT_MASK_KEY] = self._zero_gradients.encode_mask()
-        if self.step and not self.step.is_warmup and self.step.index == step_index:
+        if self.step and not self.is_warmup and self.step.index == step_index:
             means = {p: p.grad for p in self._list_parameters() if p.grad is not None}
             copies = self.replica._state.gradients.copy_unless_disowned([*means.values()])
             self._mean_gradients = list(zip(means, copies, strict=True))
@@ -404,12 +458,14 @@ class FrameworkLoop:
         self, metrics: Metrics, weight: SupportsFloat | None = None, **counts: float
     ) -> None:
         """Raises StepUndoneError unless the model then equals the submitted step."""
-        step, job_id = self.step, self.replica.job_id
+        step, job_id, is_warmup = self.step, self.replica.job_id, self.is_warmup
         assert step is not None
-        if self.is_undone:
+        is_speculative = self._options.has_speculative_callbacks
+        if self.is_undone or self.has_batch_list or not is_speculative:
             self.wait_until_saved()
+        step_start = self._step_start if self._is_confirmed else None
         self._record_term()
-        if not step.is_warmup and not self.is_repeated:
+        if not is_warmup and not self.is_repeated:
             self._reported_keys.append(self._get_state_key())
         self.values.setdefault(GRADIENT_MASK_KEY, "")
         self.values["batch_count"] = step.consumed_batch_count
@@ -419,23 +475,51 @@ class FrameworkLoop:
         metrics |= {UNWEIGHTED_PREFIX + name: count for name, count in counts.items()}
         self.replica.submit_gradients(metrics=metrics, weight=weight)
         self._begin_step()
-        is_next = (self.completed_index, self.replica.job_id) == (step.index, job_id)
         gradients, self._mean_gradients = self._mean_gradients, []
-        if step.is_warmup or self.is_warmup or not is_next:
+        is_next = (self.completed_index, self.replica.job_id) == (step.index, job_id)
+        is_next &= not (is_warmup or self.is_warmup)
+        if is_next and not (is_speculative or self._wait_for_commit()):
+            is_next = False
+            self._discard_step()
+        if not is_next:
             self.clear_exposed_gradients()
+            if step_start and self._is_same_step(step, job_id):
+                self._step_start, self.is_restarted, self._is_confirmed = step_start, True, True
+                self._restore_snapshot(step_start)  # The program's code continues until it returns.
             self.expose_zero_gradients(is_undone=True)
-            raise StepUndoneError
+            raise StepRestartError if self.is_restarted else StepUndoneError
         self._expose_gradients(gradients)
         self.gradient_norm = self.replica.gradient_norm
+
+    def _is_same_step(self, previous: Step, job_id: str | None) -> bool:
+        if self.step is None or (self.step.index, self.replica.job_id) != (previous.index, job_id):
+            return False
+        return not self.step.is_warmup or self.replica._core._get_unsubmitted_step().is_audited
+
+    def _wait_for_commit(self) -> bool:
+        """Return False if step `completed_index` is undone."""
+        if self.step and not (self.is_warmup or self.is_undone or self._is_confirmed):
+            with self._exclude_from_computation():
+                self._is_confirmed = self.replica.wait_for_saved_step() == self.completed_index
+            self.is_undone = not self._is_confirmed
+        return not self.is_undone
+
+    def _discard_step(self) -> None:
+        """Skip the batches of a step that was to follow an undone one."""
+        self._withdraw_gradients()
+        self.clear_exposed_gradients()
+        has_further_batches = True
+        while has_further_batches:
+            has_further_batches = self.has_further_batches
+            self.replica.submit_gradients(weight=0)
+            self._begin_step()
 
     def confirm_step(self) -> bool:
         """Wait for the outcome of step `completed_index`, and return False if it is undone.
 
         For calls from the script's hooks, which an exception would leave half executed.
         """
-        if self.step and not (self.is_warmup or self.is_undone):
-            self.is_undone = self.replica.wait_for_saved_step() != self.completed_index
-        if not (self.is_warmup or self.is_undone or self.is_interrupted):
+        if self._wait_for_commit() and not (self.is_warmup or self.is_interrupted):
             self._restore_outputs()
         return not self.is_undone
 
@@ -457,10 +541,7 @@ class FrameworkLoop:
     def wait_until_saved(self) -> None:
         """Call before any effect that an abort cannot undo. Raises StepUndoneError."""
         if not self.confirm_step():
-            self._withdraw_gradients()
-            self.clear_exposed_gradients()
-            self.replica.submit_gradients(weight=0)  # The step in progress is discarded too.
-            self._begin_step()
+            self._discard_step()
             self.expose_zero_gradients(is_undone=True)
             raise StepUndoneError
 
@@ -471,9 +552,13 @@ class FrameworkLoop:
     @contextmanager
     def suspend_timers(self) -> Iterator[None]:
         """Wraps a wait for other groups. As a computation, it would raise the limits for hangs."""
-        started_at = time.monotonic()
-        with self.extend_deadline():
+        with self._exclude_from_computation(), self.extend_deadline():
             yield
+
+    @contextmanager
+    def _exclude_from_computation(self) -> Iterator[None]:
+        started_at = time.monotonic()
+        yield
         self.replica._core._step_started_at += time.monotonic() - started_at
 
     def _list_param_groups(self) -> list[dict[str, Any]]:
@@ -508,40 +593,27 @@ class FrameworkLoop:
         with self._use_saved_buffers(), self.extend_deadline():
             yield is_saved
 
-    def record_state(self) -> None:
-        """Copy what a step may change, for `revert_changes`."""
-        groups = self._list_param_groups()
-        options = [{k: v for k, v in group.items() if k != "params"} for group in groups]
-        states = [value.state_dict() for value in self._objects]
-        # A tensor in param_groups keeps its identity, since the program may hold it.
-        tensors = {id(v): v for group in options for v in group.values() if isinstance(v, Tensor)}
-        self._recorded_tensors = [(tensor, tensor.detach().clone()) for tensor in tensors.values()]
-        self._recorded_state = copy.deepcopy(options, tensors), copy.deepcopy((states, self.values))
-        self._recorded_buffers = self._buffers.copy_buffers()
-        self._recorded_clipping = dict(self._clipping)
-        self._recorded_flags = [(p, p.requires_grad) for p in self._model.parameters()]
+    def _create_snapshot(self) -> _Snapshot:
+        dicts = self.values, self._clipping
+        state = StateSnapshot(self._model, self._optimizers, self._objects, dicts)
+        return _Snapshot(state, self._buffers.copy_buffers(), self._zero_gradients.encode_mask())
 
-    def revert_changes(self) -> None:
-        options, (states, values) = self._recorded_state
-        for tensor, content in self._recorded_tensors:
-            tensor.detach().copy_(content)
-        if self._recorded_buffers:
-            self._buffers.load_buffers(self._recorded_buffers)
-        self._recorded_buffers = []
-        for parameter, requires_grad in self._recorded_flags:
-            parameter.requires_grad = requires_grad
-        for value, state in zip(self._objects, states, strict=True):
-            value.load_state_dict(state)
-        for group, group_options in zip(self._list_param_groups(), options, strict=True):
-            group.update(group_options)
+    def _restore_snapshot(self, snapshot: _Snapshot) -> None:
+        if snapshot.buffers:
+            self._buffers.load_buffers(snapshot.buffers)
+        snapshot.state.restore_state()
         for optimizer in self._optimizers:
             optimizer.zero_grad()
-        self.values.clear()
-        self.values.update(values)
-        self._clipping.clear()
-        self._clipping.update(self._recorded_clipping)
         self._initial_buffers, self._gradient_guard = [], None
         seed_generators(derive_seed("epilogue", self._seed, self.completed_index))
+
+    def record_state(self) -> None:
+        """Copy what a step may change, for `revert_changes`."""
+        self._recorded = self._create_snapshot()
+
+    def revert_changes(self) -> None:
+        self._restore_snapshot(self._recorded)
+        self._recorded = replace(self._recorded, buffers=[])
 
     @contextmanager
     def undo_changes(self) -> Iterator[None]:

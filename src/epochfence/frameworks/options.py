@@ -11,7 +11,6 @@ from epochfence.errors import ConfigurationError, EpochfenceError, RefusedError
 from epochfence.frameworks.preparation import get_preparation_lock
 from epochfence.frameworks.records import NO_JOB_ID
 from epochfence.member.settings import SettingKeywords, load_settings
-from epochfence.protocol.batch_counts import get_max_batch_count, parse_batch_counts
 from epochfence.protocol.records import Address, EpochRecord, HardState, get_lineage_id
 from epochfence.protocol.status import Status
 from epochfence.storage import RecordFile
@@ -22,22 +21,6 @@ WORLD_SIZE_INPUT = "world_size"
 EVALUATION_TIMEOUT_SECONDS = 3600.0
 _RETRY_SECONDS = 0.2
 _WARNING_SECONDS = 10.0
-
-
-def _check_batch_count(status: Status) -> None:
-    """A second batch of one group would repeat the hooks of the previous step, as after a fault."""
-    if status.audit_interval:
-        raise ConfigurationError(
-            f"--audit-interval {status.audit_interval} makes a group compute a second batch in a "
-            "step, which a framework cannot do; pass 0, or use epochfence.torch.Replica"
-        )
-    batch_count = get_max_batch_count(parse_batch_counts(status.batches_per_step), 1)
-    if batch_count > status.min_replicas:
-        raise ConfigurationError(
-            f"--batches-per-step {batch_count} exceeds --min-replicas {status.min_replicas}, but "
-            "under a framework a group computes one batch per step; raise --min-replicas, or "
-            "lower --batches-per-step and raise the framework's gradient accumulation"
-        )
 
 
 def pop_flag(options: dict[str, Any], name: str) -> bool:
@@ -51,6 +34,10 @@ class JobOptions:
     def __init__(self, keywords: Mapping[str, Any]) -> None:
         self.replica_keywords = dict(keywords)
         self.allows_gradient_reads = pop_flag(self.replica_keywords, "gradient_independent_state")
+        # It overlaps the commit with the next computation, which gains 4% to 15% of a step. It is
+        # off, since a hook's own writes may then be of an aborted step. Set it if no hook has any.
+        # See journal/framework-committed-callbacks.md.
+        self.has_speculative_callbacks = pop_flag(self.replica_keywords, "speculative_callbacks")
         timeout = self.replica_keywords.pop("evaluation_timeout", EVALUATION_TIMEOUT_SECONDS)
         if not (isinstance(timeout, int | float) and timeout > 0):
             raise ConfigurationError(f"evaluation_timeout={timeout!r} is not a positive number")
@@ -80,12 +67,11 @@ class JobOptions:
         self.get_service_address: Callable[[], Address | None] = lambda: None
         """That of the Replica's service. After a takeover, `quorum` begins with a lost one."""
         status = self._wait_for_status()
-        _check_batch_count(status)
         # A service without its log learns of the job only once the groups have joined.
         epoch = None if status.job_id else self.read_stored_epoch()
         job = epoch.job if epoch else status
         self.world_size = int(job.inputs.get(WORLD_SIZE_INPUT, status.planned_contributor_count))
-        """The contributors that the job began with. It fixes the steps of an epoch."""
+        """The batches in the job's first step, as planned. It fixes the steps of an epoch."""
         self.lineage_id = get_lineage_id(job.job_id or NO_JOB_ID)
         self.run_number = status.ended_run_count
         """Of the run that is in progress, or that this process begins."""

@@ -20,6 +20,10 @@ _INITIAL_STATES_KEY = "initial_callbacks"
 class StaleCallbackError(EpochfenceError):
     """A callback keeps entries of undone steps. A restarted process has a new callback."""
 
+    def __init__(self, description: str) -> None:
+        super().__init__(f"{description}, or restart this process for a new callback")
+        self.description = description
+
 
 def _get_state(callback: Any) -> dict[str, Any]:
     is_checkpoint = isinstance(callback, ModelCheckpoint)
@@ -122,7 +126,7 @@ class CallbackStates:
             "have; make it replace the whole state, also with an empty one"
         )
         if later_entries and self._has_run_hooks:
-            raise StaleCallbackError(f"{message}, or restart this process for a new callback")
+            raise StaleCallbackError(message)
         # A changed program may begin with entries that the job's state lacks.
         initial_state = (self._initial_states or {}).get(key, self._startup_states.get(key))
         if is_empty or (surplus & startup_entries) - _list_entries(initial_state):

@@ -13,11 +13,12 @@ from typing import Any
 from lightning.pytorch.callbacks import ModelCheckpoint, Timer
 from torch.utils.data import DataLoader
 
-from epochfence.frameworks.loop import FrameworkLoop, StepUndoneError
+from epochfence.errors import create_unsaved_change_error
+from epochfence.frameworks.loop import FrameworkLoop, StepRestartError, StepUndoneError
 from epochfence.frameworks.options import JobOptions
 from epochfence.frameworks.start_hooks import guard_start_hooks
 from epochfence.lightning import checkpoints
-from epochfence.lightning.callback_states import CallbackStates
+from epochfence.lightning.callback_states import CallbackStates, StaleCallbackError
 from epochfence.lightning.logged_values import LoggedNames, LoggedValues, select_callback_metrics
 from epochfence.lightning.metric_objects import MetricObjects
 from epochfence.lightning.refusals import refuse_feature
@@ -65,7 +66,10 @@ class FitDriver:
             vars(callback)["_save_topk_checkpoint"] = save
         optimization = self._epoch_loop.automatic_optimization
         optimization._optimizer_step = partial(self._run_step_hook, optimization._optimizer_step)
-        self._is_submission_undone = self._is_epilogue_repeated = False
+        self._submission_error: StepUndoneError | None = None
+        self._is_epilogue_repeated = self._was_stopping = self._is_stop_pending = False
+        self._initial_counters: list[tuple[Any, dict[str, Any]]] = []
+        """Lightning's progress trackers, each with its state before the step in progress."""
 
     @property
     def is_dry_run(self) -> bool:
@@ -84,7 +88,7 @@ class FitDriver:
     def is_reporting(self) -> bool:
         """False while loggers would get a step for the second time, or one that is discarded."""
         is_repeated = self.loop.is_repeated and not self._batches
-        return not (self.is_batch_discarded or is_repeated)
+        return not (self.is_batch_discarded or is_repeated or self.loop.is_restarted)
 
     def omit_dry_run_values(self, metrics: Mapping[str, Any]) -> Mapping[str, Any]:
         """The hooks of a repeated epilogue get the batch and the outputs of its dry run."""
@@ -184,7 +188,7 @@ class FitDriver:
             callback._last_global_step_saved, callback.best_k_models = step_count, {}
         self._callback_states.restore_states()
         self._adopt_checkpoints(loop.completed_index - 1)
-        self._is_position_new = True
+        self._is_position_new, self._is_stop_pending = True, False
         self._logged.discard_step()
         with ExitStack() as dry_run:
             self._dry_run = dry_run if loop.has_epilogue else None
@@ -240,6 +244,9 @@ class FitDriver:
         try:
             with self._metric_objects.track_updates(), self.batch_start_guard:
                 epoch_loop.advance(self)
+        except StepRestartError:
+            self._restart_step()
+            return
         except StopIteration:
             refuse_feature(True, "ending an epoch early", "set limit_train_batches")
         finally:
@@ -251,6 +258,31 @@ class FitDriver:
             loop.wait_until_saved()
         with loop.use_saved_model() if is_validating else loop.extend_deadline():
             epoch_loop.on_advance_end(self)
+
+    def _record_step_start(self) -> None:
+        epoch_loop = self._epoch_loop
+        trackers = epoch_loop.batch_progress, epoch_loop.automatic_optimization.optim_progress
+        self._initial_counters = [(tracker, tracker.state_dict()) for tracker in trackers]
+        self._was_stopping = self._trainer.should_stop
+        self._callback_states.store_states()
+        self.loop.record_step_start()
+
+    def _restart_step(self) -> None:
+        """Return to the step's first micro-batch. A requested stop waits for the step's end."""
+        self.loop.restart_step()
+        self._logged.restart_step()
+        for tracker, state in self._initial_counters:
+            tracker.load_state_dict(state)
+        self._is_stop_pending |= self._trainer.should_stop
+        self._trainer.should_stop = self._was_stopping
+        try:
+            self._callback_states.restore_states()
+        except StaleCallbackError as error:
+            if not self.loop.has_batch_list:
+                raise
+            raise create_unsaved_change_error(
+                f"each batch of a group's list begins with the same state, but {error.description}"
+            ) from None
 
     def has_work(self) -> bool:
         return self.is_dry_run or self.loop.step is not None
@@ -266,6 +298,8 @@ class FitDriver:
         if not self._batches:
             self.loop.check_loader_settings()
             self._batches = self.loop.load_batches()
+            if not (self.is_batch_discarded or self.loop.is_restarted):
+                self._record_step_start()
         self._logged.is_recording = True
         self.done = batch_index + 1 == self._trainer.num_training_batches
         self.batch_start_guard.enter_context(self._guard_hooks("on_train_batch_start"))
@@ -287,8 +321,8 @@ class FitDriver:
 
     def _store_progress(self) -> None:
         trainer, values = self._trainer, self.loop.values
+        trainer.should_stop |= self._is_stop_pending
         if self._is_position_new:  # An earlier run may have ended with a checkpoint of this step.
-            self._is_position_new = False
             self._adopt_checkpoints(self.loop.completed_index)
         self._callback_states.store_states()
         values["callback_metrics"] = select_callback_metrics(trainer)
@@ -315,11 +349,11 @@ class FitDriver:
     def _run_step_hook(self, run_hook: Callable[..., None], *arguments: Any) -> None:
         """Raises StepUndoneError once the module's `optimizer_step` hook has returned."""
         run_hook(*arguments)
-        if self._is_submission_undone:
+        if error := self._submission_error:
             assert self._dry_run is not None
             self._dry_run.close()
-            self._dry_run, self._is_submission_undone = None, False
-            raise StepUndoneError
+            self._dry_run = self._submission_error = None
+            raise error
 
     def finish_step(self) -> None:
         """Replaces the optimizer's step."""
@@ -338,8 +372,9 @@ class FitDriver:
             try:
                 self._store_progress()
                 self.loop.submit_step(self._logged.collect_metrics())
-            except StepUndoneError:
-                self._dry_run, self._is_submission_undone = ExitStack(), True
+                self._is_position_new = self._is_stop_pending = False
+            except StepUndoneError as error:
+                self._dry_run, self._submission_error = ExitStack(), error
                 self._dry_run.enter_context(self.loop.undo_changes())
                 self._logged.is_recording = True  # `_enter_position` discards the records.
                 return

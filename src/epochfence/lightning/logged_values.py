@@ -71,6 +71,8 @@ class LoggedValues:
         self._metric_objects: dict[str, Any] = {}
         self._names = names
         self._records: dict[str, list[tuple[float, int]]] = {}
+        self._submitted_records: dict[int, dict[str, list[tuple[float, int]]]] = {}
+        """The records of this group's batches in the step, by batch index."""
         self._submitted_rows: dict[str, list[Any]] = {}
         self._last_values: dict[str, float] = {}
         self._restored_start_values: dict[str, list[Any]] | None = None
@@ -86,6 +88,13 @@ class LoggedValues:
     def discard_step(self) -> None:
         self.remove_local_metrics()
         self.is_recording, self._records, self._last_values = False, {}, {}
+        self._submitted_records = {}
+
+    def restart_step(self) -> None:
+        """Keep the names of the submitted batch, so that the next one gives them the same slots."""
+        self.remove_local_metrics()
+        self._table.update(self._submitted_rows)
+        self._records, self._last_values = {}, {}
 
     def _expose_local_metric(self, name: str, value: torch.Tensor) -> None:
         metrics = self._connector._callback_metrics
@@ -196,6 +205,8 @@ class LoggedValues:
     def collect_metrics(self) -> dict[str, float | None]:
         metrics = {f"{k}{slot}": v for slot in range(SLOT_COUNT) for k, v in _EMPTY_SLOT.items()}
         self._submitted_rows = dict(self._table)
+        if (step := self._loop.step) and not step.is_warmup:
+            self._submitted_records[step.batch_index] = self._records
         for name, records in self._records.items():
             slot, reduction, *_ = self._table[name]
             totals, sizes = zip(*records, strict=True)
@@ -216,7 +227,11 @@ class LoggedValues:
         self._log(hook, name, prog_bar=is_shown, logger=is_logged, batch_size=1, **options)
 
     def publish_step(self) -> None:
-        metrics, records = self._loop.replica.metrics, self._records
+        metrics = self._loop.replica.metrics
+        records: dict[str, list[tuple[float, int]]] = {}
+        for batch_records in self._submitted_records.values():
+            for name, entries in batch_records.items():
+                records.setdefault(name, []).extend(entries)
         self.discard_step()
         for name, (slot, _, on_step, on_epoch, *_) in self._table.items():
             digest = zlib.crc32(name.encode())

@@ -17,7 +17,12 @@ from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, has_length
 
 from epochfence.errors import ConfigurationError, MemberReleased
 from epochfence.frameworks.devices import assign_member_device
-from epochfence.frameworks.loop import FrameworkLoop, StepUndoneError, write_output
+from epochfence.frameworks.loop import (
+    FrameworkLoop,
+    StepRestartError,
+    StepUndoneError,
+    write_output,
+)
 from epochfence.frameworks.options import JobOptions, pop_flag
 from epochfence.frameworks.output import OutputWriter, read_record
 from epochfence.frameworks.start_hooks import guard_start_hooks, suspend_hook_guard
@@ -247,6 +252,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
 
     def _run_steps(self, loop: FrameworkLoop, model: Any) -> None:
         """Continue from the job's step, until its end or the next discontinuity."""
+        loop.wait_until_saved()
         self.control = TrainerControl()
         if loop.is_repeated:
             entries = self.state.log_history
@@ -290,15 +296,23 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         )
 
     def _compute_step(self, loop: FrameworkLoop, model: Any) -> None:
+        epoch, offset = divmod(loop.completed_index, self._epoch_step_count)
+        if epoch and not offset and not loop.is_warmup:
+            self._started_epoch = epoch
+            self._call_callbacks("on_epoch_begin")
+            loop.begin_epoch(epoch)
+        while True:
+            with suppress(StepRestartError):
+                self._compute_batch(loop, model)
+                return
+            loop.restart_step()
+            self._load_progress(loop)
+
+    def _compute_batch(self, loop: FrameworkLoop, model: Any) -> None:
         args, state = self.args, self.state
         call_callbacks: Callable[[str], None] = (
             (lambda _: None) if loop.is_warmup else self._call_callbacks
         )
-        epoch, offset = divmod(loop.completed_index, self._epoch_step_count)
-        if epoch and not offset and not loop.is_warmup:
-            self._started_epoch = epoch
-            call_callbacks("on_epoch_begin")
-            loop.begin_epoch(epoch)
         self._check_fixed_settings()
         loop.check_loader_settings()
         batches, item_count = self.get_batch_samples(
@@ -307,7 +321,12 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         weight = item_count if args.average_tokens_across_devices else None
         self.current_gradient_accumulation_steps = len(batches)
         token_count, loss, operation_count = state.num_input_tokens_seen, 0.0, 0.0
-        call_callbacks("on_step_begin")
+        if not loop.is_restarted:
+            loop.seed_step_start()
+            call_callbacks("on_step_begin")
+            loop.values["progress"] = self._get_progress()
+            loop.record_step_start()
+            loop.seed_batch()
         for index, inputs in enumerate(batches, 1):
             is_last = index == len(batches)
             self.accelerator.gradient_state._set_sync_gradients(is_last)
