@@ -18,6 +18,8 @@ Only the last one was built; the others failed on paper.
 | Copy the state after each epilogue, and restore it when a step repeats | Misses buffers and `requires_grad`, and a joining group has no copy. |
 | Run the epilogue of N inside step N + 1, and repeat it after any discontinuity | One mechanism for aborts, heals, promoted spares, resumes and rollbacks. It costs one forward pass, and an evaluation if N had one. Only logs, evaluations and files wait for the commit. |
 
+**Correction.** The epilogue [now waits for the commit](framework-committed-callbacks.md) by default, and an abort restores a snapshot.
+
 Lightning and Accelerate reach their epilogue only through a batch, so that batch is a dry run whose changes are undone.
 
 ## Other decisions
