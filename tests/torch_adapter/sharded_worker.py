@@ -4,13 +4,11 @@ import os
 import sys
 from pathlib import Path
 
-import pytest
 import torch
 import torch.distributed as dist
 from torch import nn
 from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
 
-from epochfence import ConfigurationError
 from epochfence.checkpoint.export import export_from_service
 from epochfence.torch import Replica, load_export
 
@@ -35,9 +33,6 @@ def run_rank(directory):
     dist.init_process_group("gloo", f"file://{directory}/rendezvous", rank=rank, world_size=2)
     mesh = dist.device_mesh.init_device_mesh("cpu", (2,))
     model, optimizer = create_sharded_objects(mesh)
-    for optimizer_type in (torch.optim.Adafactor, torch.optim.Muon):
-        with pytest.raises(ConfigurationError, match="runs the collective"):
-            Replica(model, optimizer_type(model.parameters()))
 
     with Replica(model, optimizer) as replica:
         for _ in replica.iter_steps(3):

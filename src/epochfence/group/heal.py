@@ -1,6 +1,9 @@
 """The leader's logic while its group is outside the epoch."""
 
+from msgspec.structs import replace
+
 from epochfence.group.context import Gather, GroupContext
+from epochfence.group.replay_order import ReplayOrder
 from epochfence.group.warmup_check import CheckPhase, LearnerCheck, create_warmup_command
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol.records import Checksums, StepValue, TransferRecord
@@ -32,6 +35,8 @@ class HealDriver:
     def _stop_ranks(self, restores_initial_state: bool) -> None:
         """End any step or heal, and request each rank's position."""
         self._is_started = False
+        self._replay_order: ReplayOrder | None = None
+        """It exists during the heal of a group whose updates may run collectives."""
         self._newest_target: StepValue | None = None
         self._target: StepValue | None = None
         """The ranks' target. It stops at the first step that ends the iteration."""
@@ -108,6 +113,8 @@ class HealDriver:
                     self._context.record_computation(self._warmup.get_replies())
                     self._warmup = None
                     self._check.finish_warmup()
+            case ranks.ReplayRequested() if self._replay_order:
+                self._replay_order.record_request(rank, reply)
             case ranks.WarmupCompared():
                 self._check.handle_reply(rank, reply)
             case TransferFailed() if self.transfer:
@@ -131,6 +138,9 @@ class HealDriver:
             no_updates = ("",) * len(snapshot.checksums)
             target = StepValue(snapshot.step, snapshot.checksums, no_updates)
         self._is_started, self._target, self._target_warmup = True, target, self._warmup_request
+        if any(reply.has_collective_update for reply in self._rollback.get_replies()):
+            self._replay_order = self._replay_order or ReplayOrder(context)
+        replay_round_id = self._replay_order.begin_round() if self._replay_order else 0
         for rank in context.joined_ranks:
             command = ranks.Heal(
                 opening.transfer.transfer_id,
@@ -146,8 +156,17 @@ class HealDriver:
                 upload=opening.upload,
                 is_job_running=opening.warmup is not None,
                 has_stage_ended=context.stage_end_step is not None,
+                replay_round_id=replay_round_id,
             )
             context.send_command(rank, command)
+
+    def _order_replay(self) -> None:
+        if self._replay_order is None or self._target is None:
+            return
+        positions, checksums = self._positions, self._target.checksums
+        finished = [rank for rank, each in positions.items() if each.checksum == checksums[rank]]
+        if self._replay_order.advance(finished):
+            self._positions = {rank: replace(each, checksum="") for rank, each in positions.items()}
 
     @property
     def _may_warm_up(self) -> bool:
@@ -231,6 +250,7 @@ class HealDriver:
             elif self._target and self._target.step < min(newest.step, final_step):
                 self._target, self._target_warmup = newest, self._warmup_request
                 context.broadcast_command(Follow(newest))
+        self._order_replay()
         checksums = self.get_checksums()
         is_at_target = self._target is not None and checksums == self._target.checksums
         if (

@@ -12,7 +12,7 @@ from epochfence.healing.fetcher import Fetcher, FetchScope
 from epochfence.healing.messages import TransferTag
 from epochfence.healing.server import ChunkServer
 from epochfence.healing.session import HealSession, Learner
-from epochfence.protocol.rank_messages import Heal, RankReply
+from epochfence.protocol.rank_messages import GrantReplay, Heal, RankReply, RestartReplay
 from epochfence.protocol.records import NO_STEP, Address, HealProgress, StepValue
 from epochfence.state.manifest import Manifest
 from epochfence.state.saved_copy import Staging
@@ -76,6 +76,10 @@ class Healer:
     def follow_target(self, target: StepValue) -> None:
         if self._session is not None:
             self._session.follow_target(target)
+
+    def order_replay(self, command: GrantReplay | RestartReplay) -> None:
+        if self._session is not None:
+            self._session.order_replay(command)
 
     def abort_transfers(self, ids: Iterable[str]) -> None:
         """Stop fetching if `ids` has the current transfer. Verified data is kept."""

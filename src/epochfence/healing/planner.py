@@ -47,6 +47,15 @@ def _find_inherited_plan(
     return HealPlan(base, inherited.manifest) if is_usable else None
 
 
+def plan_snapshot(
+    fetcher: Fetcher, scope: FetchScope, position: StateVersion, snapshot: StateVersion
+) -> HealPlan:
+    if position == snapshot:
+        return HealPlan(position, None)
+    (manifest,) = fetcher.fetch_manifests(snapshot[1], snapshot[0], scope, is_update=False)
+    return HealPlan(snapshot, manifest)
+
+
 def choose_plan(
     shard: Shard,
     fetcher: Fetcher,

@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 
 from epochfence.healing.feed import UpdateFeed
-from epochfence.healing.history import History
+from epochfence.healing.history import History, HistoryEntry
 from epochfence.state.shard import Shard
 from epochfence.state.update import Update
 
@@ -41,6 +41,11 @@ def replay_batch(
             break
     if reached is None:
         return 0
+    verify_replay(shard, base_step, reached)
+    return reached.step - base_step
+
+
+def verify_replay(shard: Shard, base_step: int, reached: HistoryEntry) -> None:
     manifest = shard.compute_manifest()
     if manifest.checksum != reached.checksum:
         raise ChecksumMismatchError(
@@ -48,4 +53,3 @@ def replay_batch(
             f"{manifest.checksum}, but the job saved {reached.checksum}"
         )
     shard.set_position(manifest, reached.step)
-    return reached.step - base_step

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, TypeVar
 
 from epochfence.errors import ReplayMismatchError
@@ -16,14 +17,21 @@ from epochfence.healing.download import DownloadCancelledError, Transfer
 from epochfence.healing.environment import describe_differences
 from epochfence.healing.feed import UpdateFeed
 from epochfence.healing.fetcher import Fetcher, FetchScope, MissingDataError
-from epochfence.healing.history import ForeignBaseError, History
+from epochfence.healing.history import ForeignBaseError, History, HistoryEntry
 from epochfence.healing.messages import TransferTag
-from epochfence.healing.planner import HealPlan, StateVersion, choose_plan
-from epochfence.healing.replay import ChecksumMismatchError, replay_batch
+from epochfence.healing.planner import HealPlan, StateVersion, choose_plan, plan_snapshot
+from epochfence.healing.replay import ChecksumMismatchError, replay_batch, verify_replay
+from epochfence.healing.replay_gate import ReplayGate
 from epochfence.healing.spool import Spool
 from epochfence.objectstore.chunks import UploadedShard
 from epochfence.objectstore.client import StoreError
-from epochfence.protocol.rank_messages import Heal, RankPosition, RankReply
+from epochfence.protocol.rank_messages import (
+    GrantReplay,
+    Heal,
+    RankPosition,
+    RankReply,
+    RestartReplay,
+)
 from epochfence.protocol.records import NO_STEP, Address, HealProgress, Snapshot, StepValue
 from epochfence.protocol.service_messages import TransferFailed
 from epochfence.state.manifest import ChunkSet, Manifest
@@ -74,6 +82,8 @@ class HealSession:
         self._changed = threading.Condition()
         self._stopped = threading.Event()
         self._cancelled = threading.Event()
+        self._gate = ReplayGate(self._changed, self._stopped, learner.run_on_trainer, learner.reply)
+        self._gate.begin_round(command.replay_round_id)
         self._command = command
         self._sources: dict[int, Address] = {}
         self._history = History(self._fetcher, learner.rank, command.target)
@@ -98,7 +108,7 @@ class HealSession:
     def _adopt_equal_target(self) -> bool:
         """The target's checksum may admit the rank at any time, so that state must not change."""
         target = self._history.target
-        if is_equal := self._shard.position[1] == target.checksum:
+        if is_equal := self._shard.position[1] == target.checksum and not self._gate.needs_snapshot:
             self._shard.position = target[:2]
         return is_equal
 
@@ -146,9 +156,20 @@ class HealSession:
             elif command.snapshot != self._command.snapshot or self._must_retry_upload(command):
                 self._cancel_attempt()
             self._adopt_command(command)
+            self._gate.begin_round(command.replay_round_id)
             self.follow_target(command.target)
-            if self._shard.position == self._history.target[:2]:
+            if self._shard.position == self._history.target[:2] and not self._gate.needs_snapshot:
                 self._report_position(self._shard.position)
+
+    def order_replay(self, command: GrantReplay | RestartReplay) -> None:
+        if isinstance(command, GrantReplay):
+            self._gate.grant_request()
+            return
+        logger.info("the ranks of the group hold different steps; restarting from the snapshot")
+        with self._changed:
+            self._gate.needs_snapshot = True
+            self._cancel_attempt()
+            self._gate.begin_round(command.round_id)
 
     def follow_target(self, target: StepValue) -> None:
         with self._changed:
@@ -291,17 +312,21 @@ class HealSession:
         self._open_upload(command)
         with self._learner.state_lock:
             position = self._shard.position
-        plan = choose_plan(
-            self._shard,
-            self._fetcher,
-            self._learner.store.list_stripe_files(),
-            FetchScope(cancelled),
-            position=position,
-            snapshot=snapshot,
-            checkpoint=self._get_base(command.checkpoint) if command.checkpoint else None,
-            is_job_running=command.is_job_running,
-            target=history.target,
-            unusable=self._unusable,
+        plan = (
+            plan_snapshot(self._fetcher, FetchScope(cancelled), position, snapshot)
+            if self._gate.needs_snapshot
+            else choose_plan(
+                self._shard,
+                self._fetcher,
+                self._learner.store.list_stripe_files(),
+                FetchScope(cancelled),
+                position=position,
+                snapshot=snapshot,
+                checkpoint=self._get_base(command.checkpoint) if command.checkpoint else None,
+                is_job_running=command.is_job_running,
+                target=history.target,
+                unusable=self._unusable,
+            )
         )
         # The service retains the snapshot and later updates; an older base is opportunistic.
         scope = FetchScope(cancelled, is_missing_fatal=plan.base[0] < snapshot[0])
@@ -392,21 +417,39 @@ class HealSession:
                 text = f"apply_update raised {error!r} in the replay of step {update.link.step}"
                 raise ChecksumMismatchError(text) from error
 
-        def replay_and_report() -> None:
+        def report_replay(update_count: int) -> None:
             nonlocal start_time
+            now = time.monotonic()
+            start_time = max(start_time, self._target_time)
+            self._replay_seconds, start_time = (now - start_time) / update_count, now
+            if self._shard.position[0] >= history.target.step:
+                # The service holds a boundary for this long, and the next update is not
+                # spooled as these may have been.
+                self._replay_seconds = max(self._replay_seconds, feed.fetch_seconds)
+            self._report_position(self._shard.position)
+
+        def replay_alone() -> None:
             feed.mark_replay_started()
             if update_count := replay_batch(self._shard, feed, history, apply_update):
-                now = time.monotonic()
-                start_time = max(start_time, self._target_time)
-                self._replay_seconds, start_time = (now - start_time) / update_count, now
-                if self._shard.position[0] >= history.target.step:
-                    # The service holds a boundary for this long, and the next update is not
-                    # spooled as these may have been.
-                    self._replay_seconds = max(self._replay_seconds, feed.fetch_seconds)
-                self._report_position(self._shard.position)
+                report_replay(update_count)
+
+        def replay_with_group(update: Update, reached: HistoryEntry) -> None:
+            with self._learner.state_lock:
+                feed.mark_replay_started()
+                self._shard.invalidate_position()
+                apply_update(update)
+                history.forget_step(reached.step - 1)
+                verify_replay(self._shard, reached.step - 1, reached)
+                report_replay(1)
 
         while feed.wait_for_update(None):
-            self._mutate_state(replay_and_report, scope)
+            if not self._gate.round_id:
+                self._mutate_state(replay_alone, scope)
+            elif (update := feed.take_update()) is not None:
+                entry = history.get_entry(update.link.step)
+                replay = partial(replay_with_group, update, entry)
+                self._gate.run_when_granted(entry.step, replay, scope.cancelled)
+                del update, replay  # The buffer can take the next update.
             self._spool.discard_through(self._shard.position[0])
         raise DownloadCancelledError
 

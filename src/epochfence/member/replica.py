@@ -73,7 +73,8 @@ class Replica:
     """One member of a training job. Use it as a context manager, from one thread.
 
     `state` maps names to numpy arrays. It may change only in `apply_update(state, gradients,
-    step_index)`, which must be deterministic and run no collective, since heals replay it.
+    step_index)`, which must be deterministic, since heals replay it. With `collective_update`, it
+    may run collectives within the group, whose ranks then replay each update together.
     `on_saved` runs inside a Replica call, while `state` equals the step that it is told of.
     `on_rollback` runs inside one too, before this member's first step after a rollback.
 
@@ -107,6 +108,7 @@ class Replica:
         rounded_means: Iterable[str] = (),
         compressible: Iterable[str] | None = None,
         weighted: Iterable[str] | None = None,
+        collective_update: bool = False,
         stage: str | None = None,
         **settings: Unpack[SettingKeywords],
     ) -> None:
@@ -167,6 +169,7 @@ class Replica:
                 compressible=None if compressible is None else frozenset(compressible),
             ),
             on_rollback=partial(self._run_callback, on_rollback) if on_rollback else None,
+            has_collective_update=lambda: collective_update and self.settings.group_size > 1,
             create_backend=partial(HostBackend, read_only=state.keys() - writable),
         )
         self._environment = describe_environment()

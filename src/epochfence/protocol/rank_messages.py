@@ -200,6 +200,18 @@ class Heal(Message, frozen=True):
     has_stage_ended: bool = False
     """The job has left the stage of this Replica, whatever its `final_step`."""
     upload: UploadLocation | None = None
+    replay_round_id: int = 0
+    """If it is not 0, a rank replays each update only after ReplayRequested and GrantReplay."""
+
+
+class GrantReplay(Message, frozen=True):
+    """Every rank has requested the same update, and applies it before any later command."""
+
+
+class RestartReplay(Message, frozen=True):
+    """The ranks hold different steps, so all install the snapshot and replay from there."""
+
+    round_id: int
 
 
 class WriteStripe(Message, frozen=True):
@@ -413,6 +425,15 @@ class RankPosition(Message, frozen=True):
     """In the answer to a Rollback: the state is no longer this process's initial state."""
     has_replay_mismatch: bool = False
     """The heal waits, since its snapshot suffices for the iteration."""
+    has_collective_update: bool = False
+    """In the answer to a Rollback: `apply_update` may run collectives within the group."""
+
+
+class ReplayRequested(Message, frozen=True):
+    """The rank holds the update of `step`, and the state before it."""
+
+    round_id: int
+    step: int
 
 
 class ProbeRequested(Message, frozen=True):
@@ -444,6 +465,7 @@ RankCommand = (
     EnterEpoch | Compute | Reduce | FetchUpdate | CancelReduce | Apply | StoreStep | CommitStep
     | Rollback | Heal | Follow | AbortTransfers | WriteStripe | Retain | DescribeState | Finish
     | CopyStripe | KeepStripes | ScheduleRevision | ProbeLinks | LogWarning
+    | GrantReplay | RestartReplay
     | CompareRepetition | CompareMembers | CompareWarmup | RecordRefusal
     | LogStack | PrepareSource | Release | Refusal | Ping | ReplacementNotice
     | UploadStripe | UseAggregator
@@ -453,6 +475,6 @@ RankReply = (
     Join | RankHeartbeat | KeepAlive | SetFinalStep | Computed | Reduced | ReduceError | Applied
     | RankPosition | StorageFailed | CheckpointWritten | TensorDigests | TransferFailed | Leave
     | Declaration | Stop | LinksProbed | ProcessExited | StateVerified | GradientMismatch
-    | ProbeRequested | WarmupCompared | StripeCopied
+    | ReplayRequested | ProbeRequested | WarmupCompared | StripeCopied
     | StripeUploaded
 )  # fmt: skip

@@ -227,3 +227,4 @@ class StateRestored(Completion, frozen=True):
     step: int
     checksum: str
     is_copied: bool
+    has_collective_update: bool = False

@@ -267,6 +267,8 @@ class RankExecutor:
                 self.trainer.put_item(effect)
             case ranks.Heal():
                 self._start_heal(effect)
+            case ranks.GrantReplay() | ranks.RestartReplay():
+                self._healer.order_replay(effect)
             case messages.Follow():
                 self._healer.follow_target(effect.target)
             case messages.AbortTransfers():

@@ -417,6 +417,7 @@ class RankMachine:
                 restored.checksum,
                 restored.request_id,
                 is_copied=restored.is_copied,
+                has_collective_update=restored.has_collective_update,
             )
             if command.waits_for_background:
                 self._withheld_position = position

@@ -40,6 +40,8 @@ class Callbacks:
     on_rollback: Callable[[JobRollback], object] | None = None
     create_backend: Callable[..., StateBackend] = HostBackend
     """It gets the arguments of HostBackend."""
+    has_collective_update: Callable[[], bool] = lambda: False
+    """It is called inside the loop, when the program has registered its hooks."""
 
 
 @dataclass(frozen=True)
@@ -194,8 +196,8 @@ class StateWorker:
         if effect.restores_initial_state:
             with self._backend.allow_writes():
                 self.initial_state.restore_copy()
-        is_copied = self.initial_state.is_replaced
-        self._complete(work.StateRestored(effect.request_id, *shard.position, is_copied))
+        flags = self.initial_state.is_replaced, self._callbacks.has_collective_update()
+        self._complete(work.StateRestored(effect.request_id, *shard.position, *flags))
 
     def save_healed_state(self, step: int, expected_checksum: str) -> None:
         checksum = self._shard.position[1]  # An empty one has been reported as a fault.

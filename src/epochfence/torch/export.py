@@ -53,6 +53,7 @@ def load_export(
     *,
     rank: int | None = None,
     state: Mapping[str, object] | None = None,
+    optimizer_reserve_bytes: int = 0,
 ) -> ExportInfo:
     """Verify the export in directory `path` and load it. Call this before creating a Replica.
 
@@ -85,7 +86,13 @@ def load_export(
         arrays, mirror = create_state_arrays(parameters.tensors)
         arrays, prefix = arrays | buffers.arrays, MODEL_PREFIX
     else:
-        training = TrainingState(model, optimizer, scheduler, objects=state)
+        training = TrainingState(
+            model,
+            optimizer,
+            scheduler,
+            objects=state,
+            optimizer_reserve_bytes=optimizer_reserve_bytes,
+        )
         arrays, prefix, constructed = training.arrays, "", _describe_options(optimizer)
         mirror = training.mirror
         constructed_scalars = _read_scalars_by_address(training)

@@ -62,6 +62,7 @@ from epochfence.torch.model.accumulation import Accumulation
 from epochfence.torch.model.buffer_reductions import BufferReductions
 from epochfence.torch.optim.loss_scaling import OVERFLOW_KEY
 from epochfence.torch.optim.optimizers import OptimizerArgument
+from epochfence.torch.optim.state_dicts import refuse_loading
 from epochfence.torch.parallel.data_parallel import find_data_partition
 from epochfence.torch.parallel.dropout_masks import DropoutMaskGuard
 from epochfence.torch.parallel.gather_waits import GatherWaitMeter
@@ -92,6 +93,7 @@ class Replica:
     `override_hyperparameters` lists keys of `param_groups` whose values replace the saved ones.
     `state` names further small objects to save: dicts, or those with a `state_dict`.
     `buffer_reductions` says, by name or glob pattern, how the groups' buffers are combined.
+    `optimizer_reserve_bytes` holds optimizer state that appears only after the first two steps.
     """
 
     def __init__(
@@ -106,6 +108,7 @@ class Replica:
         override_hyperparameters: Iterable[str] = (),
         buffer_reductions: BufferReductions | None = None,
         allow_shared_dropout_masks: bool = False,
+        optimizer_reserve_bytes: int = 0,
         data_mesh: "DeviceMesh | None" = None,
         pipeline_mesh: "DeviceMesh | None" = None,
         on_saved: Callable[[SavedStep], object] | None = None,
@@ -129,6 +132,7 @@ class Replica:
             stage_size,
             objects=state,
             buffer_reductions=buffer_reductions,
+            optimizer_reserve_bytes=optimizer_reserve_bytes,
             group=self.settings.group,
             fragments=_local_training.fragments if _local_training else (),
         )
@@ -188,6 +192,11 @@ class Replica:
             validate_member_device(training.mirror.device)
             create_backend = partial(DeviceBackend, training.mirror)
             self._core._callbacks = replace(self._core._callbacks, create_backend=create_backend)
+        if group_size > 1:  # A hook or a custom optimizer may run collectives.
+            callbacks = replace(
+                self._core._callbacks, has_collective_update=training.runs_user_code
+            )
+            self._core._callbacks = callbacks
         # The other tensors are flags and buffers, which must not hide an outlying gradient.
         self._core._has_unweighted_gradients = False
         if tracer := self._core._tracer:
@@ -226,6 +235,7 @@ class Replica:
         self._optimizer_guard.local_optimizers = (
             _local_training.optimizers if _local_training else ()
         )
+        self._optimizer_guard.inner_optimizers = training.list_inner_optimizers()
         self._resources = ExitStack()
         self._resources.callback(self._close_loaders)
         checks_masks = partition.count < stage_size and not allow_shared_dropout_masks
@@ -233,7 +243,7 @@ class Replica:
         self._resources.callback(self._dropout_guard.end_observation)
         self._gather_waits = GatherWaitMeter(model, self._resources)
         for member in optimizers:
-            self._resources.enter_context(member.register_load_state_dict_pre_hook(_refuse_loading))
+            self._resources.enter_context(member.register_load_state_dict_pre_hook(refuse_loading))
         self.extend_deadline = self._core.extend_deadline
         self.predict_batch_indexes = self._core.predict_batch_indexes
         self.request_drain = self._core.request_drain
@@ -766,10 +776,3 @@ def _iter_loaded(load_batch: Callable[[int], Any], batch_indexes: Iterable[int])
     """Unlike `map`, this begins to iterate `batch_indexes` only when the program does."""
     for batch_index in batch_indexes:
         yield load_batch(batch_index)
-
-
-def _refuse_loading(*_: object) -> None:
-    raise RuntimeError(
-        "optimizer.load_state_dict() would replace tensors that the Replica holds; call it before "
-        "creating the Replica"
-    )

@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 from torch import Tensor, nn
+from torch.optim import Optimizer
 
 from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.state.block_sums import offer_sums
@@ -37,6 +38,7 @@ from epochfence.torch.model.extra_state import ExtraState, compute_value_digest
 from epochfence.torch.model.parameters import ModelParameters, unwrap_model
 from epochfence.torch.optim.containers import ContainerStep, refuse_omitted_containers
 from epochfence.torch.optim.loss_scaling import OVERFLOW_KEY, OVERFLOW_SUMMAND, LossScaling
+from epochfence.torch.optim.modes import OptimizerModes
 from epochfence.torch.optim.optimizer_step import OptimizerStep
 from epochfence.torch.optim.optimizers import OptimizerArgument, Optimizers
 from epochfence.torch.update_format import (
@@ -64,10 +66,16 @@ class TrainingState:
         group: int = 0,
         buffer_reductions: BufferReductions | None = None,
         fragments: Fragments = (),
+        optimizer_reserve_bytes: int = 0,
     ) -> None:
         if not (max_grad_norm is None or callable(max_grad_norm) or max_grad_norm > 0):
             raise ConfigurationError(f"max_grad_norm={max_grad_norm} is not a positive number")
+        if type(optimizer_reserve_bytes) is not int or optimizer_reserve_bytes < 0:
+            raise ConfigurationError(
+                f"optimizer_reserve_bytes={optimizer_reserve_bytes!r} is not a non-negative integer"
+            )
         self.optimizers, objects = Optimizers(optimizer), {} if objects is None else objects
+        self._modes = OptimizerModes(self.optimizers.members)
         model, self._max_grad_norm = unwrap_model(model), max_grad_norm
         self.parameters = ModelParameters(model)
         self.buffers = ModelBuffers(model, group, buffer_reductions)
@@ -81,11 +89,11 @@ class TrainingState:
         self.auxiliary = AuxiliaryState(self.optimizers, scheduler, objects, group)
         self.loss_scaling = LossScaling.find_scaler(objects)
         self._steps = [
-            OptimizerStep(model, member, shares[index], index)
+            OptimizerStep(model, member, shares[index], index, optimizer_reserve_bytes)
             for index, member in enumerate(self.optimizers.members)
         ]
         self._outermost_steps: list[ContainerStep | OptimizerStep] = [
-            ContainerStep(model, each, len(self._steps) + index)
+            ContainerStep(model, each, len(self._steps) + index, self._steps)
             if each in self.optimizers.containers
             else self._steps[self.optimizers.members.index(each)]
             for index, each in enumerate(self.optimizers.outermost)
@@ -117,7 +125,8 @@ class TrainingState:
         }
         self._flags = RequiresGradFlags(trainable)
         self._initial_mask: str | None = None
-        self._extra_state = ExtraState(model, self.optimizers.members, self._unowned | self._frozen)
+        flat_optimizers = [step.optimizer for step in self._steps if step.has_flat_state]
+        self._extra_state = ExtraState(model, flat_optimizers, self._unowned | self._frozen)
         self.is_updating = False
         self.on_optimizers_stepped: Callable[[int], object] = lambda _: None
         """Receives the step index, while `grad` is still the mean. It must not write a tensor."""
@@ -140,6 +149,12 @@ class TrainingState:
         buffers = self.buffers.copy_buffers() if is_current else None
         self.load_objects()
         self.buffers.load_buffers(buffers)
+
+    def list_inner_optimizers(self) -> list[Optimizer]:
+        return [inner for step in self._steps for inner in step.inner_optimizers]
+
+    def runs_user_code(self) -> bool:
+        return bool(self.optimizers.containers) or any(s.runs_user_code() for s in self._steps)
 
     def find_state_owners(self) -> dict[str, str]:
         """Return the parameter of each optimizer tensor that has a parameter's shape."""
@@ -213,7 +228,10 @@ class TrainingState:
         gradients = [parameter.grad for parameter in self._optimized.values()]
         self.clear_gradients()
         try:
-            with hiding if may_have_changes else nullcontext():
+            with (
+                hiding if may_have_changes else nullcontext(),
+                nullcontext() if is_callback else self._modes.allow_evaluation(self.parameters),
+            ):
                 yield
         finally:
             self.parameters.reshard_modules()
@@ -336,7 +354,7 @@ class TrainingState:
         changed = {k: v for step in self._steps for k, v in step.predict_changes(rows).items()}
         # Such code may write a tensor after its hash. Schedulers and `state_dict` methods also
         # run outside the update, where the verification refuses a write.
-        has_user_code = self.optimizers.containers or any(s.runs_user_code() for s in self._steps)
+        has_user_code = self.runs_user_code()
         self.is_updating = True
         try:
             with offer_sums(None) if has_user_code else nullcontext(), ExitStack() as slots:

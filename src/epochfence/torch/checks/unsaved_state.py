@@ -163,8 +163,18 @@ def _describe_value(value: object, saved_ids: set[int], depth: int = 3) -> objec
     return repr(value) if isinstance(value, int | float) else None
 
 
+def _has_changed(description: object, previous: object) -> bool:
+    """None stands for a cleared cache, or for a tensor that has become a part of the state."""
+    if isinstance(description, list) and isinstance(previous, list):
+        return len(description) != len(previous) or any(map(_has_changed, description, previous))
+    return description is not None and description != previous
+
+
 class UnsavedStateGuard:
-    def __init__(self, model: nn.Module, optimizer: Optimizer) -> None:
+    def __init__(
+        self, model: nn.Module, optimizer: Optimizer, restored_attributes: Collection[str] = ()
+    ) -> None:
+        self._ignored_attributes = {*_OPTIMIZER_ATTRIBUTES, *restored_attributes}
         self._model, self._optimizer = model, optimizer
         self._generators = _GeneratorTracker()
 
@@ -197,7 +207,7 @@ class UnsavedStateGuard:
         values = {
             f"optimizer.{name}": value
             for name, value in vars(optimizer).items()
-            if name not in _OPTIMIZER_ATTRIBUTES
+            if name not in self._ignored_attributes
             and not name.startswith((*ONE_TIME_FLAG_PREFIXES, "_optimizer_"))
         }
         for prefix, module in self._model.named_modules(prefix="model") if includes_model else ():
@@ -240,7 +250,7 @@ class UnsavedStateGuard:
                 if key in registry:
                     registry[key] = hook
         for name, value in self._describe_attributes(includes_model=bool(hooks)).items():
-            if value is not None and value != expected.get(name):  # A hook may clear a cache.
+            if _has_changed(value, expected.get(name)):
                 raise ConfigurationError(
                     f"optimizer.step() or a step hook changed {name}, but {_ADVICE}"
                 )
@@ -259,6 +269,8 @@ class StepCallGuard:
         """None outside the loop, and while user code evaluates a saved state."""
         self.local_optimizers: Collection[Optimizer] = ()
         """They train a local copy of the model, and may step inside the loop."""
+        self.inner_optimizers: Collection[Optimizer] = ()
+        """The `state_dict()` of a wrapper has their state, so they may step inside the update."""
         self._hook_ids: list[int] | None = None
 
     def check_hooks(self) -> None:
@@ -282,7 +294,7 @@ class StepCallGuard:
     def check_optimizer(self, other: Optimizer, *_: object) -> None:
         if other in self._optimizers or threading.current_thread() is not self.loop_thread:
             return
-        if other in self.local_optimizers and not self._is_updating():
+        if other in (self.inner_optimizers if self._is_updating() else self.local_optimizers):
             return
         owners = {
             id(p): each
@@ -301,7 +313,7 @@ class StepCallGuard:
             raise create_unsaved_change_error(
                 f"the step of {names} runs a second optimizer, {type(other).__name__}, whose state "
                 "or parameters are not saved; a wrapper must keep the inner optimizer's state in "
-                "its own, as with self.state = inner.state. Pass other optimizers in a list"
+                "its own or in its state_dict(). Pass other optimizers in a list"
             )
         if not is_wrapped:
             raise create_unsaved_change_error(

@@ -13,7 +13,7 @@ from torch.utils.hooks import RemovableHandle
 from epochfence.errors import ConfigurationError
 from epochfence.torch.checks.unsaved_state import UnsavedStateGuard, is_user_hook
 from epochfence.torch.determinism import isolate_update, limit_threads
-from epochfence.torch.optim.optimizer_step import derive_update_seed
+from epochfence.torch.optim.optimizer_step import OptimizerStep, derive_update_seed
 from epochfence.torch.optim.optimizers import Optimizers, list_contained_optimizers
 from epochfence.torch.optim.shard_generators import ShardGenerators, find_shard_addresses
 from epochfence.torch.optim.square_root import ExactSquareRoots
@@ -79,10 +79,13 @@ def refuse_omitted_containers(optimizers: Optimizers) -> None:
 class ContainerStep:
     """Runs a container's own `step`, and thereby its hooks and its members."""
 
-    def __init__(self, model: nn.Module, container: Optimizer, index: int) -> None:
+    def __init__(
+        self, model: nn.Module, container: Optimizer, index: int, steps: list[OptimizerStep]
+    ) -> None:
         self._container, self._index = container, index
         self._members = list_contained_optimizers(container)
-        self._guards = [UnsavedStateGuard(model, each) for each in (container, *self._members)]
+        self._guards = [UnsavedStateGuard(model, container)]
+        self._guards += [step.unsaved_state for step in steps if step.optimizer in self._members]
         self._initial_options = self._format_own_options()
 
     def _format_own_options(self) -> str:

@@ -26,11 +26,17 @@ def create_refusal(optimizer: Optimizer, reason: str) -> ConfigurationError:
 
 
 class _CollectiveGuard(TorchDispatchMode):  # type: ignore[no-untyped-call]
+    """The ranks may stop probing at different parameters, so their collectives would not match."""
+
+    @classmethod
+    def ignore_compile_internals(cls) -> bool:
+        return True
+
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         if any(hasattr(tensor_type, "placements") for tensor_type in types):
             return NotImplemented  # DTensor then issues its local operations and collectives.
         if func.namespace in _COLLECTIVE_NAMESPACES:
-            raise RuntimeError(f"it runs the collective {func}, but each rank replays alone")
+            raise RuntimeError(f"it runs the collective {func}")
         return func(*args, **(kwargs or {}))
 
 
@@ -91,7 +97,7 @@ def _run_trial_step(
     vars(probe).update(attributes)
     address = get_local_tensor(trial_parameter).data_ptr()
     guard: AbstractContextManager[object] = nullcontext()
-    if is_distributed(parameter):
+    if torch.distributed.is_initialized() and torch.distributed.get_world_size() > 1:
         guard = _CollectiveGuard()  # type: ignore[no-untyped-call]
     try:
         with guard, fork_torch_generators():
@@ -101,12 +107,18 @@ def _run_trial_step(
         raise create_refusal(optimizer, reason) from error
     if get_local_tensor(trial_parameter).data_ptr() != address:
         raise create_refusal(optimizer, "its step reallocates parameters")
-    for name, value in attributes.items():
-        if getattr(probe, name) is not value and not name.startswith(ONE_TIME_FLAG_PREFIXES):
+    for name, value in vars(probe).items():
+        is_state = name in attributes or isinstance(value, int | float | Tensor)
+        is_changed = is_state and attributes.get(name) is not value
+        if is_changed and not name.startswith(ONE_TIME_FLAG_PREFIXES):
             reason = f"its step changes attribute {name!r}, which is not in state or param_groups"
             raise create_refusal(optimizer, reason)
+    if not all(isinstance(key, Tensor) for key in probe.state):
+        raise create_refusal(optimizer, "its state has an entry that belongs to no parameter")
     state: dict[str, Any] = probe.state[trial_parameter]
     for key, value in state.items():
         if isinstance(value, Tensor) and value.is_sparse:
             raise create_refusal(optimizer, f"state {key!r} is a sparse tensor")
+        if isinstance(value, Tensor) and hasattr(get_local_tensor(value), "__tensor_flatten__"):
+            raise create_refusal(optimizer, f"state {key!r} is a tensor subclass")
     return state

@@ -74,6 +74,9 @@ class _Entries:
 
 
 class OptimizerState:
+    restored_attributes: Collection[str] = ()
+    """The attributes of the optimizer that a step may change."""
+
     def __init__(
         self,
         optimizer: Optimizer,
@@ -155,7 +158,8 @@ class OptimizerState:
                 reason = (
                     f"state {key!r} of {name!r} has another layout than after a first step with "
                     "the constructor's options. To enable an option such as momentum later, start "
-                    "a new job whose optimizer is created with it, and disable it in the steps"
+                    "a new job whose optimizer is created with it, and disable it in the steps. "
+                    "If the optimizer creates state later by itself, pass optimizer_reserve_bytes"
                 )
                 raise create_refusal(self._optimizer, reason)
             get_local_tensor(tensor).copy_(get_local_tensor(value).detach())
