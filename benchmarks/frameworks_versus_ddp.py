@@ -11,13 +11,18 @@ import sys
 import tempfile
 import time
 from contextlib import redirect_stdout
+from functools import partial
 
 import limited_links
 import torch_jobs
 
-MODES = ("ddp", "epochfence")
+MODES = ("ddp", "epochfence", "speculative")
 WARMUP_STEP_COUNT = 5
 LOGGING_INTERVAL = 10
+
+
+def get_options(arguments):
+    return {"speculative_callbacks": arguments.speculative}
 
 
 def train_transformers(arguments, model, dataset, record_step):
@@ -41,7 +46,9 @@ def train_transformers(arguments, model, dataset, record_step):
         ddp_find_unused_parameters=False,
     )
     samples = [{"inputs": inputs, "targets": targets} for inputs, targets in dataset]
-    trainer_class = transformers.Trainer if arguments.worker == "ddp" else Trainer
+    trainer_class = partial(Trainer, epochfence=get_options(arguments))
+    if arguments.worker == "ddp":
+        trainer_class = transformers.Trainer
     trainer_class(model, settings, train_dataset=samples, callbacks=[Timer]).train()
 
 
@@ -65,7 +72,7 @@ def train_lightning(arguments, model, dataset, record_step):
     module, is_ddp = Module(), arguments.worker == "ddp"
     module.model = model
     lightning.Trainer(
-        strategy="ddp" if is_ddp else EpochfenceStrategy(),
+        strategy="ddp" if is_ddp else EpochfenceStrategy(**get_options(arguments)),
         num_nodes=arguments.groups if is_ddp else 1,
         max_steps=arguments.steps,
         gradient_clip_val=1.0,
@@ -82,7 +89,8 @@ def train_accelerate(arguments, model, dataset, record_step):
     from epochfence.accelerate import Accelerator
 
     is_ddp = arguments.worker == "ddp"
-    accelerator = (accelerate.Accelerator if is_ddp else Accelerator)(cpu=True)
+    create_accelerator = partial(Accelerator, epochfence=get_options(arguments))
+    accelerator = (accelerate.Accelerator if is_ddp else create_accelerator)(cpu=True)
     loader = torch.utils.data.DataLoader(dataset, arguments.batch_size, shuffle=True)
     optimizer = torch.optim.AdamW(model.parameters())
     model, optimizer, loader = accelerator.prepare(model, optimizer, loader)
@@ -133,7 +141,8 @@ def main():
     defaults = {"groups": 4, "steps": 36, "repeats": 3, "width": 256, "layers": 4, "batch-size": 16}
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default)
-    parser.add_argument("--worker", choices=MODES, help=argparse.SUPPRESS)
+    parser.add_argument("--worker", choices=MODES[:2], help=argparse.SUPPRESS)
+    parser.add_argument("--speculative", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
     if arguments.steps < WARMUP_STEP_COUNT + 2:
         parser.error(f"--steps must be at least {WARMUP_STEP_COUNT + 2}")
@@ -146,7 +155,9 @@ def main():
         for name in arguments.frameworks:
             times = {mode: [] for mode in MODES}
             for mode in MODES * arguments.repeats:
-                results = torch_jobs.run_workers(mode, arguments.groups, "--frameworks", name)
+                worker = "ddp" if mode == "ddp" else "epochfence"
+                options = ["--frameworks", name, *["--speculative"] * (mode == "speculative")]
+                results = torch_jobs.run_workers(worker, arguments.groups, *options)
                 if len({result["total"] for result in results}) != 1:
                     sys.exit(f"the {mode} workers of {name} ended with different weights")
                 times[mode].append(round(1000 * max(result["seconds"] for result in results)))

@@ -1,15 +1,8 @@
 """The known issues of the Accelerate integration."""
 
-import atexit
-import sys
-from contextlib import suppress
-from sys import exit as exit_process
-
 import pytest
 from frameworks.script_job import ScriptJob, roll_back_during_update
 from frameworks.test_accelerate_scripts import Training
-
-from epochfence.frameworks.options import JobOptions
 
 
 def count_steps(script):
@@ -22,40 +15,6 @@ def count_steps(script):
 @pytest.mark.xfail(strict=True, reason="a script's variables are not saved")
 def test_unregistered_counter_survives_a_kill(tmp_path):
     assert ScriptJob(tmp_path, count_steps).run_groups(kill_steps=(4,)) == [10]
-
-
-def exit_in_loop(script, statement):
-    training = Training(script)
-    with suppress(SystemExit):
-        for _ in training.iter_epochs(2):
-            training.run_epoch()
-            training.accelerator.wait_for_everyone()
-            if statement == "break":
-                break
-            if statement == "raise":
-                raise SystemExit(0)
-            if statement == "alias":
-                exit_process(0)
-            sys.exit(0 if statement == "exit" else 1)
-    atexit._run_exitfuncs()
-
-
-def count_ended_runs(script):
-    return JobOptions({}).run_number
-
-
-UNKNOWN_EXIT_CODE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="neither a generator nor atexit sees the exit code"
-)
-
-
-@pytest.mark.parametrize(
-    "statement",
-    ["break", "exit", "alias", "failure", pytest.param("raise", marks=UNKNOWN_EXIT_CODE)],
-)
-def test_exit_with_code_zero_ends_the_run(tmp_path, statement):
-    ScriptJob(tmp_path, exit_in_loop).run_groups(statement=statement)
-    assert ScriptJob(tmp_path, count_ended_runs).run_groups() == [int(statement != "failure")]
 
 
 def count_applied_steps(script, aborted_step):

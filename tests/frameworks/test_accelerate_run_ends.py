@@ -1,17 +1,21 @@
 """How an Accelerate script ends its run, and what a continued run then has."""
 
 import atexit
-from contextlib import suppress
+import logging
+import sys
+from contextlib import nullcontext, suppress
 from functools import partial
 from itertools import islice
+from pathlib import Path
+from sys import exit as exit_process
 from types import SimpleNamespace
 
 import pytest
 from frameworks.script_job import ScriptJob
-from frameworks.test_accelerate_known_issues import count_ended_runs
 from frameworks.test_accelerate_scripts import SavedValues, Training
 
 from epochfence import ConfigurationError
+from epochfence.frameworks.options import JobOptions
 
 
 def track_best(script, best_weight=17, **options):
@@ -39,6 +43,46 @@ def test_continuation_that_loses_no_change_is_accepted(tmp_path, max_steps, best
     job = ScriptJob(tmp_path, track_best)
     assert job.run_groups(max_steps=max_steps, best_weight=best_weight) == [0]
     assert job.run_groups(best_weight=best_weight) == [0]
+
+
+def count_ended_runs(script):
+    return JobOptions({}).run_number
+
+
+def exit_in_loop(script, statement, has_block):
+    training = Training(script)
+    logging.getLogger("epochfence.accelerate.exits").addHandler(logging.FileHandler("errors"))
+    with suppress(SystemExit), training.accelerator.join_job() if has_block else nullcontext():
+        for _ in training.iter_epochs(2):
+            training.run_epoch()
+            training.accelerator.wait_for_everyone()
+            if statement == "break":
+                break
+            if statement == "alias":
+                exit_process(0)
+            sys.exit(0 if statement == "exit" else 1)
+    atexit._run_exitfuncs()
+    return "with accelerator.join_job()" in Path("errors").read_text()
+
+
+@pytest.mark.parametrize(
+    ("statement", "has_block", "run_count"),
+    [
+        ("break", False, 1),
+        ("exit", True, 1),
+        ("alias", True, 1),
+        ("failure", True, 0),
+        ("exit", False, 0),
+        ("failure", False, 0),
+    ],
+)
+def test_exit_with_code_zero_ends_the_run_inside_join_job(
+    tmp_path, statement, has_block, run_count
+):
+    job = ScriptJob(tmp_path, exit_in_loop)
+    (has_advice,) = job.run_groups(statement=statement, has_block=has_block)
+    assert has_advice == (not has_block and statement != "break")
+    assert ScriptJob(tmp_path, count_ended_runs).run_groups() == [run_count]
 
 
 def leave_block(script, exit_code):

@@ -18,6 +18,7 @@ from torch.optim import Optimizer
 
 from epochfence.accelerate.collectives import guard_collective_functions
 from epochfence.accelerate.epochs import BodyPhase, EpochDriver
+from epochfence.accelerate.exits import leave_at_exit
 from epochfence.accelerate.logged_values import RepeatedLogFilter
 from epochfence.accelerate.main_writes import MainProcessWrites
 from epochfence.accelerate.partial_epoch import PartialEpochGuard
@@ -474,7 +475,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         )
         guard_collective_functions(self._check_collective_function)
         self._micro_batch_count: int = micro_batch_count
-        atexit.register(loop.leave_job, SystemExit(1))  # A finished loop has left by then.
+        atexit.register(leave_at_exit, loop)
         return self._driver.iter_epochs()
 
     def backward(self, loss: Tensor, **keywords: Any) -> None:

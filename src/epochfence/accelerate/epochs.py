@@ -1,31 +1,26 @@
 """A script's nested loops over epochs and batches, on the job's steps."""
 
 import inspect
-import logging
-import os
 import sys
-import traceback
 from collections.abc import Iterator
 from contextlib import ExitStack
 from enum import Enum, auto
 from functools import partial
-from typing import Any, NoReturn
+from typing import Any
 
 from torch import Tensor
 from torch.autograd import Variable
 from torch.optim import Optimizer
 
 from epochfence.accelerate.barrier import ScriptBarrier
-from epochfence.accelerate.exits import is_leaving_loop, observe_exit_calls
+from epochfence.accelerate.exits import exit_for_restart, exit_with_refusal, is_leaving_loop
 from epochfence.accelerate.partial_epoch import PartialEpochGuard
 from epochfence.accelerate.pending_steps import PendingSteps
-from epochfence.errors import ConfigurationError, create_unsaved_change_error
+from epochfence.errors import ConfigurationError
 from epochfence.frameworks.gradient_guard import GradientGuard
 from epochfence.frameworks.loop import FrameworkLoop, StepRestartError, StepUndoneError
 from epochfence.member.replica import MAX_STEP
 from epochfence.protocol.script_positions import ScriptPosition
-
-logger = logging.getLogger(__name__)
 
 
 class BodyPhase(Enum):
@@ -41,28 +36,6 @@ class BodyPhase(Enum):
     ABANDONED = auto()
     """The script has left the loop, by `break` or by an exception."""
     FINISHED = auto()
-
-
-def _exit_for_restart() -> NoReturn:
-    """A `break` cannot be undone, and an exception cannot leave a generator's finalizer."""
-    logger.error(
-        "the script left its loop on a step that the job has undone; exiting with code 1, so that "
-        "a restarted process decides on a saved step"
-    )
-    sys.stdout.flush()
-    os._exit(1)
-
-
-def _exit_with_refusal() -> NoReturn:
-    """A restarted process would `break` on the same batch."""
-    error = create_unsaved_change_error(
-        "the script left its loop after a batch that did not end its step, since this group has "
-        "several batches per step; decide only if accelerator.sync_gradients is true after "
-        "optimizer.step()"
-    )
-    traceback.print_exception(error)
-    sys.stdout.flush()
-    os._exit(1)
 
 
 class EpochDriver:
@@ -96,8 +69,6 @@ class EpochDriver:
         """Whether the latest batch ends its epoch, and whether the script has read that."""
         self._trigger_step: int | None = None
         self._outer_exception = sys.exception()
-        self._is_exit_clean = False
-        """Whether the script has called `sys.exit` with code 0 since its last batch."""
         self._is_epoch_stale = False
         """The job is in another epoch than the script, so even an epilogue has no effect."""
         self._index_before_jump: int | None = None
@@ -152,9 +123,6 @@ class EpochDriver:
         index, previous = self.loop.completed_index, self._index_before_jump
         return index if previous is None else min(index, previous)
 
-    def _record_exit(self, code: object) -> None:
-        self._is_exit_clean = code in (None, 0)
-
     def _get_next_epoch(self) -> int | None:
         loop = self.loop
         if self.phase in (BodyPhase.UNDONE, BodyPhase.DRY_RUN) and loop.has_epilogue:
@@ -193,15 +161,14 @@ class EpochDriver:
                     return
                 self._epoch, self._is_epoch_complete = epoch, False
                 self._is_last_batch = self._has_reported_end = self.has_dry_run_values = False
-                with observe_exit_calls(self._record_exit):
-                    yield epoch
+                yield epoch
                 if not self._is_epoch_complete and self.loop.step is not None:
                     raise ConfigurationError(
                         f"epoch {epoch} did not iterate over the whole training loader; to end "
                         "the job early, pass max_steps to iter_epochs, or break out of both loops"
                     )
         except GeneratorExit:
-            is_clean = self._is_exit_clean or is_leaving_loop(inspect.currentframe())
+            is_clean = is_leaving_loop(inspect.currentframe())
             raise
         except BaseException as error:
             self.loop.leave_job(error)
@@ -269,7 +236,6 @@ class EpochDriver:
                 self._is_epoch_complete = self._has_reported_end = False
                 self.has_dry_run_values = self.phase is BodyPhase.DRY_RUN
                 yield batch
-                self._is_exit_clean = False
                 if self.phase is BodyPhase.UNDONE:
                     break
             if self.is_computing:
@@ -438,14 +404,14 @@ class EpochDriver:
         """Leave the job, or end the process if the script has left its loop on an undone step."""
         loop = self.loop
         if self._is_restart_pending and loop.has_batch_list:
-            _exit_with_refusal()
+            exit_with_refusal()
         # A promoted spare or a healed group jumps to the step on which the others have left.
         if self._is_exit_undone and (loop.is_warmup or not loop.has_finished_group()):
-            _exit_for_restart()
+            exit_for_restart()
         try:
             self.loop.wait_until_saved()
         except StepUndoneError:
-            _exit_for_restart()
+            exit_for_restart()
         self.phase = BodyPhase.FINISHED
         self._partial_epoch_guard.mark_changes()
         self.loop.leave_job()

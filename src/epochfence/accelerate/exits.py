@@ -1,16 +1,18 @@
 """How a script has left its loop. A generator gets the same GeneratorExit in each case."""
 
-import builtins
 import dis
 import inspect
+import logging
+import os
 import sys
-import threading
 import traceback
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
-from functools import partial
 from types import FrameType
-from typing import Any
+from typing import NoReturn
+
+from epochfence.errors import create_unsaved_change_error
+from epochfence.frameworks.loop import FrameworkLoop
+
+logger = logging.getLogger(__name__)
 
 
 def is_leaving_loop(frame: FrameType | None) -> bool:
@@ -25,31 +27,34 @@ def is_leaving_loop(frame: FrameType | None) -> bool:
     return instruction in ("POP_TOP", "POP_ITER", "FOR_ITER", "END_FOR")
 
 
-def _list_exit_bindings() -> list[tuple[dict[str, Any], str]]:
-    """Include what the calling modules have bound by `from sys import exit`."""
-    callers = {id(frame.f_globals): frame.f_globals for frame, _ in traceback.walk_stack(None)}
-    aliases = [
-        (namespace, name)
-        for namespace in callers.values()
-        for name, value in list(namespace.items())
-        if value is sys.exit
-    ]
-    return [(vars(sys), "exit"), (vars(builtins), "exit"), (vars(builtins), "quit"), *aliases]
+def exit_for_restart() -> NoReturn:
+    """A `break` cannot be undone, and an exception cannot leave a generator's finalizer."""
+    logger.error(
+        "the script left its loop on a step that the job has undone; exiting with code 1, so that "
+        "a restarted process decides on a saved step"
+    )
+    sys.stdout.flush()
+    os._exit(1)
 
 
-@contextmanager
-def observe_exit_calls(record_exit: Callable[[object], None]) -> Iterator[None]:
-    """Pass the code of this thread's `sys.exit` calls to `record_exit`. `atexit` cannot read it."""
-    thread = threading.current_thread()
+def exit_with_refusal() -> NoReturn:
+    """A restarted process would `break` on the same batch."""
+    error = create_unsaved_change_error(
+        "the script left its loop after a batch that did not end its step, since this group has "
+        "several batches per step; decide only if accelerator.sync_gradients is true after "
+        "optimizer.step()"
+    )
+    traceback.print_exception(error)
+    sys.stdout.flush()
+    os._exit(1)
 
-    def call_exit(function: Callable[[object], object], code: object = None) -> None:
-        if threading.current_thread() is thread:
-            record_exit(code)
-        function(code)
 
-    with ExitStack() as restorations:
-        for namespace, name in _list_exit_bindings():
-            if function := namespace.get(name):
-                restorations.callback(namespace.update, {name: function})
-                namespace[name] = partial(call_exit, function)
-        yield
+def leave_at_exit(loop: FrameworkLoop) -> None:
+    """An `atexit` function cannot read the exit code, so an open loop counts as a crash."""
+    if loop.step is not None and not hasattr(sys, "last_value"):  # No traceback names the cause.
+        logger.error(
+            "the script exits before the end of its loop over iter_epochs, which counts as a "
+            "crash; to end the run by an exit with code 0, wrap that loop in "
+            "`with accelerator.join_job():`"
+        )
+    loop.leave_job(SystemExit(1))
