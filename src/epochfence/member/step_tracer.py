@@ -19,6 +19,7 @@ from epochfence.state.layout import Layout
 class StepTracer:
     def __init__(self, plan: TracePlan, settings: MemberSettings, state: State) -> None:
         self._plan, self._settings, self._state = plan, settings, state
+        self._layout: Layout | None = None
         self._initial_state_path = Path(plan.initial_state_directory, f"rank-{settings.rank}")
         self.expanded_tensors: dict[str, Callable[[], dict[str, str]]] = {}
         """The trace has the entries that each function returns instead of that tensor's digest."""
@@ -29,9 +30,10 @@ class StepTracer:
 
     def load_initial_state(self) -> None:
         """Call this before joining. Only a new job's first Replica gets the stored step 0."""
+        self._layout = layout = Layout(self._state)  # An open Replica's arrays are read-only.
         if not self._plan.loads_initial_state or self._get_trace_path(0).exists():
             return
-        layout, content = Layout(self._state), np.fromfile(self._initial_state_path, np.uint8)
+        content = np.fromfile(self._initial_state_path, np.uint8)
         if content.size == layout.byte_count:  # Otherwise the comparison reports step 0.
             layout.copy_bytes(content.data, to_flat=False)
 
@@ -41,7 +43,8 @@ class StepTracer:
 
     def record_step(self, saved: SavedStep, extension: AbstractContextManager[object]) -> None:
         """Call this while the state equals `saved`. At the last step, it blocks in `extension`."""
-        layout = Layout(self._state)
+        layout = self._layout
+        assert layout is not None
         if saved.index == self._settings.group == 0 and not self._initial_state_path.exists():
             content = np.empty(layout.byte_count, np.uint8)
             layout.copy_bytes(content.data, to_flat=True)
