@@ -87,7 +87,7 @@ def test_acknowledged_groups_count_as_waiting_while_they_run_user_code(start_job
 
 def test_hang_of_every_group_in_compute_summand_is_detected(start_job):
     script = (
-        "from epochfence import cli; from epochfence.quorum import hangs; "
+        "from epochfence import cli; from epochfence.quorum.failures import hangs; "
         "hangs.JOB_HANG_SECONDS = hangs.JOB_HANG_MARGIN_SECONDS = 3; cli.main()"
     )
     job = start_job(

@@ -126,7 +126,7 @@ def test_group_follows_a_rank_that_left_without_its_leader(start_job, restarts_l
 
 def test_paused_rank_follows_a_sibling_that_left_long_before(start_job):
     job = start_job(group_count=2, min_replicas=1, group_size=3)
-    override = "from epochfence.quorum import orphans; orphans.DRAIN_LIFETIME_SECONDS = 1"
+    override = "from epochfence.quorum.lifecycle import orphans; orphans.DRAIN_LIFETIME_SECONDS = 1"
     restart_with_short_timeouts(job, override + SERVICE_PROGRAM)
     job.wait_for_groups(job.all_groups)
     leader, signalled, paused = job.get_members(1)
