@@ -16,7 +16,8 @@ def apply_update(state, gradients, step_index):
     for name in state:
         state[name] -= gradients[name]
 
-with Replica(state, apply_update, data_dir="production") as replica:
+warmup_check = "unchecked" not in sys.argv[1]
+with Replica(state, apply_update, data_dir="production", warmup_check=warmup_check) as replica:
     for count, step in enumerate(replica.iter_steps(int(sys.argv[2])), 1):
         gradient = state["weights"] / (2 + step.batch_index) * eval(sys.argv[1])
         replica.submit_gradients({"weights": gradient, "bias": np.ones(8)})
@@ -28,8 +29,15 @@ with Replica(state, apply_update, data_dir="production") as replica:
     [
         ("--groups 3 --kill-after 2 --kill-after 5", "1 / step.index", 10**6, 0, "0 to 20 are"),
         ("", "1", 6, 0, "0 to 6 are identical with and without a kill after step 3"),
-        ("", "1 / count", 100, 9, "step 8 differs in 1 of 2 tensors: weights\n"),
-        ("--group-size 2", "replica.settings.rank / count", 100, 9, ": weights (rank 1)\n"),
+        ("", "1 / count", 100, 9, "the resume after step 7 was refused"),
+        ("", "1 / count  # unchecked", 100, 9, "step 8 differs in 1 of 2 tensors: weights\n"),
+        (
+            "--group-size 2",
+            "replica.settings.rank / count  # unchecked",
+            100,
+            9,
+            ": weights (rank 1)\n",
+        ),
         ("", "np.random.random()", 100, 10, "step 1 differs"),
         ("", "np.random.random() * (step.index > 9)", 100, 10, "step 10 differs"),
         ("", "1 / (count == step.index)", 100, 8, "resumed job failed before it saved step 8"),
