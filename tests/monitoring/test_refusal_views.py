@@ -29,7 +29,8 @@ def test_refused_group_is_shown_until_it_joins(start_job, environment, attribute
 
 
 def test_misconfigured_first_group_is_the_one_refused(create_job):
-    job = create_job()
+    """Step 0 does not wait for the refused group's state until the progress timeout."""
+    job = create_job(service_options={"progress_timeout": 600})
     (first,) = job.get_members(0)
     job.set_trainer(first, padding_bytes=8)
     job.start(*job.services, first)

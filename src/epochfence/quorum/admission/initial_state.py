@@ -104,6 +104,8 @@ def find_awaited_groups(state: JobState) -> list[int]:
 
 
 def _is_state_unknown(state: JobState, group: Group) -> bool:
+    if group.id in state.declarations.foreign_state_groups:
+        return False
     is_first_choice = state.epoch is None and state.adopted is None and not _is_wait_waived(state)
     declaration = state.declarations.get_declaration(group.id)
     return is_first_choice and not declaration.initial_checksums and not group.departure.has_started

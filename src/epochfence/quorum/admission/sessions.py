@@ -287,7 +287,9 @@ def synchronize_group(state: JobState, group: Group) -> None:
     report = group.session.report
     assert report is not None and group.session.connection is not None
     if reason := check_report(state, group, report):
-        assert group.session.hello is not None
+        assert group.session.hello is not None and state.job is not None
+        if report.layouts != state.job.layouts:
+            state.declarations.record_foreign_state(group.id)
         refuse_connection(state, group.session.connection, group.session.hello, Refusal(reason))
         close_session(state, group)
         return

@@ -15,6 +15,11 @@ class DeclarationTable:
         """Those of the last saved step."""
         self.mismatched_groups: set[int] = set()
         """The groups whose last known gradient layouts were refused."""
+        self.foreign_state_groups: set[int] = set()
+        """The groups whose state has another layout than the job's, and so cannot be step 0."""
+
+    def record_foreign_state(self, group: int) -> None:
+        self.foreign_state_groups.add(group)
 
     def record_layout_check(self, group: int, *, is_match: bool) -> None:
         if is_match:
@@ -31,6 +36,7 @@ class DeclarationTable:
     def record_declaration(self, group: int, declaration: Declaration) -> None:
         self._declarations[group] = declaration
         self._unanswered[group] = None
+        self.foreign_state_groups.discard(group)
 
     def get_unanswered_groups(self) -> list[int]:
         return sorted(self._unanswered)
