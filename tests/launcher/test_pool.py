@@ -10,6 +10,7 @@ from jobs.support import wait_for_result
 from launcher.commands import create_program_command, is_alive, wait_for_steps
 
 from epochfence.launcher.errors import ExitCode
+from epochfence.launcher.policy import MAX_START_FAILURES_OF_ALL
 from epochfence.protocol.records import parse_addresses
 from epochfence.transport.client import fetch_status
 
@@ -273,3 +274,49 @@ def test_contradictory_options_are_refused(workspace, options, text):
         "run", *arguments, "--", "true", exit_code=ExitCode.CONFIGURATION
     )
     assert text in result.stderr
+
+
+@pytest.mark.parametrize("has_reported", [False, True])
+def test_launchers_stay_if_a_sibling_stops_while_the_service_is_paused(workspace, has_reported):
+    """No service drains the group, so rank 0 gets SIGTERM and releases rank 1."""
+    service, quorum = workspace.start_service(1, "--heartbeat-timeout=60")
+    pool = Pool(workspace, quorum, 3, "--max-restarts=0", blocked_rank=None if has_reported else 2)
+    for name in range(3):
+        pool.start_machine(name)
+    for launcher in pool.launchers.values():
+        launcher.wait_for_matches("started rank")
+    stopped_name = pool.find_name(0)
+    stopped, sibling = pool.launchers[stopped_name], pool.launchers[pool.find_name(1)]
+    if has_reported:
+        wait_for_steps(quorum, 0)
+    else:
+        sibling.wait_for_matches(r"waits for its ranks \[2\]")
+    service.process.send_signal(signal.SIGSTOP)
+    try:
+        stopped.process.terminate()
+        assert stopped.wait_for_exit() == 128 + signal.SIGTERM
+        wait_for_result(
+            lambda: "restarting" in sibling.stderr or sibling.process.poll() is not None,
+            "the sibling's reaction",
+        )
+    finally:
+        service.process.send_signal(signal.SIGCONT)
+    assert sibling.process.poll() is None
+    pool.start_machine(stopped_name)
+    sibling.wait_for_matches("started rank", 2)
+    if has_reported:
+        wait_for_steps(quorum, 0)
+    assert all(each.process.poll() is None for each in pool.launchers.values())
+
+
+def test_launcher_stays_if_its_group_is_evicted_repeatedly_before_step_0(workspace):
+    _, quorum = workspace.start_service(2, "--heartbeat-timeout=60")
+    pool = Pool(workspace, quorum, 2)
+    sibling = pool.start_machine(0)
+    for name in range(1, MAX_START_FAILURES_OF_ALL + 2):
+        stopped = pool.start_machine(name)
+        sibling.wait_for_matches("started rank", name)
+        stopped.wait_for_matches("stalled for")
+        stopped.process.terminate()
+        stopped.wait_for_exit()
+    assert sibling.process.poll() is None

@@ -19,6 +19,7 @@ from epochfence.launcher.placement import Assignment
 from epochfence.launcher.policy import (
     CONNECTED_STATES,
     EPOCH_STATES,
+    FIRST_BACKOFF_SECONDS,
     FailureHistory,
     HealthMonitor,
     ReplicaMonitor,
@@ -293,6 +294,14 @@ class GroupSupervisor:
             started_at = time.monotonic()
             cause = await self._run_ranks() or await self._find_eviction()
             await self._record_repetition()
+            if await self._is_evicted_from_pool_group():
+                await self._record_failure_position()
+                self.is_outcome_pending = False
+                cause = cause or "its ranks were released from an unfinished run without a drain"
+                self.failures.record_eviction(f"in group {self.group}, {cause}")
+                self._log_event(logging.WARNING, f"{cause}; restarting")
+                await asyncio.sleep(FIRST_BACKOFF_SECONDS)
+                continue
             if cause is None:
                 await self._report_success()
                 return Outcome.SUCCEEDED
@@ -360,6 +369,25 @@ class GroupSupervisor:
             return None
         return "its ranks left an unfinished run with those of another launcher"
 
+    async def _is_evicted_from_pool_group(self) -> bool:
+        """Return whether the ranks ended because another machine left the group.
+
+        A launcher that reaches no service stops its ranks by SIGTERM. That looks like a drain to
+        the others, or they hear of it late, so only an undisputed drain ends a pool's launcher.
+        """
+        if self._is_stopping or self._settings.pool is None or self._raising_rank is not None:
+            return False
+        rendezvous = self.rendezvous
+        is_released = any(
+            each.is_released and not each.has_missed_run_end for each in self._read_programs()
+        )
+        if not (is_released or (rendezvous and rendezvous.has_stopped_sibling)):
+            return False
+        await self._watcher.refresh_status()
+        if self._is_stopping or self._is_finished or self._watcher.is_surplus(self.group):
+            return False
+        return bool(rendezvous and rendezvous.has_stopped_sibling) or not self._is_drained
+
     def _describe_exception(self) -> str:
         """Return a suffix for the cause of the last failure, whose output must be flushed."""
         if self._raising_rank is None:
@@ -391,7 +419,8 @@ class GroupSupervisor:
                 logging.WARNING, f"{cause}; not restarting, since it is outside the job"
             )
             return Outcome.STOPPED
-        if max_restarts is not None and self.failures.total_count > max_restarts:
+        failure_count = self.failures.total_count - self.failures.eviction_count
+        if max_restarts is not None and failure_count > max_restarts:
             self._log_event(logging.ERROR, f"{cause}; --max-restarts={max_restarts} is reached")
             return Outcome.ABANDONED
         return None

@@ -230,6 +230,8 @@ class RendezvousClient:
         self._starts: asyncio.Queue[StartRound] = asyncio.Queue()
         self._refusal: Refusal | None = None
         self.round_end: EndRound | None = None
+        self.has_stopped_sibling = False
+        """A launcher of the round has announced its stop, as for a move or a signal."""
         self.is_last_round = False
         self._started_at = time.clock_gettime(time.CLOCK_BOOTTIME)
 
@@ -288,6 +290,7 @@ class RendezvousClient:
                 self._state = replace(self._state, round_id=message.round_id, is_ready=False)
                 self._starts.put_nowait(message)
             case EndRound() if message.round_id == self._state.round_id:
+                self.has_stopped_sibling |= message.is_draining
                 if self.round_end is None or self.round_end.is_draining:
                     self.round_end = message
             case FinishRound() if message.round_id == self._state.round_id:
@@ -302,7 +305,7 @@ class RendezvousClient:
 
     async def join_round(self, master: Address | None) -> StartRound:
         """Wait for the group's other launchers. The result has the address that launcher 0 gave."""
-        self.round_end = None
+        self.round_end, self.has_stopped_sibling = None, False
         self._report_state(replace(self._state, round_id=None, is_ready=True, master=master))
         return await self._starts.get()
 
