@@ -72,6 +72,8 @@ class FaultInjector:
             self._faults[other_count:] = [self._move_groups, self._interrupt_takeover]
         if job.has_file_copies:
             self._faults.append(self._copy_intact_disks)
+        if job.has_aggregators:
+            self._faults += [self._fail_aggregator] * len(self._faults)
         if job.has_store:
             self._faults += [self._fail_store, self._stop_job]
         self._weights = [self._random.random() for _ in self._faults]
@@ -82,6 +84,17 @@ class FaultInjector:
         self.has_operations = self._world.seed % 7 >= 3
         if self.has_operations:
             self._schedule_operation()
+
+    def _fail_aggregator(self) -> None:
+        leaders = (member.leader for member in self._job.iter_members() if member.leader)
+        if aggregators := [leader.aggregator for leader in leaders if leader.aggregator]:
+            aggregator = self._random.choice(aggregators)
+            seconds = self._random.choice((0.0, 0.2, 0.45, 3.0))
+            self._world.log_event("AGGREGATOR FAULT", seconds)
+            if seconds:
+                aggregator.pause(seconds)
+            else:
+                aggregator.kill()
 
     def _fail_store(self) -> None:
         store = self._job.store

@@ -23,6 +23,8 @@ FIRST_FILE_COPY_SEED = 10**10
 """Lower seeds copy disks at the block level, which no leader detects."""
 AUDITED_SEEDS = range(4 * 10**10, 41 * 10**9)
 """Their jobs have a fixed global batch, and most are reproducible or audited."""
+AGGREGATOR_SEEDS = range(42 * 10**9, 43 * 10**9)
+"""Their groups are larger, and have an aggregator that crashes and pauses."""
 FIRST_STORE_SEED = 5 * 10**10
 """From this seed on, a job has a store. Half of these seeds copy disks at the block level."""
 
@@ -70,6 +72,8 @@ class Job:
         self.faulty_groups: dict[int, str] = {}
         """By group, the state from which its last rank computes in audited steps."""
         self.group_size = random.choice((1, 1, 1, 2, 2, 3))
+        self.has_aggregators = world.seed in AGGREGATOR_SEEDS
+        self.group_size += 3 * self.has_aggregators
         self.compute_seconds = random.choice((0.03, 0.1, 0.1, 0.3, 1.2))
         self.slowdowns: dict[int, float] = {}
         """By group, a factor of its computations' duration."""

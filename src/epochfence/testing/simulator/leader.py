@@ -10,9 +10,10 @@ from epochfence.group.links import RECONNECT_TIMEOUT_SECONDS
 from epochfence.group.machine import GroupMachine
 from epochfence.group.session import LeaderIdentity
 from epochfence.protocol.own_checksums import select_own_checksums
-from epochfence.protocol.rank_messages import Join, RankReply
+from epochfence.protocol.rank_messages import Join, RankCommand, RankReply
 from epochfence.protocol.records import HardState, ProgressRecord
 from epochfence.protocol.service_messages import Acknowledge, FromService, Refusal
+from epochfence.testing.simulator.aggregator import SimulatedAggregator
 from epochfence.testing.simulator.world import Endpoint, connect_processes
 
 if TYPE_CHECKING:
@@ -42,6 +43,9 @@ class LeaderShell:
         self._session_ids = itertools.count()
         self._next_dial_at = [0.0] * len(self._job.services)
         self._ranks: dict[int, Endpoint] = {}
+        self.aggregator: SimulatedAggregator | None = None
+        if self._job.has_aggregators:
+            self.aggregator = SimulatedAggregator(member, self._ranks, self._handle_replies)
         self._writes: deque[HardState | ProgressRecord] = deque()
 
     def advance(self) -> None:
@@ -100,12 +104,16 @@ class LeaderShell:
                 replaced.close()
             self._ranks[join.rank] = endpoint
             endpoint.on_message = lambda reply: self.handle_reply(join.rank, reply)
+            if self.aggregator:
+                endpoint.on_message = partial(self.aggregator.forward_reply, join.rank, endpoint)
             endpoint.on_close = lambda: self._handle_rank_closed(join.rank, endpoint)
             self._execute_effects()
 
         endpoint.on_message = handle_join
 
     def _handle_rank_closed(self, rank: int, endpoint: Endpoint) -> None:
+        if self.aggregator:
+            self.aggregator.flush_replies()
         if endpoint.peer.process.is_alive:
             remove_rank = partial(self._remove_rank, rank, endpoint)
             self._member.schedule_action(RECONNECT_TIMEOUT_SECONDS, remove_rank)
@@ -122,6 +130,16 @@ class LeaderShell:
         self.machine.handle_rank_message(rank, reply, self._world.now)
         self._execute_effects()
 
+    def _handle_replies(self, senders: list[int], replies: list[RankReply]) -> None:
+        self.machine.handle_rank_messages(senders, replies, self._world.now)
+        self._execute_effects()
+
+    def _send_command(self, endpoint: Endpoint, command: RankCommand) -> None:
+        if self.aggregator:
+            self.aggregator.forward_command(endpoint, command)
+        else:
+            endpoint.send_message(command)
+
     def _execute_effects(self) -> None:
         for effect in self.machine.take_effects():
             match effect:
@@ -130,9 +148,8 @@ class LeaderShell:
                         if rank == 0:
                             self._member.execute_command(effect.command)
                         elif rank in self._ranks:
-                            self._ranks[rank].send_message(
-                                select_own_checksums(effect.command, rank)
-                            )
+                            command = select_own_checksums(effect.command, rank)
+                            self._send_command(self._ranks[rank], command)
                 case SendToService() if effect.session in self._sessions:
                     if isinstance(effect.message, Acknowledge):
                         acknowledgement = effect.message.acknowledgement
