@@ -315,7 +315,7 @@ def test_force_drops_a_corrupt_acknowledgement_that_no_report_refutes(tmp_path):
         wait_for_result(lambda: get_acknowledged_step(corrupt) == step, "a synced acknowledgement")
         job.restart(empty_disk, wipe=True)
         job.start(service)
-        job.force_stall("only 1 groups that remember the job synced it")
+        job.force_stall("only 1 groups with intact data directories persisted it")
         job.force_stall("no group reproduces its checksum")
         job.wait_for_step(step + 3)
 

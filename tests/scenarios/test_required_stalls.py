@@ -187,7 +187,7 @@ def test_half_of_the_disks_need_a_force_after_a_service_restart():
         kill A,0
         lose-disk 1
         start A,0,1
-        force-unproven A 'only 1 groups that remember the job synced it'
+        force-unproven A 'only 1 groups with intact data directories persisted it'
         save-steps A 0,1
     """)
 
@@ -202,7 +202,7 @@ def test_operator_forces_one_intact_disk_beside_an_old_and_an_empty_one():
     runner.run_script("""
         start 0,1
         sleep 20
-        expect A 'stall_reason~only 1 groups that remember the job synced it'
+        expect A 'stall_reason~only 1 groups with intact data directories persisted it'
         resolve-stall A
         wait A epoch>1
         save-steps A 0,1,2

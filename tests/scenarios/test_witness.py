@@ -209,7 +209,7 @@ def test_replaced_originals_do_not_use_the_witness_after_a_proof_without_a_major
         restore-machine 4
         start A,0,1,2,3,4
     """)
-    require_stall(runner, "A", "only 2 groups that remember the job synced it")
+    require_stall(runner, "A", "only 2 groups with intact data directories persisted it")
     assert store.witnessed_epoch_count == 0
 
 

@@ -60,6 +60,11 @@ class WarmupSchedule:
         self.optimizer.param_groups[0]["lr"] = self.step_count / 100
 
 
+class FloatSchedule(WarmupSchedule):
+    def __init__(self, optimizer):
+        self.optimizer, self.step_count = optimizer, 0.0
+
+
 class IndexedSchedule(WarmupSchedule):
     def step(self, step_index):
         self.step_count = step_index - 1
@@ -92,8 +97,9 @@ class SchedulerHolder:
         (lambda optimizer: schedulers.CosineAnnealingWarmRestarts(optimizer, 5), []),
         (lambda optimizer: schedulers.StepLR(OptimizerWrapper(optimizer), 5), []),
         (WarmupSchedule, []),
+        (FloatSchedule, []),
     ],
-    ids=["plateau", "cosine", "wrapped_optimizer", "custom"],
+    ids=["plateau", "cosine", "wrapped_optimizer", "custom", "float_counter"],
 )
 def test_undeclared_scheduler_is_refused(create_scheduler, arguments, is_created_late):
     program, saved_steps = StatefulProgram(), []

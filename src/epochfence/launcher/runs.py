@@ -49,7 +49,7 @@ def count_left_runs(data_directory: Path, job_id: str, defaults: Mapping[int, in
 
 
 class RunTracker:
-    """A launcher's first run is the one that had not ended at its start, unless it has left it.
+    """A launcher joins the active run, or the next run if its groups have left the active one.
 
     It follows into a later run only if a program of its run, on any machine, has opened another
     Replica. Otherwise that run belongs to the job's next command.

@@ -145,7 +145,7 @@ class JobRecord(Record, frozen=True):
     settings: dict[str, SettingValue] = msgspec.field(default_factory=dict)
     """The service's other job settings. Empty in records from before version 0.5.0."""
     run_id: str = ""
-    """That which the service requires of new members and launchers."""
+    """The run id that new members and launchers must present."""
     id_offset: int = 0
     """Grows by a random amount in each recovery that may have abandoned saved steps."""
     disk_epochs: dict[int, int] = msgspec.field(default_factory=dict)

@@ -68,9 +68,9 @@ class Hello(Message, frozen=True):
     is_next_replica: bool = False
     """This program's previous Replica has left run `left_run_number`, if that is not None."""
     epoch_number: int = 0
-    """Of another rank: the last epoch that it has entered."""
+    """The last epoch that the process has entered. It is set only if `rank > 0`."""
     final_step: int = NO_STEP
-    """Of another rank, like `is_leaving`."""
+    """The `iter_steps` target. It is set only if `rank > 0`."""
     is_leaving: bool = False
     requests_relay: bool = False
     """A standby that reaches the active service forwards this connection to it."""

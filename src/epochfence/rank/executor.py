@@ -423,7 +423,11 @@ class RankExecutor:
         self._min_extension_seconds = RELEASED_EXTENSION_SECONDS
         self.on_released()
         reason, is_late = release.reason, release.has_missed_run_end
-        text = "%s; its code after the loop does not run" if is_late else "released: %s"
+        text = (
+            "%s; this process exits without running the statements after iter_steps"
+            if is_late
+            else "released: %s"
+        )
         logger.log(
             logging.ERROR if is_late else logging.INFO, text, reason, extra={"cause": reason}
         )

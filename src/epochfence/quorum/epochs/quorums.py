@@ -266,7 +266,7 @@ def _find_missing_sync(
     # quorums have one old disk together, so a discounted group counts as half a vote.
     participant_count = len(participants - copies) + bool(copies)
     if len(voters) < old.min_replicas and len(voters) + participant_count <= old.group_count:
-        reason = f"only {len(intact)} groups that remember the job synced it"
+        reason = f"only {len(intact)} groups with intact data directories persisted it"
     elif voters.isdisjoint(previous.groups):
         reason = f"one of {format_groups(previous.groups)} of epoch {previous.number} must sync it"
     else:

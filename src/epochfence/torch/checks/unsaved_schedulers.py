@@ -76,8 +76,16 @@ def _find_scheduler_methods(value_type: type) -> dict[str, Callable[..., Any]]:
     return {n: method for n, method in methods.items() if names and n in {"step", *names}}
 
 
-def _read_counters(scheduler: object) -> dict[str, int]:
-    return {name: value for name, value in vars(scheduler).items() if type(value) is int}
+def _read_counters(scheduler: object) -> dict[str, float]:
+    return {name: value for name, value in vars(scheduler).items() if type(value) in (int, float)}
+
+
+def _has_counted(previous: dict[str, float], current: dict[str, float]) -> bool:
+    """A float must have grown by 1, since a scheduler may also remember the last rate."""
+    return any(
+        value != previous.get(name) if type(value) is int else value - 1 == previous.get(name)
+        for name, value in current.items()
+    )
 
 
 class SchedulerGuard:
@@ -136,7 +144,7 @@ class SchedulerGuard:
                 self._idle_candidates[id(owner)] = owner
             if (
                 int not in map(type, (*arguments, *keywords.values()))
-                and _read_counters(owner) != counters
+                and _has_counted(counters, _read_counters(owner))
                 and (
                     any(map(operator.is_not, options, self._list_options()))
                     or text != self._auxiliary.format_options()
@@ -170,6 +178,7 @@ class SchedulerGuard:
     def _has_saved_counters(self, scheduler: object) -> bool:
         """Return whether `state=` depends on them. An object may only refer to `scheduler`."""
         counters, texts = _read_counters(scheduler), self._auxiliary.format_objects()
+        counters = {name: value for name, value in counters.items() if type(value) is int}
         if "last_epoch" in counters:
             counters = {"last_epoch": counters["last_epoch"]}
         vars(scheduler).update({name: count + 1 for name, count in counters.items()})
