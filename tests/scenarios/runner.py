@@ -154,7 +154,7 @@ class ScenarioRunner:
 
         Optional: `service_count`, `group_size`, `compute_seconds`, `update_seconds`, `copy_speed`,
         `final_step`, `has_distinct_states`, `lists_standbys`, `has_launchers`,
-        `has_exclusive_service`.
+        `has_exclusive_service`, `keeps_saved_copies`.
         """
         values = {name: json.loads(text) for name, text in (o.split("=") for o in options)}
         values["batches_per_step"] = str(values.get("batches_per_step", 0))
@@ -171,6 +171,7 @@ class ScenarioRunner:
         job.has_distinct_states = values.pop("has_distinct_states", job.has_distinct_states)
         job.lists_standbys = values.pop("lists_standbys", job.lists_standbys)
         job.has_launchers = values.pop("has_launchers", False)
+        job.keeps_saved_copies = values.pop("keeps_saved_copies", False)
         job.has_exclusive_service = values.pop("has_exclusive_service", False)
         job.settings = settings = QuorumSettings(**values)
         job.disks = [[Disk() for _ in range(job.group_size)] for _ in range(settings.group_count)]

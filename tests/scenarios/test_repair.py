@@ -24,6 +24,20 @@ def test_slices_of_a_large_update_are_inherited_through_two_failures(is_large):
         assert job.wait_for_epoch().inherited_slices == expected
 
 
+@pytest.mark.parametrize("is_result_lost", [False, True])
+def test_epoch_change_waits_for_repairs_unless_a_result_is_lost(is_result_lost):
+    job = start_job(MIN_RESUMABLE_BYTES)
+    epoch, job.ignored_types = job.epoch, (messages.Directive,)
+    for group in (1, 2, 3):
+        job.heartbeat_fields[group]["is_receiving"] = True
+    job.kill_groups(4)
+    job.run_tick()
+    job.send_message(0, messages.UpdateAbsent(epoch.number, job.next_step, 0, is_result_lost))
+    job.run_for(0.5)
+    assert (job.epoch != epoch) == is_result_lost
+    assert job.epoch.adopted is None
+
+
 def test_closing_directive_names_the_lost_groups():
     job = start_job(MIN_RESUMABLE_BYTES)
     job.kill_groups(4)

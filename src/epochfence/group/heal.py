@@ -6,7 +6,7 @@ from epochfence.group.context import Gather, GroupContext
 from epochfence.group.replay_order import ReplayOrder
 from epochfence.group.warmup_check import CheckPhase, LearnerCheck, create_warmup_command
 from epochfence.protocol import rank_messages as ranks
-from epochfence.protocol.records import Checksums, StepValue, TransferRecord
+from epochfence.protocol.records import NO_STEP, Checksums, StepValue, TransferRecord
 from epochfence.protocol.service_messages import (
     Follow,
     OpenTransfer,
@@ -262,6 +262,13 @@ class HealDriver:
             context.finish_at(self._target.step)
         self._report_position(checksums)
 
+    def _get_inherited_step(self) -> int:
+        """Ranks whose updates run collectives can replay only from one common step."""
+        replies = self._rollback.get_replies()
+        steps = {reply.inherited_step for reply in replies}
+        is_common_required = any(reply.has_collective_update for reply in replies)
+        return NO_STEP if is_common_required and len(steps) > 1 else min(steps)
+
     def _report_position(self, checksums: Checksums) -> None:
         steps = {position.step for position in self._positions.values()}
         is_at_target = self._target is not None and checksums == self._target.checksums
@@ -274,6 +281,7 @@ class HealDriver:
             self._is_ready,
             max(position.replay_seconds for position in self._positions.values()),
             is_mixed=not (is_initial or is_at_target),
+            inherited_step=self._get_inherited_step(),
         )
         if position != self._reported and self._context.is_synchronized:
             self._reported = position

@@ -122,6 +122,7 @@ class StepDriver:
         self._reduced: Gather[ranks.Reduced] | None = None
         self._repair: Gather[ranks.Reduced] | None = None
         """The only RepairReduce of this attempt."""
+        self._is_result_lost = False
         self._is_resumable = True
         """The last update was large enough to start early or to repair, or there was none."""
         self._applied: Gather[ranks.Applied] | None = None
@@ -225,6 +226,7 @@ class StepDriver:
             self._context.broadcast_command(ranks.CancelReduce())
         self._phase = AttemptPhase.COMPUTING
         self._reduced = self._repair = self._outcome = None
+        self._is_result_lost = False
 
     def _set_hold(self, directive: Directive) -> None:
         self._is_held = directive.is_held or directive.is_closing
@@ -461,7 +463,7 @@ class StepDriver:
             self._start_scatter(self._next_gradient)
         if self._is_answer_due and not self._will_acknowledge():
             self._is_answer_due = False
-            self._context.send_message(UpdateAbsent(*self.attempt_order))
+            self._context.send_message(UpdateAbsent(*self.attempt_order, self._is_result_lost))
 
     def _will_acknowledge(self) -> bool:
         if self._phase is AttemptPhase.REPORTED:
@@ -594,6 +596,7 @@ class StepDriver:
                 ):
                     self._gradient.is_outlier = True
                 elif reply.request_id == self._reduced.request_id:
+                    self._is_result_lost = reply.is_result_lost
                     if reply.is_corrupt:
                         self._gradient = None
                     self._context.broadcast_command(ranks.CancelReduce())

@@ -9,6 +9,7 @@ from enum import IntEnum, auto
 
 from epochfence.protocol.inputs import Declaration, ReplacementNotice
 from epochfence.protocol.records import (
+    NO_STEP,
     Address,
     Fork,
     HealProgress,
@@ -399,6 +400,8 @@ class ReduceError(Message, frozen=True):
     """The update is discarded because of this rank's gradient."""
     is_corrupt: bool = False
     """This rank's stored gradient has changed, so the group must compute it again."""
+    is_result_lost: bool = False
+    """The all-reduce has ended before this rank computed every result that it owns."""
 
 
 class Applied(Message, frozen=True):
@@ -427,6 +430,8 @@ class RankPosition(Message, frozen=True):
     """The heal waits, since its snapshot suffices for the iteration."""
     has_collective_update: bool = False
     """In the answer to a Rollback: `apply_update` may run collectives within the group."""
+    inherited_step: int = NO_STEP
+    """In the answer to a Rollback: the saved step that the previous process left in memory."""
 
 
 class ReplayRequested(Message, frozen=True):

@@ -217,6 +217,8 @@ class UpdateAbsent(Message, frozen=True):
     epoch: int
     step: int
     attempt: int
+    is_result_lost: bool = False
+    """The group never computed a result that it owns, so no other group can finish the update."""
 
 
 class Acknowledge(Message, frozen=True):
@@ -339,6 +341,13 @@ class Position(Message, frozen=True):
     replay_seconds: float = 0.0
     is_mixed: bool = False
     """The ranks may hold parts of different initial states, so this cannot become step 0."""
+    inherited_step: int = NO_STEP
+    """The oldest of the saved steps that the ranks' previous processes left in memory."""
+
+    @property
+    def base_step(self) -> int:
+        """The step from which the group could replay, or at most 0 if it must copy a state."""
+        return self.step if self.step > 0 else self.inherited_step
 
 
 class LinksProbed(Message, frozen=True):

@@ -332,7 +332,7 @@ class QuorumMachine:
             case messages.GradientMismatch():
                 layouts.refuse_gradient(state, group, message.reason)
             case messages.UpdateAbsent():
-                state.attempt.record_absent_update(group.id)
+                state.attempt.record_absent_update(group.id, is_result_lost=message.is_result_lost)
                 state.request_advance()
             case messages.LinksProbed():
                 links.handle_probe_result(state, group, message)

@@ -8,7 +8,7 @@ from typing import Any
 from msgspec import Struct
 
 from epochfence.protocol.rank_messages import RankCommand, RankReply
-from epochfence.protocol.records import Address, BatchLists, Schedule, Snapshot, Stripe
+from epochfence.protocol.records import NO_STEP, Address, BatchLists, Schedule, Snapshot, Stripe
 from epochfence.protocol.schedule import count_batches, get_batch_lists, list_contributors
 from epochfence.protocol.service_messages import StateModified
 from epochfence.state.manifest import UpdateLink
@@ -199,6 +199,7 @@ class ReductionFailed(Completion, frozen=True):
     is_corrupt: bool = False
     """The stored gradient has changed or was overwritten, and must be computed again."""
     is_link_fault: bool = True
+    is_result_lost: bool = False
 
 
 class SummandComputed(Completion, frozen=True):
@@ -228,3 +229,4 @@ class StateRestored(Completion, frozen=True):
     checksum: str
     is_copied: bool
     has_collective_update: bool = False
+    inherited_step: int = NO_STEP

@@ -301,7 +301,9 @@ class RankMachine:
     def _report_failure(self, failure: work.ReductionFailed) -> None:
         flags = (failure.is_link_fault, failure.is_outlier, failure.is_corrupt)
         self._send_reply(
-            ranks.ReduceError(failure.request_id, failure.peers, failure.reason, *flags)
+            ranks.ReduceError(
+                failure.request_id, failure.peers, failure.reason, *flags, failure.is_result_lost
+            )
         )
 
     def _reduce_rows(self, selected: work.RowsSelected) -> None:
@@ -418,6 +420,7 @@ class RankMachine:
                 restored.request_id,
                 is_copied=restored.is_copied,
                 has_collective_update=restored.has_collective_update,
+                inherited_step=restored.inherited_step,
             )
             if command.waits_for_background:
                 self._withheld_position = position

@@ -197,7 +197,8 @@ class StateWorker:
             with self._backend.allow_writes():
                 self.initial_state.restore_copy()
         flags = self.initial_state.is_replaced, self._callbacks.has_collective_update()
-        self._complete(work.StateRestored(effect.request_id, *shard.position, *flags))
+        base_step = base.step if (base := shard.get_inherited_base()) else NO_STEP
+        self._complete(work.StateRestored(effect.request_id, *shard.position, *flags, base_step))
 
     def save_healed_state(self, step: int, expected_checksum: str) -> None:
         checksum = self._shard.position[1]  # An empty one has been reported as a fault.

@@ -283,11 +283,15 @@ class UpdateWorker:
     def start_repair(self, effect: work.RepairUpdate) -> None:
         self.cancel_update()
 
-        def report_failure(reason: str) -> None:
-            self._complete(work.ReductionFailed(effect.request_id, (), reason, is_link_fault=False))
+        def report_failure(reason: str, *, is_result_lost: bool = False) -> None:
+            failure = work.ReductionFailed(
+                effect.request_id, (), reason, is_link_fault=False, is_result_lost=is_result_lost
+            )
+            self._complete(failure)
 
         if self._repairable is None or not self._collective.has_own_results:
-            report_failure("its all-reduce cannot be repaired")
+            is_result_lost = self._repairable is not None
+            report_failure("its all-reduce cannot be repaired", is_result_lost=is_result_lost)
             return
         (reduction, results), update = self._repairable, self._outputs[0]
         holders = self._collective.find_result_holders(set(effect.lost_groups))

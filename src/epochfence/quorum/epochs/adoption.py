@@ -33,8 +33,10 @@ def choose_adopted_step(state: JobState, members: list[Group]) -> bool:
         return True
     survivors = {group.id for group in members}
     held = next((value for value, groups in tally.results.items() if groups & survivors), None)
+    # No repair can succeed without a result that its owner never computed.
+    absentees = survivors if tally.lost_result_owners else tally.absentees
     # A repair that receives data ends sooner than a fetch or a repetition in the next epoch.
-    unanswered = (state.groups[g] for g in survivors - tally.acknowledgers - tally.absentees)
+    unanswered = (state.groups[g] for g in survivors - tally.acknowledgers - absentees)
     if any(g.session.heartbeat.is_receiving and state.is_responsive(g) for g in unanswered):
         adoption.record_repair(state.now)
         return False
@@ -42,7 +44,7 @@ def choose_adopted_step(state: JobState, members: list[Group]) -> bool:
     deadline = (
         max(state.change.closing_since, adoption.repaired_at) + state.settings.progress_timeout
     )
-    if not (held or survivors <= tally.absentees or state.has_reached(deadline)):
+    if not (held or survivors <= absentees or state.has_reached(deadline)):
         return False
     adoption.offer_step(AdoptedStep(held) if held else None)
     state.history.adopt_step(adoption.offered)

@@ -360,7 +360,10 @@ def select_snapshot(state: JobState, learner: Group) -> Snapshot:
     steps_per_shard = _get_steps_per_shard(state)
     if newest != learner.heal.failed_snapshot:
         position = learner.position
-        can_replay = position.step > 0 and state.saved_step - position.step < steps_per_shard
+        # A stalled job's members serve the head from memory, whatever the inherited state is.
+        is_inheritance_usable = not is_stalled and position.base_step <= state.saved_step
+        base_step = position.base_step if is_inheritance_usable else position.step
+        can_replay = base_step > 0 and state.saved_step - base_step < steps_per_shard
         # Learners on one snapshot serve each other, which is worth a longer replay.
         is_shared = any(group.heal.snapshot == newest for group in state.groups)
         max_lag = min(steps_per_shard, 32) / (2 if is_shared else 8)
@@ -395,13 +398,24 @@ def _list_retained_steps(state: JobState, full_group: int | None = None) -> tupl
     return tuple(sorted(_list_used_steps(state).union(point_steps)))
 
 
+def _list_replay_bases(state: JobState) -> list[int]:
+    """Return the steps after which learners need the updates.
+
+    A learner may replay from its own state, unless an update after that was deleted already.
+    """
+    learners = [group for group in state.groups if group.heal.snapshot]
+    own_steps = (group.position.base_step for group in learners if group.position)
+    min_step = max(1, state.checkpoints.retention.log_floor)
+    snapshots = filter(None, (group.heal.snapshot for group in learners))
+    return [*(snapshot.step for snapshot in snapshots), *(s for s in own_steps if s >= min_step)]
+
+
 def update_retention(state: JobState, members: list[Group], synced: Snapshot) -> None:
     """Permit deletions. Every member has synced a commit record that names `synced`."""
     state.checkpoints.record_synced_checkpoint(synced)
     needs_space = is_short_of_space(state)
     if state.now - state.recovery.completed_at < RETENTION_DELAY_SECONDS and not needs_space:
         return  # Learners of an earlier term may not have reported their snapshots yet.
-    heals = [group.heal.snapshot for group in state.groups if group.heal.snapshot]
     steps = _list_retained_steps(state)
 
     interval = _get_checkpoint_interval(state)
@@ -410,7 +424,7 @@ def update_retention(state: JobState, members: list[Group], synced: Snapshot) ->
     floor = min(
         synced.step,
         state.saved_step - int(_get_steps_per_shard(state)),
-        *(max(snapshot.step, oldest_spooled) for snapshot in heals),
+        *(max(step, oldest_spooled) for step in _list_replay_bases(state)),
     )
     if needs_space:
         floor, interval = synced.step, 1

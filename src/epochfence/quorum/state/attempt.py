@@ -19,6 +19,8 @@ class Tally:
     """The groups that reached each result. Those that were excluded since are included."""
     absentees: set[int] = field(default_factory=set)
     """The groups that sent UpdateAbsent."""
+    lost_result_owners: set[int] = field(default_factory=set)
+    """Those of them that never computed one of their results."""
     stale_reports: dict[int, tuple[int, float]] = field(default_factory=dict)
     """By member, the count of its reports that predate this attempt, and the first one's time."""
     audit: AuditRound = field(default_factory=AuditRound)
@@ -58,8 +60,10 @@ class Attempt:
         self.tally.acknowledgers.add(group)
         self.tally.results.setdefault(value, set()).add(group)
 
-    def record_absent_update(self, group: int) -> None:
+    def record_absent_update(self, group: int, *, is_result_lost: bool) -> None:
         self.tally.absentees.add(group)
+        if is_result_lost:
+            self.tally.lost_result_owners.add(group)
 
     def count_stale_report(self, group: int, now: float) -> tuple[int, float]:
         count, first_at = self.tally.stale_reports.get(group, (0, now))

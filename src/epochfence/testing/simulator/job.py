@@ -107,6 +107,8 @@ class Job:
         self.stage_checks = StageChecks()
         self.has_launchers = world.seed % 13 < 6
         """A launcher outlives each leader that crashes, and verifies its disk."""
+        self.keeps_saved_copies = world.seed % 11 < 4
+        """A restarted process inherits its predecessor's saved step, unless the power failed."""
         self.has_exclusive_service = world.seed % 13 < 3 and len(self.services) == 1
         self.has_file_copies = world.seed >= FIRST_FILE_COPY_SEED
         self.has_file_copies &= not (self.has_store and world.seed // 2 % 2)
@@ -168,6 +170,7 @@ class Job:
             old and (old.is_alive or old.has_exited_cleanly)
         ):
             return
+        inherited = old.get_saved_copy() if old and self.keeps_saved_copies else None
         if old:
             old.is_machine_off = False
         seed = self.world.random.getrandbits(32) if self.has_distinct_states else 0
@@ -175,6 +178,7 @@ class Job:
         if group == 0:
             self.group_zero_states.add(initial_state)
         member = MemberProcess(self, group, rank, initial_state)
+        member.inherited = inherited
         self.members[group][rank] = self.members_by_address[member.address] = member
 
     def power_off_group(self, group: int) -> None:

@@ -10,7 +10,7 @@ from epochfence.group.machine import HEARTBEAT_SECONDS
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol import service_messages as messages
 from epochfence.protocol.own_checksums import expand_own_checksums
-from epochfence.protocol.records import Address, ScheduleRevision, Stripe
+from epochfence.protocol.records import NO_STEP, Address, ScheduleRevision, Stripe
 from epochfence.protocol.status import LeaveCause
 from epochfence.protocol.uploads import UploadStripe
 from epochfence.rank import effects as work
@@ -49,6 +49,8 @@ class MemberProcess(Process):
         self.on_verified: Callable[[], object] | None = None
         self.state = self.saved_state = self._initial_state = initial_state
         self.saved_step = 0
+        self.inherited: tuple[int, str] | None = None
+        """The previous process's saved step and state, until a heal or an epoch replaces them."""
         self.recent_updates: deque[str] = deque(maxlen=2)
         self._gradient: data_model.SimulatedGradient | None = None
         """Of the current computation, once it has stored a part."""
@@ -84,6 +86,12 @@ class MemberProcess(Process):
 
     def flip_state_bit(self) -> None:
         self.state = FLIPPED_PREFIX + data_model.compute_digest(self.name, self.world.now)
+
+    def get_saved_copy(self) -> tuple[int, str] | None:
+        """Return what the next process on this machine inherits."""
+        if self.is_machine_off:
+            return None
+        return (self.saved_step, self.saved_state) if self.saved_step else self.inherited
 
     def _create_join(self) -> ranks.Join:
         job = self.job
@@ -183,7 +191,7 @@ class MemberProcess(Process):
                 previous_epoch = self.epoch.epoch if self.epoch else 0
                 self.job.invariants.check_epoch_entry(self.name, effect.epoch, previous_epoch)
                 self._healer.stop_heal()
-                self.epoch, self.saved_step = effect, effect.value.step
+                self.epoch, self.saved_step, self.inherited = effect, effect.value.step, None
                 self.revision_attempt, self._followed_epoch = 0, effect.epoch
             case work.ReduceGradient() | work.DownloadUpdate():
                 self._reducer.start(effect)
@@ -420,7 +428,13 @@ class MemberProcess(Process):
         self._finish_verification()
         self.state, self.has_corrupt_optimizer = self.saved_state, False
         is_copied = self.state != self._initial_state
-        self.complete(work.StateRestored(effect.request_id, self.saved_step, self.state, is_copied))
+        position = (self.saved_step, self.state)
+        inherited_step = self.inherited[0] if self.inherited else NO_STEP
+        self.complete(
+            work.StateRestored(
+                effect.request_id, *position, is_copied, inherited_step=inherited_step
+            )
+        )
 
     def _finish(self, finish: ranks.Finish) -> None:
         self.job.invariants.check_final_state(self.name, self.rank, finish.step, self.saved_state)

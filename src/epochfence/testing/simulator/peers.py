@@ -118,10 +118,14 @@ class ReduceModel:
                 world.log_event("REPAIR", member.name)
                 self._finish(effect.request_id, self._compute_update(reduction.step))
             else:
-                member.complete(
-                    work.ReductionFailed(effect.request_id, (), "incomplete", is_link_fault=False)
+                failure = work.ReductionFailed(
+                    effect.request_id, (), "incomplete", False, False, False, is_result_lost
                 )
+                member.complete(failure)
 
+        # A late participant may still finish the update, so this also tests a wrong report.
+        peer_count = len(member.epoch.peers) if member.epoch else 0
+        is_result_lost = reduction is not None and len(self._participants) < peer_count
         is_covered = member.job.has_large_updates and world.random.random() < REPAIR_PROBABILITY
         seconds = member.job.update_seconds / 2 * world.random.random() if is_covered else 0.0
         member.schedule_action(seconds, finish_repair)
@@ -319,12 +323,13 @@ class HealModel:
 
     def _pursue_target(self, heal: ranks.Heal, target: StepValue, is_tick: bool) -> None:
         member = self._member
-        own = Snapshot(member.saved_step, (member.saved_state,) * member.job.group_size)
+        own_step, own_state = member.inherited or (member.saved_step, member.saved_state)
+        own = Snapshot(own_step, (own_state,) * member.job.group_size)
         if member.saved_state == target.checksums[member.rank]:
             self._missing_since = None
             return
         if not self._mismatch_count and (updates := self._find_updates(heal, own)) is not None:
-            self._change_state(member.saved_state, updates, target)
+            self._change_state(own_state, updates, target)
             return
         for base in filter(None, (heal.snapshot, heal.checkpoint)):
             state, updates = base.checksums[member.rank], self._find_updates(heal, base)
@@ -349,7 +354,7 @@ class HealModel:
         def replay_updates() -> None:
             if prefetch is not self._prefetch:
                 return  # This heal has stopped.
-            self._is_changing_state, self._copy = False, None
+            self._is_changing_state, self._copy, member.inherited = False, None, None
             member.state = reduce(data_model.apply_update, updates, state)
             if member.state != (expected := target.checksums[member.rank]):
                 bases = [member.job.links[update].base for update in updates[1:]]
