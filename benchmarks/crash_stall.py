@@ -1,7 +1,7 @@
 """Times the stall of a crash at evenly spread phases of an all-reduce that saturates the links.
 
 Each group has a host whose link tc limits. The layers sleep; gradients, network and disks are real.
-The last group is killed once per phase, and restarts after the stall has been measured. Every saved
+One group is killed in each phase, and restarts after the stall has been measured. Every saved
 update is compared with the mean of its stated contributors. Prints one JSON object.
 
     python benchmarks/crash_stall.py --groups 8 --mib 24 --link-mbit 200 --crashes 10
@@ -44,8 +44,7 @@ def run_member(arguments):
 
     directory = Path(arguments.member)
     group, rank = int(os.environ["EPOCHFENCE_GROUP"]), int(os.environ["EPOCHFENCE_RANK"])
-    is_victim = group == arguments.groups - 1
-    while is_victim and (directory / "stay-down").exists():
+    while (directory / f"stay-down-{group}").exists():
         time.sleep(0.05)
     pattern = np.arange(int(arguments.mib * 2**18) // LAYER_COUNT, dtype=np.float32) % 251 + 1
     if arguments.compression:
@@ -80,8 +79,8 @@ def run_member(arguments):
     with Replica(state, apply_update, on_saved=record_saved_step, **options) as replica:
         for step in replica.iter_steps(1_000_000):
             time.sleep(arguments.forward_seconds)
-            started_at, request = time.monotonic(), directory / "crash"
-            if is_victim and rank == arguments.group_size - 1 and request.exists():
+            started_at, request = time.monotonic(), directory / f"crash-{group}"
+            if rank == arguments.group_size - 1 and request.exists():
                 delay = float(request.read_text())
                 request.unlink()
                 threading.Timer(delay, os.kill, (os.getpid(), signal.SIGKILL)).start()
@@ -145,14 +144,16 @@ def measure_crashes(job, arguments):
     reduce_seconds = step_seconds - arguments.forward_seconds
     stalls, admission_stalls = [], []
     for index in range(arguments.crashes):
-        (job.directory / "stay-down").touch()
+        # Group 0 is the observer. A group that fails repeatedly would wait for its backoff.
+        victim = group_count - 1 - index % (group_count - 1)
+        (job.directory / f"stay-down-{victim}").touch()
         first_phase, last_phase = arguments.phases
         phase = first_phase + (last_phase - first_phase) * (index + 0.5) / arguments.crashes
         (job.directory / "delay").write_text(str(reduce_seconds * phase))
-        (job.directory / "delay").rename(job.directory / "crash")
+        (job.directory / "delay").rename(job.directory / f"crash-{victim}")
         gaps = job.wait_for_steps(len(job.read_steps()) - 1, group_count - 1, 2)
         stalls.append(max(gaps) - step_seconds)
-        (job.directory / "stay-down").unlink()
+        (job.directory / f"stay-down-{victim}").unlink()
         gaps = job.wait_for_steps(len(job.read_steps()) - 1, group_count, 2)
         admission_stalls.append(max(gaps) - step_seconds)
     steps = [step for path in job.directory.glob("saved-*") for step in job.read_steps(path.name)]
