@@ -120,6 +120,17 @@ def test_admission_reuses_all_operands(topology, group_count, received_bytes):
     assert not received_bytes(epoch=2)[Kind.CONTRIBUTION]
 
 
+def test_operands_do_not_wait_for_the_inventory_of_an_admitted_group(received_bytes):
+    members = (0, 1, 2)
+    with create_cluster(Topology.DIRECT, 4) as cluster:
+        cluster.set_epoch(1, members)
+        cluster.start_round(Round(members, (SIZE,)), 1).check_results()
+        cluster.set_epoch(2, inherited=InheritedSlices(members, last_step=1))
+        arrays = cluster.start_round(Round(range(4), (SIZE,), members, seed=1), 1, groups=members)
+        wait_until(lambda: received_bytes(epoch=2)[Kind.CONTRIBUTION] == 2 * 4 * SIZE)
+        cluster.start_round(arrays, 1, groups=[3]).check_results()
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_inherited_slices_of_any_survivors_give_the_mean(seed):
     generator = random.Random(seed)

@@ -102,6 +102,12 @@ class Operation:
         flow_bytes: Counter[int] = sum((block.plan.send_bytes for block in self._blocks), Counter())
         return count_active_flows(flow_bytes.values())
 
+    @cached_property
+    def _operand_owners(self) -> set[int]:
+        """An admitted group is not among them, so no operand waits for its first connections."""
+        stages = (stage for plan in {b.plan for b in self._blocks} for stage in plan.stages)
+        return {hop.peer for s in stages for hop in s.sends if hop.kind is Kind.CONTRIBUTION}
+
     def _iter_operands(self) -> Iterator[tuple[int, Hop, OperandKey]]:
         for index, block in enumerate(self._blocks):
             for _, hop in block.plan.receives.values():
@@ -155,7 +161,7 @@ class Operation:
         self._release_frames()
 
     def _release_frames(self) -> None:
-        may_start = not (self._is_repeated and self._missing_inventories)
+        may_start = not (self._is_repeated and self._missing_inventories & self._operand_owners)
         while not self.has_corrupt_input:
             if may_start and self._ready and len(self._queue.input_counts) < self._window_blocks:
                 self._started.add(index := self._ready.popleft())
