@@ -28,6 +28,7 @@ from full_size_member import LAYER_BYTES
 
 FIRST_MEASURED_STEP = 3
 TIMEOUT_SECONDS = 300
+STEPS_AFTER_REJOIN = 3
 EXIT_SECONDS = 2
 """Killed members must have exited before their directories are deleted."""
 BETA1 = 0.9
@@ -57,6 +58,8 @@ class Job:
             "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
             "MALLOC_TRIM_THRESHOLD_": str(1 << 40),
         }
+        self.checkpoint_names: set[str] = set()
+        """Of the files that group 0 has had."""
         self.start_time = time.monotonic()
         if mode == "epochfence":
             command = [sys.executable, "-m", "epochfence", "serve", "--listen=127.0.0.1:0"]
@@ -95,6 +98,8 @@ class Job:
             if time.monotonic() > deadline or any(p.poll() is not None for p in self.groups):
                 log = (self.directory / "log").read_text()
                 sys.exit(f"{log}a process exited or timed out before the event {fields}")
+            paths = self.directory.glob("group-0/group-0/rank-0/checkpoints/step-*")
+            self.checkpoint_names.update(path.name for path in paths)
             time.sleep(0.02)
         return events[0]
 
@@ -116,7 +121,11 @@ def check_first_moment(event: Event, group_count: int) -> None:
 
 
 def measure_fault(job: Job, index: int, step_seconds: float) -> dict[str, Any]:
-    """Kill the last group in step `index`, and measure until two steps after it has rejoined."""
+    """Kill the last group in step `index`, and measure until its background writes have ended.
+
+    Steps without it are faster on shared cores, so `seconds_lost` sums only the delays.
+    """
+    earlier_checkpoints = set(job.checkpoint_names)
     options, victim = job.options, job.options.groups - 1
     event = job.wait_for_event(kind="step", group=victim, index=index)
     kill_time = event["time"] + options.kill_phase * options.compute_seconds
@@ -131,7 +140,7 @@ def measure_fault(job: Job, index: int, step_seconds: float) -> dict[str, Any]:
         job.groups[victim] = job.start_group(victim)
     opened = job.wait_for_event(kill_time, kind="open", group=victim)
     rejoined = job.wait_for_event(opened["time"], kind="step", group=victim)
-    events = job.wait_for_steps(index, rejoined["index"] + 1)
+    events = job.wait_for_steps(index, rejoined["index"] + STEPS_AFTER_REJOIN - 1)
     intervals = list_intervals(events)
     written_bytes = events[-1]["written_bytes"] - events[0]["written_bytes"]
     copies = COPY_PATTERN.findall((job.directory / "log").read_text())
@@ -144,7 +153,9 @@ def measure_fault(job: Job, index: int, step_seconds: float) -> dict[str, Any]:
     return {
         **(heal if copies else {}),
         "fault_steps": intervals,
-        "seconds_lost": round(sum(intervals) - len(intervals) * step_seconds, 2),
+        "seconds_lost": round(sum(max(0, each - step_seconds) for each in intervals), 2),
+        "net_seconds_lost": round(sum(intervals) - len(intervals) * step_seconds, 2),
+        "fault_checkpoints": len(job.checkpoint_names - earlier_checkpoints),
         "rejoin_seconds": round(rejoined["time"] - kill_time, 1),
         "fault_written_updates": round(written_bytes / (options.layer_count * LAYER_BYTES), 1),
     }
