@@ -37,7 +37,7 @@ from epochfence.quorum.epochs.resizing import (
 )
 from epochfence.quorum.failover.generations import find_forced_size
 from epochfence.quorum.failures.links import HEAL_TIMEOUT_SECONDS
-from epochfence.quorum.lifecycle.runs import get_run_number, is_waiting
+from epochfence.quorum.lifecycle.runs import get_run_number, has_active_session
 from epochfence.quorum.replication.checkpoints import get_head_holders, lacks_base_checkpoint
 from epochfence.quorum.state import Group, JobState, format_groups
 from epochfence.quorum.state.group import Role
@@ -65,7 +65,7 @@ def _is_finished(state: JobState) -> bool:
     if state.commit is None or not state.commit.is_final:
         return False
     number = state.commit.run_number
-    run_numbers = (get_run_number(group) for group in state.groups if is_waiting(group))
+    run_numbers = (get_run_number(group) for group in state.groups if has_active_session(group))
     return all(each is not None and each <= number for each in run_numbers)
 
 
@@ -280,7 +280,7 @@ def _find_epoch_stall(state: JobState, members: list[Group]) -> Stall | None:
         blocking = [
             g.id
             for g in members
-            if not (state.is_waiting(g) or g.id in state.attempt.tally.acknowledgers)
+            if not (state.is_waiting_for_commit(g) or g.id in state.attempt.tally.acknowledgers)
         ]
     return ("blocked", f"step {step} waits for {format_groups(blocking)}") if blocking else None
 

@@ -71,7 +71,11 @@ def _get_fetching_members(state: JobState) -> list[Group]:
     if adopted is None or adopted.value.step <= state.saved_step:
         return []
     acknowledgers = state.attempt.tally.acknowledgers
-    return [g for g in state.get_members() if state.is_waiting(g) and g.id not in acknowledgers]
+    return [
+        g
+        for g in state.get_members()
+        if state.is_waiting_for_commit(g) and g.id not in acknowledgers
+    ]
 
 
 def record_fetch_progress(state: JobState) -> None:

@@ -138,7 +138,7 @@ def _remove_unreachable_groups(state: JobState, members: list[Group], waiting: s
 
 def detect_failures(state: JobState) -> None:
     members = state.get_members()
-    waiting = {group.id for group in members if state.is_waiting(group)}
+    waiting = {group.id for group in members if state.is_waiting_for_commit(group)}
     if members:
         barrier_age = state.now - state.suspicion.barrier_blocked_at
         is_barrier_blocked = barrier_age <= state.settings.heartbeat_timeout

@@ -11,7 +11,7 @@ from epochfence.protocol.service_messages import Hello, LogWarning, Release
 from epochfence.protocol.status import LeaveCause
 from epochfence.quorum.failover import recovery
 from epochfence.quorum.lifecycle import departures
-from epochfence.quorum.lifecycle.runs import get_run_number, is_waiting
+from epochfence.quorum.lifecycle.runs import get_run_number, has_active_session
 from epochfence.quorum.replication.checkpoints import get_head_holders
 from epochfence.quorum.state import Group, JobState
 from epochfence.quorum.state.departure import DeparturePhase
@@ -43,7 +43,7 @@ def _has_missed_final_step(
     hellos = parked.get(group.id, {}).values()
     final_steps = {hello.final_step for hello in hellos}
     has_launcher_run = any(hello.run_number == commit.run_number for hello in hellos)
-    if is_waiting(group):
+    if has_active_session(group):
         assert group.session.hello is not None
         if group.session.hello.left_run_number == commit.run_number:
             return False
@@ -65,7 +65,7 @@ def _release_processes(
 ) -> None:
     for connection in parked:
         state.send_reply(connection, release)
-    if group.session.connection is not None and is_waiting(group):
+    if group.session.connection is not None and has_active_session(group):
         for message in (LogWarning(release.reason), release):
             state.send_reply(group.session.connection, message, is_last=False)
         group.departure.start_leaving(state.now)
@@ -109,7 +109,7 @@ class OrphanDetector:
             return
         cause = f"{LeaveCause.LATE} at saved step {commit.value.step}"
         for group in self._find_late_groups(state, parked, epoch, commit):
-            if is_waiting(group):
+            if has_active_session(group):
                 group.record_cause(cause)
             is_late = departures.needs_last_step(state, group)
             release = Release(f"group {group.id} {cause}", commit, get_run_number(group), is_late)
@@ -137,7 +137,7 @@ class OrphanDetector:
             if self._started_at[group_id] - drained_at > DRAIN_LIFETIME_SECONDS:
                 del self._drains[group_id]
             elif idle_seconds > RERUN_SECONDS and not group.has_reported:
-                if is_waiting(group):
+                if has_active_session(group):
                     group.record_cause(LeaveCause.DRAIN)
                     group.departure.request_drain()
                 release = Release(
@@ -152,7 +152,9 @@ class OrphanDetector:
 
         A saved step needs no proof, and the groups that could give one have exited.
         """
-        waiting = [group for group in state.groups if is_waiting(group) or parked.get(group.id)]
+        waiting = [
+            group for group in state.groups if has_active_session(group) or parked.get(group.id)
+        ]
         idle_seconds = state.now - max(self._started_at.values(), default=state.now)
         are_all_late = idle_seconds > RERUN_SECONDS and all(
             _has_missed_final_step(group, parked, epoch, commit) for group in waiting
@@ -169,7 +171,7 @@ class OrphanDetector:
                 return False
             if are_all_late:
                 return True
-            if is_waiting(group):
+            if has_active_session(group):
                 number = get_run_number(group)
                 return number is not None and number < commit.run_number + commit.is_final
             hellos = parked[group.id].values()

@@ -30,7 +30,7 @@ def is_in_later_run(state: JobState, group: Group) -> bool:
     return group.run.number is not None and group.run.number > state.run_end.number
 
 
-def is_waiting(group: Group) -> bool:
+def has_active_session(group: Group) -> bool:
     """Return whether the group's leader is connected, and has not been released."""
     has_ended = group.has_reported and group.departure.has_ended
     return group.session.connection is not None and not has_ended

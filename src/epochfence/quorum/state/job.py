@@ -307,7 +307,7 @@ class JobState:
         head, position = self.head, group.position
         return head is not None and position is not None and position.checksums == head.checksums
 
-    def is_waiting(self, group: Group) -> bool:
+    def is_waiting_for_commit(self, group: Group) -> bool:
         return (
             group.session.heartbeat.waiting_step == self.saved_step + 1
             and self.now - group.session.heartbeat_at <= self.settings.heartbeat_timeout
