@@ -2,7 +2,8 @@
 
 Each round has a crash, two lost disks, a slow link, a lost rack, a takeover during a regrouping and
 a power cut with a random order of return. Machines and `serve` are only restarted. The exit code is
-1 for a violated promise, a fault without a recovery, or goodputs that differ by over one point.
+1 for a violated promise, missing evidence, a fault without a recovery, or goodputs that differ by
+over one point.
 """
 
 import argparse
@@ -47,6 +48,8 @@ class FaultRun:
         return self._random.sample(found, len(found))
 
     def _wait_for(self, name: str, is_expected: Callable[[Status], bool]) -> None:
+        """Every fault leaves enough machines, so the checker expects progress from now on."""
+        self._bed.fault_log.record_event("healthy")
         started_at = time.monotonic()
         status = self._bed.wait_for_status(is_expected, RECOVERY_TIMEOUT_SECONDS)
         seconds = round(time.monotonic() - started_at, 1) if status else None
@@ -75,6 +78,7 @@ class FaultRun:
         for index in self._random.sample(absent, len(absent)):
             self._bed.start_machine(index)
         self._wait_for_groups(name)
+        self._bed.fault_log.record_repair()
         started_at = time.time()
         time.sleep(self._options.calm_seconds)
         self.calm_periods.append((started_at, time.time()))
@@ -86,6 +90,7 @@ class FaultRun:
     def crash_member(self) -> None:
         self._bed.crash_member(self._list_machines()[0])
         self._wait_for_groups("crash")
+        self._bed.fault_log.record_repair()
 
     def lose_disks(self) -> None:
         self._bed.power_off(indexes := self._list_machines()[:2])
@@ -97,6 +102,8 @@ class FaultRun:
     def slow_link(self) -> None:
         """The cordoned machine is then exchanged for a new one, with an empty disk."""
         host = limited_links.get_host_address(index := self._list_machines()[0])
+        fault = {"name": "limit_rate", "targets": self._bed.list_groups(index)}
+        self._bed.fault_log.record_event("fault", **fault)
         self._bed.limit_link(index, self._options.megabits / 4)
         self._wait_for(
             "slow link is cordoned",
@@ -105,6 +112,7 @@ class FaultRun:
         self._bed.power_off([index])
         self._bed.erase_disk(index)
         self._bed.limit_link(index, self._options.megabits)
+        self._bed.fault_log.record_event("fault_end", **fault)
         self._wait_for_groups("slow link is replaced")
         self._start_absent_machines("its machine returns")
 
@@ -185,8 +193,9 @@ def main() -> None:
         status = testbed.fetch_status()
     finally:
         testbed.power_off(testbed.launchers, includes_service=True)
+        testbed.fault_log.close()
         shutil.rmtree(options.directory / "data", ignore_errors=True)
-    report = check_history(testbed.history, is_interrupted=True, max_process_count=8)
+    report = check_history(testbed.history, max_process_count=8)
     result: dict[str, object] = {
         "events": run.events,
         "verdict": report.verdict,
@@ -201,7 +210,10 @@ def main() -> None:
     (options.directory / "result.json").write_text(json.dumps(result, indent=1))
     print(json.dumps(result | {"missing_evidence": len(report.missing_evidence)}))
     has_recovered = all(event["seconds"] is not None for event in run.events)
-    sys.exit(not (is_goodput_equal and has_recovered) or bool(report.violations))
+    sys.exit(
+        not (is_goodput_equal and has_recovered)
+        or bool(report.violations or report.missing_evidence)
+    )
 
 
 if __name__ == "__main__":

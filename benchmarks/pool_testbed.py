@@ -15,6 +15,7 @@ from pathlib import Path
 
 import limited_links
 import msgspec
+from fault_log import FaultLogWriter
 
 from epochfence.errors import RefusedError
 from epochfence.protocol.records import Address, parse_address
@@ -37,12 +38,10 @@ def list_descendants(pid: int) -> list[int]:
     return pids
 
 
-def kill_processes(pids: list[int]) -> None:
-    """All stop first, so that none reacts to the end of another."""
-    for number in (signal.SIGSTOP, signal.SIGKILL):
-        for pid in pids:
-            with suppress(ProcessLookupError):
-                os.kill(pid, number)
+def signal_processes(pids: list[int], number: int) -> None:
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)
 
 
 class PoolTestbed:
@@ -58,6 +57,15 @@ class PoolTestbed:
         self._token = secrets.token_hex(32)
         (directory / "workload.json").write_bytes(msgspec.json.encode(workload))
         limited_links.create_hosts(machine_count)
+        self.fault_log = FaultLogWriter(self.history)
+
+    def _kill_processes(self, pids: list[int]) -> None:
+        """All stop first, so that none reacts to the end of another."""
+        signal_processes(pids, signal.SIGSTOP)
+        try:
+            self.fault_log.record_kills(pids)
+        finally:
+            signal_processes(pids, signal.SIGKILL)
 
     def _start_process(
         self, name: str, prefix: list[str], *arguments: str
@@ -96,7 +104,7 @@ class PoolTestbed:
         victims = list(processes.values())
         if includes_service and self._service:
             victims, self._service = [*victims, self._service], None
-        kill_processes(
+        self._kill_processes(
             [p for each in victims if each.poll() is None for p in list_descendants(each.pid)]
         )
         for process in victims:
@@ -111,7 +119,10 @@ class PoolTestbed:
                 if Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")[2:3] == [
                     b"epochfence.testing.chaos.worker"
                 ]:
-                    kill_processes([pid])
+                    self._kill_processes([pid])
+
+    def list_groups(self, index: int) -> list[int]:
+        return self.fault_log.list_groups(list_descendants(self.launchers[index].pid))
 
     def limit_link(self, index: int, megabits: float) -> None:
         limit = f"root handle 1: tbf rate {megabits}mbit burst 32kb latency 60ms"
