@@ -1,9 +1,9 @@
 """Measures the training time that an upload or an export costs on saturated links.
 
-Each group has a host whose link tc limits, and computes nothing. The store is MinIO on the bridge
-of a private network. The holders' exports go to a local directory, but each of their bytes also
-crosses the link. In `fetching_export`, one process on the first host fetches the state instead.
-Prints one JSON object.
+Each group has a host whose link tc limits, and sleeps for --compute-seconds per step. The store is
+MinIO on the bridge of a private network. The holders' exports go to a local directory, but each of
+their bytes also crosses the link. In `fetching_export`, one process on the first host fetches the
+state instead. Prints one JSON object.
 
     python benchmarks/upload_cost.py --transfer upload
 """
@@ -68,6 +68,7 @@ def run_member(arguments):
 
     with Replica(state, apply_update, on_saved=record_saved_step) as replica:
         for _ in replica.iter_steps(1_000_000):
+            time.sleep(arguments.compute_seconds)
             replica.submit_gradients({"gradient": gradient})
 
 
@@ -172,6 +173,7 @@ def main():
     parser.add_argument("--groups", type=int, default=6)
     parser.add_argument("--state-mib", type=float, default=120)
     parser.add_argument("--gradient-mib", type=float, default=3)
+    parser.add_argument("--compute-seconds", type=float, default=0)
     parser.add_argument("--link-mbit", type=float, default=100)
     parser.add_argument("--upload-interval", type=float, default=22)
     parser.add_argument("--transfer", choices=TRANSFERS, default="upload")
