@@ -330,6 +330,7 @@ class RankExecutor:
         if verification is None:
             self._states.verify_state(command.request_id)
         self._writer.record_computation(seconds)
+        self._uploader.record_computation(seconds)
         with self._report_layout_mismatch():
             self._updates.finish_gradients(gradients, command, seconds)
         if verification is not None:

@@ -16,7 +16,7 @@ from epochfence.storage import CheckpointStore, files
 from epochfence.storage.export_file import ExportFile
 
 MAX_PAUSE_SECONDS = 1.0
-"""A chunk waits this long for a running all-reduce, so that an upload ends on a saturated link."""
+"""A chunk waits at most this long for a running all-reduce, so that an upload always ends."""
 POLL_SECONDS = 0.005
 
 
@@ -33,6 +33,11 @@ class StripeUploader:
         self._rank, self._store = rank, store
         self._is_reducing, self._send_reply = is_reducing, send_reply
         self._cancelled = threading.Event()
+        self._pause_seconds = MAX_PAUSE_SECONDS
+
+    def record_computation(self, seconds: float) -> None:
+        """The link is idle only during a computation, so a longer pause gains nothing."""
+        self._pause_seconds = min(MAX_PAUSE_SECONDS, seconds)
 
     def start_upload(self, command: UploadStripe) -> None:
         self.cancel_upload()
@@ -58,7 +63,7 @@ class StripeUploader:
             self._send_reply(StripeUploaded(command.request_id, error_text))
 
     def _wait_for_link(self, cancelled: threading.Event) -> None:
-        deadline = time.monotonic() + MAX_PAUSE_SECONDS
+        deadline = time.monotonic() + self._pause_seconds
         while self._is_reducing() and time.monotonic() < deadline:
             if cancelled.wait(POLL_SECONDS):
                 return
