@@ -15,6 +15,10 @@ are the same.
 With a modelled network file system on saturated links, an export costs 3.6 to 4.2 s where one holder's share is 1.69 s, since the two rounds do not overlap. Checking only the edges between
 two holders' ranges would halve that, but a mount that writes back a stale block can lose bytes anywhere in that block, whose size is unknown.
 
+Another form was rejected by reasoning: read each chunk back beside the later writes, as an upload does, and check only the first and last nonzero byte of each written range in the second round. A stale block
+contains another holder's bytes, so it covers a prefix or a suffix of the range, whatever its size. But a block that was read while the range's write was in flight can have both ends and lack the middle, and its
+write-back can follow the first read. Only a read of every byte after every write excludes that, so the second round stays.
+
 ## Weights-only and transposed exports
 
 Both were first left to the fetching exporter.

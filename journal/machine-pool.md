@@ -86,3 +86,17 @@ The guess was that the pool's policy caused much of the 1.02% lost to incomplete
 remainder of 3.5 machines on average is 0.17%. Each failure causes one heal, which is the minimum. The policy was therefore not changed.
 The model charged 1.1 s for each loss, although survivors compute during its detection. Of 14 power losses among 20 groups with computations of 4 s,
 eight cost at most 0.07 s, the four in the last 0.7 s cost 0.67 to 0.80 s, and two earlier ones cost 0.75 s for an unknown reason, on a loaded machine.
+
+## Launchers that exited during an overloaded start
+
+In a start of 70 machines at a load of 60, three launchers exited with 0 after a machine of their group had been moved. A paused service reproduces it: the leaving launcher gets no answer to its drain, and sends
+SIGTERM to its rank, which releases the others. Their launchers saw exit code 0, and neither a connected group nor the end of the round, which the service relays.
+
+Treating the relayed stop as an eviction was the first idea, but that message is what arrives late. A launcher of a pool now restarts released ranks unless the job has finished, the group is surplus, or the service
+confirms a drain during which no other launcher of the group has stopped. A second exit of the same kind was found by a test: three evictions before step 0 counted as a crash loop. Evictions now count toward no limit.
+A group's failures still count on all its machines, so a program that always crashes ends every launcher.
+
+## The fault log of a pool's run
+
+Launchers start the members, so the benchmark cannot wait for them. It opens a pidfd for the process that each history file names, which gives the exit code from Linux 6.15 on, and leaves the product unchanged.
+A launcher's SIGKILL counts as injected only in a group that has lost a process since the last repair. One round with 18 machines passed with no missing evidence, and failed when one exit was edited to be uninjected.

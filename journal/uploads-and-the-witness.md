@@ -42,8 +42,19 @@ Later runs used MinIO. The first row had 12 cores to itself. The others ran thre
 | No pause, eight streams | 2.1, 2.2, 2.1 s | 7, 10, 8 |
 | No pause once a sampling thread finds the link busy 75% of the time | 2.0, 1.9, 2.0 s | 5, 4, 5 |
 
-On a saturated link the pause costs about 0.5 s per upload, probably because each holder's bursts then delay different steps. It stays, since it is meant to hide an upload in the computation of an ordinary job;
-that gain is still unmeasured. The adaptive variant (commit "Stop pausing uploads on a saturated link") was reverted: it missed the target too, gained about as much as the runs vary, and did nothing for exports (3.6 to 3.9 s).
+On a saturated link the pause cost about 0.5 s per upload, probably because each holder's bursts then delay different steps.
+The adaptive variant (commit "Stop pausing uploads on a saturated link") was reverted: it missed the target too, gained about as much as the runs vary, and did nothing for exports (3.6 to 3.9 s).
+
+The pause was then measured on jobs that compute, with an all-reduce of 0.47 s. Two or three jobs ran at the same time, under a load of 35 to 60. The cells are the seconds of training lost per transfer.
+
+| Variant | No computation | Points above the share | Computations of 0.5 s | Of 1.5 s | Export, no computation |
+|---|---|---|---|---|---|
+| A pause of up to 1 s | 2.15, 1.56, 2.29, 1.94, 2.08, 1.90, 1.72, 2.08, 1.95 | -1.7 to 7.3; two of nine are within 2 | 0.39, 0.69, 0.35, 0.71 | 0.16, 0.12, 0.06, 0.32 | 3.94, 3.75, 3.41, 3.67 |
+| No pause | 1.88, 1.87, 1.65, 1.75 | 3.3, 3.1, -0.6, 1.0 | 0.57, 1.11, 0.57, 0.47 | 0.29, 0.39, 0.32, 0.55 | |
+| At most the last computation's duration (chosen) | 1.72, 1.67, 1.71, 1.90, 1.77 | 0.5, -0.3, 0.4, 3.7, 1.4 | 0.35, 0.58, 0.76, 0.46, 0.30 | 0.17, 0.10, 0.50 | 4.07, 3.12, 2.89, 3.22 |
+
+Each fixed form wins one case by about 0.2 s, which is near the variation between runs. The chosen one is the second form without a computation and the first with a long one, and needs no sampling.
+The percentage lost on a saturated link has risen from 24% to 30%, since the same bytes now take 5.8 s instead of 8.3 s.
 
 ## Where the real protocol needed more than the model
 
