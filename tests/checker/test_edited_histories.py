@@ -243,6 +243,23 @@ def skip_stripe(history: History) -> None:
         command["stripe"] = None
 
 
+@breaks_promise("P7", "did not sync stripe")
+def store_stripe_of_other_code(history: History) -> None:
+    for command in history.find_objects(lambda item: item.get("type") == "Apply"):
+        command["stripe"]["data_count"] = 2
+
+
+@breaks_promise("P7", "two parities on 3 holders")
+def store_rows_on_too_few_holders(history: History) -> None:
+    append_epoch(history, holders=[0, 1, 2], data_count=2)
+
+
+@breaks_promise("P7", "several holders in domain a")
+def store_rows_within_one_domain(history: History) -> None:
+    domains = {"a/1": [0], "a/2": [1], "b/1": [2]}
+    append_epoch(history, holders=[0, 1, 2, 3], data_count=2, failure_domains=domains)
+
+
 @breaks_promise("P7", "has holders")
 def store_too_few_copies(history: History) -> None:
     append_epoch(history, holders=[0])

@@ -13,6 +13,7 @@ from epochfence.group.warmup_check import CheckPhase, MemberCheck, create_warmup
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol.adoption import has_same_update
 from epochfence.protocol.batch_counts import get_batch_count
+from epochfence.protocol.erasure_code import find_step_stripe
 from epochfence.protocol.failure_domains import list_sites
 from epochfence.protocol.records import (
     NO_STEP,
@@ -23,7 +24,6 @@ from epochfence.protocol.records import (
     ProgressRecord,
     ScheduleRevision,
     StepValue,
-    find_stripe,
 )
 from epochfence.protocol.schedule import (
     compute_list_digest,
@@ -534,7 +534,7 @@ class StepDriver:
             self._start_rollback()
         if value.step == 0 or self._is_applied:
             self._phase, self._applied = AttemptPhase.APPLYING, context.create_gather()
-            stripe = find_stripe(self.epoch.holders, context.group)
+            stripe = find_step_stripe(self.epoch, context.group, value.step)
             context.broadcast_command(ranks.StoreStep(self._applied.request_id, value.step, stripe))
             return
         if self._is_held:
@@ -617,7 +617,7 @@ class StepDriver:
         summands = [reply.summand for reply in replies if reply.summand is not None]
         self._phase, self._applied = AttemptPhase.APPLYING, context.create_gather()
         self._is_applied, self._is_resumable = True, any(reply.is_resumable for reply in replies)
-        stripe = find_stripe(self.epoch.holders, context.group)
+        stripe = find_step_stripe(self.epoch, context.group, step)
         group_sum = _add_summands(summands) if summands else None
         may_fail = self._is_step_of_later_stage
         command = ranks.Apply(self._applied.request_id, step, stripe, group_sum, may_fail)

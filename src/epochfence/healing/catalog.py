@@ -18,7 +18,7 @@ MIN_QUEUE_FILLING_BYTES = 1 << 20
 
 
 class Copy(NamedTuple):
-    """Some chunks of an object: memory by chunk index, or file offsets by chunk index."""
+    """Some chunks of an object: memory by chunk index, or file offsets, also of parities."""
 
     holder: ChunkSet | StripeFile
     locations: dict[int, memoryview] | dict[int, int]
@@ -106,7 +106,7 @@ class Catalog:
             finished = reduction.find_finished_chunks()
             copies += [Copy(*finished)] if finished else []
         for entry in self._store.find_stripe_files(checksum):
-            copies.append(Copy(entry, entry.get_chunk_offsets(manifest)))
+            copies.append(Copy(entry, entry.get_symbol_offsets(manifest)))
         return copies
 
     def clear_updates(self) -> None:

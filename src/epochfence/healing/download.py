@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from queue import Empty, Queue
 from typing import Protocol
 
+from epochfence.healing.decoder import Decoder
 from epochfence.healing.exchange import Exchange
 from epochfence.healing.messages import MAX_REQUEST_CHUNK_COUNT, Request, TransferTag, expand_ranges
 from epochfence.healing.pacing import LinkEstimate, RateLimiter
@@ -19,6 +20,8 @@ from epochfence.protocol.records import Address
 from epochfence.state.layout import copy_memory
 from epochfence.state.manifest import Manifest, decode_manifest
 from epochfence.state.saved_copy import Staging
+from epochfence.storage.parity import get_first_parity, get_symbol_limit
+from epochfence.storage.stripe_file import StripeFile
 
 LOCAL_RETRY_SECONDS = 1.0
 TICK_SECONDS = 0.005
@@ -61,6 +64,7 @@ class DownloadContext(Protocol):
     def count_received(self, manifest: Manifest, byte_count: int, rejected_count: int) -> None: ...
     def read_local_manifest(self, checksum: str) -> Manifest | None: ...
     def read_local_chunks(self, staging: Staging) -> None: ...
+    def find_local_files(self, checksum: str) -> list[StripeFile]: ...
 
 
 @dataclass(eq=False)
@@ -131,6 +135,10 @@ class Download:
         self._finished: Queue[Exchange] = Queue()
         self._staging: Staging | None = None
         self._needed: set[int] = set()
+        self._decoder: Decoder | None = None
+        """It exists once a source or a local file has parities."""
+        self._rebuilt: set[int] = set()
+        """The needed chunks that are not requested, since parities replace them."""
         self._uncovered: set[int] | None = set()
         """The chunks that no source offers, or None for the manifest."""
         self._uncovered_time = -math.inf
@@ -168,6 +176,14 @@ class Download:
         self._staging, self._manifest_count = staging, 0
         self.manifests = [staging.manifest]
         self._needed = set(range(len(staging.targets))) - staging.chunks.keys()
+        offers = (max(source.available, default=0) for source in self._sources.values())
+        self._create_decoder(has_remote_parities=max(offers, default=0) >= len(staging.targets))
+
+    def _create_decoder(self, *, has_remote_parities: bool) -> None:
+        entries = self._fetcher.find_local_files(self._checksum)
+        has_parities = has_remote_parities or any(each.stripe.data_count > 1 for each in entries)
+        if self._staging and has_parities:
+            self._decoder = Decoder(self._staging, entries)
 
     def close(self) -> None:
         """Stop all chunk requests. Probes run to their end, which keeps their connections."""
@@ -200,6 +216,8 @@ class Download:
         if self._staging is not None:
             self._fetcher.read_local_chunks(self._staging)
             self._needed -= self._staging.chunks.keys()
+            if self._decoder is not None:
+                self._decoder.set_local_files(self._fetcher.find_local_files(self._checksum))
         elif not self.manifests and (manifest := self._fetcher.read_local_manifest(self._checksum)):
             self.manifests = [manifest]
         self._local_read_time = time.monotonic()
@@ -228,7 +246,7 @@ class Download:
         streams = [each for each in self._exchanges if each.request.chunks]
         if (
             now - self._last_chunk_time < self._link.get_tail_timeout(len(streams))
-            or self._needed.difference(*(each.request.chunks for each in streams))
+            or self._needed.difference(self._rebuilt, *(each.request.chunks for each in streams))
             or any(source.is_learner or source.is_contended for source in self._sources.values())
         ):
             return []
@@ -268,12 +286,31 @@ class Download:
         is_pending = any(self._is_answer_pending(each, now) for each in self._sources.values())
         self._report_missing(set() if is_pending else uncovered)
 
+    def _replace_absent_chunks(self, stalled: set[Address]) -> None:
+        """Decode what the parities give, and choose those for the chunks that no source sends."""
+        assert self._staging is not None and self._decoder is not None
+        chunks = self._decoder.decode_rows()
+        self._accept_chunks(chunks, self._staging, is_private=True)
+        timely = [each for each in self._sources.values() if each.address not in stalled]
+        self._needed.intersection_update(range(self._staging.manifest.chunk_count))
+        self._rebuilt = set()
+        if all(source.query_time > -math.inf for source in timely):
+            self._rebuilt, parities = self._decoder.plan_rows(
+                self._needed,
+                set().union(*(source.available for source in timely)),
+                set().union(*(source.available for source in self._sources.values())),
+            )
+            self._needed |= parities
+
     def _schedule_requests(self, now: float) -> None:
         self._fetcher.window.update_window()
         overdue = self._find_overdue(now)
         stalled = {exchange.address for exchange in overdue}
-        offering = [each for each in self._sources.values() if each.available & self._needed]
-        uncovered = self._needed.difference(*(source.available for source in offering))
+        if self._decoder is not None:
+            self._replace_absent_chunks(stalled)
+        requested = self._needed - self._rebuilt
+        offering = [each for each in self._sources.values() if each.available & requested]
+        uncovered = requested.difference(*(source.available for source in offering))
         self._report_uncovered(uncovered if self.manifests else None, now)
         is_starved = not self.manifests or bool(uncovered)
         if self._staging is not None:
@@ -297,11 +334,12 @@ class Download:
         )
         is_spread = has_unprobed and len(offering) < self._link.stream_count
         load_limit = 2 if is_spread else MAX_EXCHANGE_COUNT
+        requested = self._needed - self._rebuilt
         while len(self._exchanges) < MAX_EXCHANGE_COUNT:
             streams = [each for each in self._exchanges if each.request.chunks]
             timely = [each for each in streams if each not in overdue]
-            unclaimed = self._needed.difference(*(each.request.chunks for each in streams))
-            claimable = self._needed.difference(*(each.request.chunks for each in timely))
+            unclaimed = requested.difference(*(each.request.chunks for each in streams))
+            claimable = requested.difference(*(each.request.chunks for each in timely))
             count = self._link.count_batch_chunks(manifest.chunk_bytes, manifest.byte_count)
             if self._limiter is not None:
                 allowance = self._limiter.get_allowance(manifest.chunk_bytes)
@@ -367,7 +405,7 @@ class Download:
                 source.address,
                 request,
                 self._staging,
-                is_duplicate=is_duplicate,
+                is_duplicate=is_duplicate or indexes[-1] >= manifest.chunk_count,
                 timeout_count=source.timeout_count,
             )
         )
@@ -428,9 +466,13 @@ class Download:
             source.back_off(now)
             return
         chunk_count = self.manifests[0].chunk_count
-        source.available = expand_ranges(response.available, chunk_count).difference(
-            i for i, count in source.corruption_counts.items() if count >= MAX_CORRUPTION_COUNT
+        symbols = expand_ranges(response.available, get_symbol_limit(chunk_count))
+        source.available = symbols.difference(
+            range(chunk_count, get_first_parity(chunk_count)),
+            (i for i, count in source.corruption_counts.items() if count >= MAX_CORRUPTION_COUNT),
         )
+        if self._decoder is None and max(source.available, default=0) >= chunk_count:
+            self._create_decoder(has_remote_parities=True)
         source.least_served = expand_ranges(response.least_served, chunk_count)
         source.is_learner, source.is_contended = response.is_learner, response.is_contended
         if response.is_reducing and not response.is_contended:
@@ -467,16 +509,27 @@ class Download:
                 exchange.received_bytes, exchange.duration_seconds, is_shared=is_shared
             )
             self._fetcher.useful_addresses |= {exchange.address}
+        chunks = {i: view for i, view in exchange.verified.items() if i < manifest.chunk_count}
+        if self._decoder is not None and (source := self._sources.get(exchange.address)):
+            for index in exchange.verified.keys() - chunks.keys():
+                self._decoder.add_parity(index, exchange.verified[index], source.corruption_counts)
+                self._needed.discard(index)
+        self._accept_chunks(chunks, staging, is_private=exchange.is_duplicate)
+
+    def _accept_chunks(
+        self, chunks: dict[int, memoryview], staging: Staging, *, is_private: bool
+    ) -> None:
+        """Stop other requests for the verified `chunks`, and copy those in private buffers."""
         for other in self._exchanges:
-            if exchange.verified.keys().isdisjoint(other.request.chunks):
+            if chunks.keys().isdisjoint(other.request.chunks):
                 continue
-            if not other.is_duplicate or exchange.verified.keys() >= set(other.request.chunks):
+            if not other.is_duplicate or chunks.keys() >= set(other.request.chunks):
                 other.stop_writing()
                 if not other.is_duplicate and (slow_source := self._sources.get(other.address)):
                     slow_source.request_time = time.monotonic() + MAX_BACKOFF_SECONDS
-        if exchange.is_duplicate:
+        if is_private:
             with suppress(InterruptedError), staging.register_writer(lambda: None):
-                for index in exchange.verified.keys() - staging.chunks.keys():
-                    copy_memory(staging.targets[index], exchange.verified[index])
+                for index in chunks.keys() - staging.chunks.keys():
+                    copy_memory(staging.targets[index], chunks[index])
                     staging.chunks[index] = staging.targets[index]
-        self._needed -= exchange.verified.keys() & staging.chunks.keys()
+        self._needed -= chunks.keys() & staging.chunks.keys()

@@ -77,7 +77,8 @@ class Exchange:
     """One request and its response.
 
     Chunks go straight into `staging`. A duplicate of another exchange's chunks receives into
-    private buffers instead, so that a chunk's memory never has two writers.
+    private buffers instead, so that a chunk's memory never has two writers. So does a request
+    with parities, which the decoder verifies.
     """
 
     def __init__(
@@ -186,9 +187,11 @@ class Exchange:
         staging = self._staging
         if staging is None or list(indexes) != sorted(set(indexes) & set(self.request.chunks)):
             raise ProtocolError(f"source {self.address} sent chunks that were not requested")
-        views = [staging.targets[index] for index in indexes]
+        manifest = staging.manifest
         if self.is_duplicate:
-            views = [allocate_buffer(len(view)).data for view in views]
+            views = [allocate_buffer(manifest.get_chunk_bytes(index)).data for index in indexes]
+        else:
+            views = [staging.targets[index] for index in indexes]
         trailer = bytearray(len(INTACT_TRAILER))
         if decryptor := get_decryptor(connection):
             decryptor.set_cache_bypass(sum(map(len, views)) > MAX_CACHED_REQUEST_BYTES)
@@ -216,7 +219,7 @@ class Exchange:
                     remaining_bytes -= len(view)
                     if remaining_bytes < 0:
                         break
-                    if staging.manifest.verify_chunk(index, view):
+                    if index >= manifest.chunk_count or manifest.verify_chunk(index, view):
                         self.verified[index] = view
                     elif trailer != OVERWRITTEN_TRAILER:
                         self.corrupt.append(index)

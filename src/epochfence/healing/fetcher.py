@@ -22,6 +22,7 @@ from epochfence.state.saved_copy import Staging
 from epochfence.state.sparse import split_specs
 from epochfence.state.update import Update
 from epochfence.storage import StripeSource, files
+from epochfence.storage.parity import find_rebuildable_chunks
 from epochfence.storage.stripe_file import StripeFile
 from epochfence.transport.credentials import Token
 
@@ -185,15 +186,17 @@ class Fetcher:
     def read_local_manifest(self, checksum: str) -> Manifest | None:
         return next(filter(None, (store.read_manifest(checksum) for store in self._stores)), None)
 
-    def _find_local_files(self, checksum: str) -> list[StripeFile]:
+    def find_local_files(self, checksum: str) -> list[StripeFile]:
         return [entry for store in self._stores for entry in store.find_stripe_files(checksum)]
 
     def find_local_chunks(self, manifest: Manifest) -> set[int]:
-        entries = self._find_local_files(manifest.checksum)
-        return set().union(*(entry.get_chunk_offsets(manifest) for entry in entries))
+        """Return the chunks that the local files have, or can rebuild from their parities."""
+        entries = self.find_local_files(manifest.checksum)
+        symbols = {index for entry in entries for index in entry.get_symbol_offsets(manifest)}
+        return find_rebuildable_chunks(manifest.chunk_count, symbols)
 
     def read_local_chunks(self, staging: Staging) -> None:
-        for entry in self._find_local_files(staging.manifest.checksum):
+        for entry in self.find_local_files(staging.manifest.checksum):
             _read_stripe_file(entry, staging)
 
     def _read_uploaded_manifest(self, checksum: str) -> Manifest | None:
@@ -291,7 +294,7 @@ class Fetcher:
             checksum = find_checksum()
             assert checksum is not None
             (manifest,) = self.fetch_manifests(checksum, step, scope, is_update=True)
-            if manifest.tensors == layout.tensors and not self._find_local_files(checksum):
+            if manifest.tensors == layout.tensors and not self.find_local_files(checksum):
                 update.replace_manifest(manifest)
                 staging = Staging(manifest, update.chunks)
                 staging.chunks.update(provisional.chunks.copy())

@@ -159,12 +159,14 @@ class ChunkServer:
             return
         copies = self.catalog.find_copies(manifest)
         available: set[int] = set().union(*(copy.locations for copy in copies))
+        # Parities are rarely needed, so they would always be the least served.
+        scheduled = available.intersection((*range(manifest.chunk_count), *request.chunks))
         uploads = self._state_uploads if manifest.link is None else self._update_uploads
         with uploads.grant_chunks(
             request.client_id,
             request.checksum,
             request.chunks,
-            available,
+            scheduled,
             is_conditional=request.is_conditional,
             connection=connection,
         ) as (granted, least_served, is_contended):

@@ -115,6 +115,11 @@ def order_by_domain(paths: Mapping[int, Sequence[str]]) -> tuple[int, ...]:
     return _order_locations(tuple((group, tuple(paths[group])) for group in sorted(paths)))
 
 
+def has_shared_domain(holders: Sequence[int], paths: Mapping[int, Sequence[str]]) -> bool:
+    """Return whether, for some rank, a domain or host has several of `holders` but not all."""
+    return any(len(set(column)) < len(column) for column in _Order(holders, paths).columns)
+
+
 def find_critical_domain(
     holders: Sequence[int], domains: Mapping[int, Sequence[str]]
 ) -> str | None:

@@ -405,6 +405,8 @@ class EpochRecord(Message, frozen=True):
     failure_domains: dict[str, tuple[int, ...]] = msgspec.field(default_factory=dict)
     """This has the groups by the domain of their rank 0, if they have declared one."""
     inherited_slices: InheritedSlices | None = None
+    data_count: int = 1
+    """This many chunks of a large update share two parities. With 1, those are copies."""
 
     @property
     def order(self) -> tuple[int, Term, int]:
@@ -441,10 +443,12 @@ def find_newest_revision(
 
 
 class Stripe(Record, frozen=True):
-    """Position `index` among `count` holders. Each chunk is on min(3, count) holders."""
+    """Position `index` among `count` holders. Each chunk survives the loss of two of them."""
 
     index: int
     count: int
+    data_count: int = 1
+    """Above 1, the chunks have parities instead of copies, as in `EpochRecord`."""
 
 
 def order_holders(groups: Iterable[int], hosts: Mapping[int, str] | None = None) -> tuple[int, ...]:

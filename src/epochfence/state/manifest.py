@@ -83,6 +83,9 @@ class Manifest(msgspec.Struct, frozen=True, dict=True, array_like=True):
         return self.digests[index * DIGEST_BYTES : (index + 1) * DIGEST_BYTES]
 
     def get_chunk_bytes(self, index: int) -> int:
+        """A parity, whose index is above those of the chunks, has the full size."""
+        if index >= self.chunk_count:
+            return self.chunk_bytes
         return min(self.chunk_bytes, self.byte_count - index * self.chunk_bytes)
 
     def verify_chunk(self, index: int, chunk: memoryview) -> bool:

@@ -13,8 +13,10 @@ from pathlib import Path
 from typing import Any
 
 from epochfence.errors import StorageError
+from epochfence.protocol.erasure_code import select_stored_stripe
 from epochfence.protocol.records import Stripe
 from epochfence.state.manifest import Manifest, UpdateLink, get_stripe_chunks
+from epochfence.state.memory import BufferPool
 from epochfence.state.saved_copy import Pin
 from epochfence.state.update import Update
 from epochfence.storage import files
@@ -25,6 +27,7 @@ from epochfence.storage.checkpoint_file import (
 )
 from epochfence.storage.interface import WrittenChunks
 from epochfence.storage.origin import DirectoryOrigin
+from epochfence.storage.parity import encode_stripe, get_stripe_symbols
 from epochfence.storage.record_file import RecordFile, RecordT
 from epochfence.storage.space_reserve import FULL_DISK_ERRNOS, ReserveExhaustedError, SpaceReserve
 from epochfence.storage.stripe_file import StripeFile, create_stripe_files, encode_header
@@ -43,10 +46,6 @@ REPAIR_DELAY_SECONDS = 0.25
 """Lets a recursive deletion end, which would otherwise fail or delete the repaired files."""
 
 
-def _select_chunks(update: Update, stripe: Stripe) -> list[memoryview]:
-    return [update.chunks[index] for index in get_stripe_chunks(len(update.chunks), stripe)]
-
-
 class DiskStore:
     """Thread-safe. With `is_read_only`, it opens the directory of a stopped member."""
 
@@ -60,6 +59,7 @@ class DiskStore:
         self._free_slots: list[Path] = []
         self._free_checkpoint: StripeFile | None = None
         """An obsolete file whose unchanged chunks the next checkpoint keeps."""
+        self._parity_buffers = BufferPool(max_free_count=1)
         self._is_closed = False
         self._records: list[RecordFile[Any]] = []
         self._repair_lock = threading.Lock()
@@ -276,12 +276,14 @@ class DiskStore:
         has_space = not (self._reserve.is_disk_full or self._reserve.is_allocation_pending)
         if self._is_closed or not (has_space and self._directory_lock.is_held()):
             return None
+        stripe = select_stored_stripe(stripe, update.byte_count)
         offset = len(encode_header(update.predict_manifest(link), link.step, stripe))
         with suppress(OSError), ExitStack() as cleanup:
             path = self._acquire_slot()
             cleanup.callback(path.unlink, missing_ok=True)
             with files.open_descriptor(path, os.O_WRONLY | os.O_DIRECT) as descriptor:
-                files.write_blocks(descriptor, offset, _select_chunks(update, stripe))
+                symbols = encode_stripe(update.chunks, stripe, self._parity_buffers)
+                files.write_blocks(descriptor, offset, symbols)
             cleanup.pop_all()
             return WrittenChunks(path, offset)
         return None
@@ -290,6 +292,7 @@ class DiskStore:
         self, update: Update, stripe: Stripe, written: WrittenChunks | None = None
     ) -> None:
         """Write the manifest and `stripe` of a sealed update with one sync. Raises OSError."""
+        stripe = select_stored_stripe(stripe, update.byte_count)
         if written is not None:
             try:
                 if self._directory_lock.is_held():
@@ -343,14 +346,15 @@ class DiskStore:
             if written:
                 written.path.unlink()
             return
-        header, chunks = encode_header(manifest, step, stripe), _select_chunks(update, stripe)
-        end = len(header) + sum(map(len, chunks))
+        header = encode_header(manifest, step, stripe)
+        indexes = get_stripe_symbols(manifest.chunk_count, stripe)
+        end = len(header) + sum(map(manifest.get_chunk_bytes, indexes))
+        is_written = written and written.data_offset == len(header)
+        symbols = [] if is_written else encode_stripe(update.chunks, stripe, self._parity_buffers)
         path = written.path if written else self._acquire_slot()
-        if written and written.data_offset == len(header):
-            chunks = []
         is_direct = end >= files.MIN_DIRECT_WRITE_BYTES
         try:
-            files.overwrite_durably(path, [header, *chunks], is_direct=is_direct)
+            files.overwrite_durably(path, [header, *symbols], is_direct=is_direct)
         except OSError:
             path.unlink(missing_ok=True)
             self._delete_free_files()

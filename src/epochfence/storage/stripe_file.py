@@ -13,6 +13,7 @@ import msgspec
 from epochfence.protocol.records import Record, Stripe
 from epochfence.state.manifest import Manifest, decode_manifest, get_stripe_chunks
 from epochfence.storage import files
+from epochfence.storage.parity import get_stripe_symbols
 
 MAGIC = b"EFSTRIPE"
 UNREADABLE_CHUNK_SECONDS = 1.0
@@ -124,8 +125,13 @@ class StripeFile:
 
     def get_chunk_offsets(self, manifest: Manifest) -> dict[int, int]:
         """Return the file offset of each chunk that is present."""
+        offsets = self.get_symbol_offsets(manifest)
+        return {index: offset for index, offset in offsets.items() if index < manifest.chunk_count}
+
+    def get_symbol_offsets(self, manifest: Manifest) -> dict[int, int]:
+        """Like `get_chunk_offsets`, with the parities."""
         offsets, offset, now = {}, self.data_offset, time.monotonic()
-        for index in get_stripe_chunks(manifest.chunk_count, self.stripe):
+        for index in get_stripe_symbols(manifest.chunk_count, self.stripe):
             end = offset + manifest.get_chunk_bytes(index)
             if end <= self.end_offset and now >= self._retry_times.get(index, now):
                 offsets[index] = offset

@@ -3,9 +3,20 @@
 from collections.abc import Iterable
 from functools import lru_cache
 
+from epochfence.protocol.erasure_code import choose_data_count
 from epochfence.protocol.failure_domains import find_critical_domain, index_domains, order_by_domain
 from epochfence.protocol.records import order_holders
 from epochfence.quorum.state import Group, JobState
+
+
+def _list_paths(group: Group) -> list[str]:
+    """Return each rank's domain, followed by its host."""
+    domains, addresses = group.session.failure_domains, group.session.addresses
+    return [f"{domains[r] if domains else ''}/{a.host}" for r, a in enumerate(addresses)] or [""]
+
+
+def select_data_count(state: JobState, holders: tuple[int, ...]) -> int:
+    return choose_data_count(holders, {g: _list_paths(state.groups[g]) for g in holders})
 
 
 def order_stripes(groups: list[Group]) -> tuple[int, ...]:
@@ -16,16 +27,7 @@ def order_stripes(groups: list[Group]) -> tuple[int, ...]:
             g: session.addresses[0].host for g, session in sessions.items() if session.addresses
         }
         return order_holders(sessions, hosts)
-    return order_by_domain(
-        {
-            group: [
-                f"{session.failure_domains[rank] if session.failure_domains else ''}/{address.host}"
-                for rank, address in enumerate(session.addresses)
-            ]
-            or [""]
-            for group, session in sessions.items()
-        }
-    )
+    return order_by_domain({group.id: _list_paths(group) for group in groups})
 
 
 def record_domains(groups: Iterable[Group]) -> dict[str, tuple[int, ...]]:

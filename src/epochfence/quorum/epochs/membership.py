@@ -11,7 +11,7 @@ from epochfence.protocol.records import (
 from epochfence.protocol.service_messages import Directive, Propose, Resize
 from epochfence.protocol.status import LeaveCause
 from epochfence.quorum.epochs import adoption
-from epochfence.quorum.epochs.domains import order_stripes, record_domains
+from epochfence.quorum.epochs.domains import order_stripes, record_domains, select_data_count
 from epochfence.quorum.epochs.quorums import (
     find_missing_confirmation,
     list_next_predecessors,
@@ -166,12 +166,13 @@ def _create_record(state: JobState, groups: list[Group], resize: Resize | None) 
         causes[MAX_LISTED_CAUSES:] = [f"{len(causes) - MAX_LISTED_CAUSES} more causes"]
     if admitted:
         causes.append(f"admitted {format_groups(admitted)}")
+    holders = select_holders(state, groups, job)
     return EpochRecord(
         job,
         number,
         state.term,
         group_ids,
-        select_holders(state, groups, job),
+        holders,
         schedule,
         "; ".join(causes),
         state.commit,
@@ -182,6 +183,7 @@ def _create_record(state: JobState, groups: list[Group], resize: Resize | None) 
         epoch_ends=ancestry.list_epoch_ends(state, group_ids),
         inherited_slices=adoption.plan_inherited_slices(state, group_ids, schedule),
         failure_domains=record_domains(groups),
+        data_count=select_data_count(state, holders),
     )
 
 

@@ -1,5 +1,6 @@
 """Checkpoints: when to write one, which one a learner copies, and what may be deleted."""
 
+from epochfence.protocol.erasure_code import MIN_CODED_BYTES
 from epochfence.protocol.records import NO_STEP, STRIPE_COPY_COUNT, Snapshot
 from epochfence.protocol.service_messages import Retain, StorageFailed, WriteCheckpoint
 from epochfence.quorum.epochs.domains import order_stripes
@@ -51,13 +52,15 @@ def _get_steps_per_shard(state: JobState) -> float:
 def _estimate_fetch_seconds(state: JobState) -> float:
     """Return an upper bound on the time in which a cold start fetches one update.
 
-    Each of n holders lacks (n - 3) / n of it, and has received 2 (n - 1) / n of it within a step.
+    Each of n holders lacks (n - 3) / n of it, or (n - 1) / n with the erasure code, and has
+    received 2 (n - 1) / n of it within a step.
     """
-    holder_count = len(state.epoch.holders) if state.epoch else 0
-    if holder_count <= STRIPE_COPY_COUNT:
+    if state.epoch is None or (holder_count := len(state.epoch.holders)) <= STRIPE_COPY_COUNT:
         return 0.0
+    is_coded = state.epoch.data_count > 1 and state.checkpoints.update_bytes >= MIN_CODED_BYTES
+    copy_count = 1 if is_coded else STRIPE_COPY_COUNT
     step_seconds = state.history.get_step_seconds() or 0.0
-    return step_seconds * (holder_count - STRIPE_COPY_COUNT) / (2 * (holder_count - 1))
+    return step_seconds * (holder_count - copy_count) / (2 * (holder_count - 1))
 
 
 def _get_checkpoint_interval(state: JobState) -> int:

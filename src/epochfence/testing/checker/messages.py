@@ -32,6 +32,7 @@ class Snapshot(Record, frozen=True):
 class Stripe(Record, frozen=True):
     index: int
     count: int
+    data_count: int = 1
 
 
 # The service's log.
@@ -97,6 +98,8 @@ class EpochRecord(Record, frozen=True):
     cause: str
     base_commit: CommitRecord | None = None
     adopted: AdoptedStep | None = msgspec.field(default=None, name="carried")
+    failure_domains: dict[str, tuple[int, ...]] = msgspec.field(default_factory=dict)
+    data_count: int = 1
 
 
 class ScheduleRevision(Record, frozen=True):

@@ -1,7 +1,7 @@
 """Checks of saved steps across processes: P1, P2 and P7."""
 
-from collections import defaultdict
-from itertools import pairwise
+from collections import Counter, defaultdict
+from itertools import accumulate, pairwise
 
 from epochfence.testing.checker.completeness import report_missing_record
 from epochfence.testing.checker.evidence import Application, Commit, Epoch, Evidence, Member
@@ -65,10 +65,30 @@ def _find_saving_epoch(evidence: Evidence, commit: Commit) -> Epoch | None:
     return epoch
 
 
+def _check_erasure_code(evidence: Evidence, epoch: Epoch) -> None:
+    """Each symbol of a row needs its own disk, and the loss of a domain may take only one."""
+    if (data_count := epoch.record.data_count) == 1:
+        return
+    subject, holders = f"epoch {epoch.number} has rows of {data_count} chunks", set(epoch.holders)
+    if not 1 < data_count <= len(holders) - (STRIPE_COPY_COUNT - 1):
+        evidence.add_violation("P7", f"{subject} and two parities on {len(holders)} holders")
+    counts = Counter(
+        prefix
+        for path, groups in epoch.record.failure_domains.items()
+        for prefix in accumulate(path.split("/"), "{}/{}".format)
+        for _ in holders.intersection(groups)
+    )
+    if shared := sorted(domain for domain, count in counts.items() if 1 < count < len(holders)):
+        evidence.add_violation("P7", f"{subject}, but several holders in domain {shared[0]}")
+
+
 def _check_group(evidence: Evidence, commits: list[Commit], epoch: Epoch, group: int) -> None:
     stripe_index = {holder: index for index, holder in enumerate(epoch.holders)}.get(group)
-    stripe = None if stripe_index is None else Stripe(stripe_index, len(epoch.holders))
     for commit in commits:
+        data_count = epoch.record.data_count if commit.value.step else 1
+        stripe = None
+        if stripe_index is not None:
+            stripe = Stripe(stripe_index, len(epoch.holders), data_count)
         _check_acknowledgement(evidence, commit, epoch, group)
         for rank in range(epoch.group_size):
             _check_application(evidence, commit, epoch, group, rank, stripe)
@@ -186,6 +206,7 @@ def _check_inheritance(evidence: Evidence) -> None:
         if len(set(epoch.holders).intersection(epoch.groups)) < required_count:
             text = f"epoch {epoch.number} has holders {epoch.holders}, expected {required_count}"
             evidence.add_violation("P7", text)
+        _check_erasure_code(evidence, epoch)
         commit = last_commits.get(epoch.number)
         if commit and (newest is None or commit.value.step >= newest.value.step):
             newest = commit

@@ -9,6 +9,7 @@ from epochfence.group.links import LeaderLink
 from epochfence.group.machine import HEARTBEAT_SECONDS
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol import service_messages as messages
+from epochfence.protocol.erasure_code import select_stored_stripe
 from epochfence.protocol.own_checksums import expand_own_checksums
 from epochfence.protocol.records import NO_STEP, Address, ScheduleRevision, Stripe
 from epochfence.protocol.status import LeaveCause
@@ -398,6 +399,9 @@ class MemberProcess(Process):
         return True
 
     def _store_update(self, request_id: int, step: int, update: str, stripe: Stripe | None) -> None:
+        if stripe and not self.job.has_large_updates:
+            stripe = select_stored_stripe(stripe, update_bytes=0)
+
         def finish_write() -> None:
             is_written = self._write_stripe(update, step, False, stripe)
             self.complete(work.UpdateStored(request_id, update, 100, 0.0 if is_written else None))

@@ -2,8 +2,6 @@
 
 import re
 from collections.abc import Callable
-from functools import reduce
-from operator import or_
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -11,7 +9,7 @@ from msgspec.structs import replace
 from epochfence.protocol.records import STRIPE_COPY_COUNT, EpochRecord, Term
 from epochfence.protocol.service_messages import CommandResult, Drain, Recover, Refusal
 from epochfence.quorum.state.group import Role
-from epochfence.testing.simulator.data_model import ALL_CHUNKS, Disk
+from epochfence.testing.simulator.data_model import Disk, count_copies
 from epochfence.testing.simulator.invariants import has_proposed_epoch, require
 from epochfence.testing.simulator.service import ServiceProcess
 from epochfence.testing.simulator.world import Process, connect_processes
@@ -233,7 +231,7 @@ class Operator(Process):
         running = {member.group for member in self._job.iter_members()}
         disks = self._job.disks
         has_missing_chunk = any(
-            reduce(or_, (disks[g][rank].chunks.get(checksum, 0) for g in running), 0) != ALL_CHUNKS
+            not count_copies((disks[group][rank] for group in running), checksum)
             for rank, checksum in enumerate(adopted.value.checksums)
         )
         for claim in adopted.claims:
