@@ -21,7 +21,7 @@ import uvloop
 from epochfence.launcher.exports import wait_for_election
 from epochfence.launcher.rendezvous import RendezvousClient
 from epochfence.launcher.watcher import StatusWatcher
-from epochfence.protocol.records import Address, parse_address
+from epochfence.protocol.records import Address, parse_addresses
 from epochfence.testing.lightweight import GC_THRESHOLD, parse_group_range
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import RESPONSE, Channel, get_requested_channel, load_token
@@ -99,18 +99,18 @@ async def run_launcher(
 
 
 async def run_launchers(options: argparse.Namespace) -> None:
-    address = parse_address(os.environ["EPOCHFENCE_QUORUM"])
-    relay = CountingRelay(address)
+    quorum = parse_addresses(os.environ["EPOCHFENCE_QUORUM"])
+    relay = CountingRelay(quorum[0])
     if options.count_traffic:
         server = await asyncio.start_server(
             relay.relay_client, "127.0.0.1", 0, backlog=LISTEN_BACKLOG
         )
-        address = Address(*server.sockets[0].getsockname())
+        quorum = (Address(*server.sockets[0].getsockname()),)
     started: list[StatusWatcher] = []
     async with asyncio.TaskGroup() as tasks:
         for group in options.groups:
             for rank in range(options.group_size):
-                watcher = StatusWatcher([address], Credentials(load_token()))
+                watcher = StatusWatcher(quorum, Credentials(load_token()))
                 tasks.create_task(run_launcher(watcher, group, rank, options.group_size, started))
         while True:
             await asyncio.sleep(REPORT_SECONDS)
