@@ -18,12 +18,12 @@ from epochfence.protocol import service_messages as messages
 from epochfence.protocol.records import Address, EpochRecord
 from epochfence.testing.lightweight import run_command
 from epochfence.transport.connection import Connection
-from epochfence.transport.packing import unpack_proposal
+from epochfence.transport.packing import PACKED_TYPES, FromServiceWire, pack_report, unpack_message
 
 GROUP_SIZE = int(os.environ["STAND_IN_GROUP_SIZE"])
 RANKS_PER_MACHINE = 8
 RANK_FIELD_SUFFIXES = ("checksums", "layouts")
-decode_message = msgspec.msgpack.Decoder(messages.FromService).decode
+decode_message = msgspec.msgpack.Decoder(FromServiceWire).decode
 expanded_epochs = {}
 
 
@@ -64,8 +64,8 @@ class SharedDecoder:
     @functools.lru_cache(32)
     def decode(payload):
         message = decode_message(payload)
-        if type(message) is messages.PackedProposal:
-            message = unpack_proposal(message)
+        if type(message) in PACKED_TYPES:
+            message = unpack_message(message)
         return convert_record(message, lambda digests: digests[:1])
 
 
@@ -94,12 +94,14 @@ class StandInConnection(Connection):
         elif type(message) is messages.Report:
             message = self._expand_report(message)
         elif type(message) is messages.Vote:
-            message = replace(message, report=message.report and self._expand_report(message.report))
+            message = replace(
+                message, report=message.report and self._expand_report(message.report)
+            )
         elif type(message) is not messages.Heartbeat:
             message = convert_record(message, expand_digests)
-        super().send_message(message)
+        super().send_message(pack_report(message))
 
 
 if __name__ == "__main__":
-    leader.Connection = StandInConnection
+    leader.Connection, leader.pack_report = StandInConnection, lambda message: message
     run_command()

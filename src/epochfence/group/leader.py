@@ -5,7 +5,8 @@ import itertools
 import socket
 import time
 from collections.abc import Callable, Mapping
-from typing import Protocol
+from dataclasses import dataclass, field
+from typing import Any, Protocol
 
 from msgspec.structs import replace
 
@@ -26,9 +27,7 @@ from epochfence.protocol.rank_messages import Join, RankCommand, RankReply
 from epochfence.protocol.records import Address, HardState, ProgressRecord
 from epochfence.protocol.service_messages import (
     Directive,
-    FromService,
     Heartbeat,
-    PackedProposal,
     Ping,
     RankRefused,
     Refusal,
@@ -39,10 +38,13 @@ from epochfence.protocol.service_messages import (
 from epochfence.system.run_file import read_run
 from epochfence.transport.connection import Connection
 from epochfence.transport.credentials import Credentials
-from epochfence.transport.packing import unpack_proposal
+from epochfence.transport.packing import PACKED_TYPES, FromServiceWire, pack_report, unpack_message
 
 WELCOME_TIMEOUT_SECONDS = 10.0
 PROBE_SECONDS = 1.0
+PROBE_SECONDS_PER_GROUP = 0.002
+VOTE_SPREAD_SECONDS_PER_GROUP = 2e-4
+MAX_VOTE_SPREAD_SECONDS = 0.8
 REDIAL_SPREAD_SECONDS_PER_GROUP = 0.005
 STORAGE_RETRY_SECONDS = 1.0
 
@@ -60,6 +62,18 @@ class RecordStore(Protocol):
         self, memory: HardState | ProgressRecord, on_done: Callable[[str | None], None]
     ) -> None:
         """Write in order, then call `on_done` on the event loop with the error, if any."""
+
+
+@dataclass(eq=False)
+class _ServiceLink:
+    """A connection carries one session with a service, after any number of votes to a standby."""
+
+    address: Address
+    connection: Connection[FromServiceWire] = field(init=False)
+    session: int | None = None
+    """It is None between two votes."""
+    is_voting: bool = False
+    answered: asyncio.Event = field(default_factory=asyncio.Event)
 
 
 class Leader:
@@ -82,7 +96,8 @@ class Leader:
         credentials.find_recorded_run_id = self._find_recorded_run_id
         self._dialer = Dialer(credentials, refusals)
         self._session_ids = itertools.count()
-        self._sessions: dict[int, tuple[Connection[FromService], Address]] = {}
+        self._sessions: dict[int, _ServiceLink] = {}
+        self._idle_links: dict[Address, _ServiceLink] = {}
         self._session_changed: dict[Address, asyncio.Event] = {}
         self._addresses_changed = asyncio.Event()
         self._was_responsive = False
@@ -101,7 +116,7 @@ class Leader:
     @property
     def service_address(self) -> Address | None:
         session = self._machine.context.session
-        return self._sessions[session][1] if session in self._sessions else None
+        return self._sessions[session].address if session in self._sessions else None
 
     def _find_recorded_run_id(self) -> str | None:
         epoch = self._context.membership.epoch
@@ -113,8 +128,8 @@ class Leader:
 
     def close(self) -> None:
         self._is_closed = True
-        for session, _ in list(self._sessions.values()):
-            session.close()
+        for link in (*self._sessions.values(), *self._idle_links.values()):
+            link.connection.close()
         self.ranks.close()
 
     def release_from_run(self, run_number: int, release: Release) -> None:
@@ -169,13 +184,17 @@ class Leader:
                 self._execute_locally(effect.command)
         elif isinstance(effect, Persist):
             self._memory.write_record(effect.memory, self._handle_persisted)
-        elif session := self._sessions.get(effect.session):
+        elif link := self._sessions.get(effect.session):
             if isinstance(effect, CloseSession):
-                session[0].close()
+                if link.is_voting:  # A handshake would cost the standby five times as much.
+                    del self._sessions[effect.session]
+                    link.session, self._idle_links[link.address] = None, link
+                else:
+                    link.connection.close()
                 return
             if self._history and not isinstance(effect.message, Heartbeat | Vote):
                 self._history.write_event("sent", effect.message)
-            session[0].send_message(effect.message)
+            link.connection.send_message(pack_report(effect.message))
 
     def _handle_persisted(self, error: str | None) -> None:
         if error is not None:
@@ -189,7 +208,7 @@ class Leader:
     def _report_refusal(self, join: Join, refusal: Refusal) -> None:
         if (session := self._context.session) in self._sessions:
             report = RankRefused(join.group, join.address.host, refusal.reason)
-            self._sessions[session][0].send_message(report)
+            self._sessions[session].connection.send_message(report)
 
     # The service.
 
@@ -213,12 +232,11 @@ class Leader:
     def _is_served_by(self, address: Address) -> bool:
         return self.service_address == address and self._machine.service.is_responsive
 
-    def _get_redial_spread(self) -> float:
-        """A silent service may be overloaded, and more handshakes would prolong that."""
+    def _scale_delay(self, seconds_per_group: float) -> float:
+        """Return 0 unless the job has enough groups to overload a service."""
         epoch = self._context.membership.epoch
         group_count = epoch.job.group_count if epoch else 0
-        is_large = group_count > MAX_FREQUENT_GROUP_COUNT
-        return REDIAL_SPREAD_SECONDS_PER_GROUP * group_count if is_large else 0.0
+        return seconds_per_group * group_count if group_count > MAX_FREQUENT_GROUP_COUNT else 0.0
 
     async def _maintain_session(self, address: Address) -> None:
         """Keep a session with `address`, or probe it for a service that has taken over."""
@@ -226,23 +244,32 @@ class Leader:
         while not self._machine.is_released and address in self._get_addresses():
             changed.clear()
             if self._machine.service.is_responsive:
-                await self._wait_for_event(changed, PROBE_SECONDS)
+                seconds = max(PROBE_SECONDS, self._scale_delay(PROBE_SECONDS_PER_GROUP))
+                await self._wait_for_event(changed, seconds)
                 attempt_count = 0 if self._machine.context.is_synchronized else attempt_count
-            elif self.service_address == address and (seconds := self._get_redial_spread()):
-                await self._wait_for_event(changed, draw_delay(seconds))
+            elif self.service_address == address:
+                # A silent service may be overloaded, and more handshakes would prolong that.
+                if seconds := self._scale_delay(REDIAL_SPREAD_SECONDS_PER_GROUP):
+                    await self._wait_for_event(changed, draw_delay(seconds))
+            elif address in self._idle_links:
+                seconds = self._scale_delay(VOTE_SPREAD_SECONDS_PER_GROUP)
+                await asyncio.sleep(draw_delay(min(seconds, MAX_VOTE_SPREAD_SECONDS)))
             await asyncio.sleep(max(0.0, self._reconnect_at - time.monotonic()))
             if self._is_served_by(address) or self._machine.is_released:
                 continue
             await sleep_with_jitter(attempt_count)
             attempt_count += 1
-            connected = await self._dialer.connect_service(address)
-            if connected is None:
+            if link := self._idle_links.pop(address, None):
+                await self._open_session(link)
+            elif (connected := await self._dialer.connect_service(address)) is None:
                 self._machine.service.connection_failure = self._dialer.failure
             elif self._is_served_by(address):
                 connected.close()  # The service was only paused.
             else:
-                await self._open_session(connected, address)
+                await self._open_session(await self._create_link(connected, address))
         del self._session_changed[address]
+        if link := self._idle_links.pop(address, None):
+            link.connection.close()
 
     @staticmethod
     async def _wait_for_event(event: asyncio.Event, timeout: float) -> None:
@@ -250,14 +277,18 @@ class Leader:
         await event.wait()
         timer.cancel()
 
-    async def _open_session(self, connected: socket.socket, address: Address) -> None:
-        machine, session, answered = self._machine, next(self._session_ids), asyncio.Event()
+    async def _create_link(self, connected: socket.socket, address: Address) -> _ServiceLink:
+        machine, link = self._machine, _ServiceLink(address)
 
-        def handle_message(message: FromService) -> None:
-            answered.set()
-            if type(message) is PackedProposal:
-                message = unpack_proposal(message)
-            elif type(message) is Directive:
+        def handle_message(message: Any) -> None:
+            if (session := link.session) is None:
+                link.connection.close()
+                return
+            link.answered.set()
+            link.is_voting = type(message) is RequestVote
+            if type(message) in PACKED_TYPES:
+                message = unpack_message(message)
+            if type(message) is Directive:
                 self._execute_effects()  # No command of an earlier attempt may follow it.
             if isinstance(message, ServiceInfo | RequestVote):
                 self._addresses_changed.set()
@@ -270,25 +301,37 @@ class Leader:
             machine.handle_service_message(session, message, time.monotonic())
 
         def handle_close() -> None:
-            answered.set()
+            link.answered.set()
+            if self._idle_links.get(address) is link:
+                del self._idle_links[address]
+            if (session := link.session) is None:
+                return
             del self._sessions[session]
             machine.handle_session_closed(session, time.monotonic())
             if machine.context.session is None:
                 self._wake_dialers()
 
         # The commands that follow from one read reach each rank in one write.
-        connection: Connection[FromService] = Connection(
-            FromService, handle_message, handle_close, self._execute_effects
+        link.connection = Connection(
+            FromServiceWire, handle_message, handle_close, self._execute_effects
         )
-        self._sessions[session] = (connection, address)
-        await connection.attach_socket(connected)
+        await link.connection.attach_socket(connected)
+        return link
+
+    async def _open_session(self, link: _ServiceLink) -> None:
+        if self._is_closed or not link.connection.is_open:
+            link.connection.close()
+            return
+        machine, session = self._machine, next(self._session_ids)
+        link.session, link.is_voting, self._sessions[session] = session, False, link
+        link.answered.clear()
         path = self._run_file_path if self._context.stop.run_number is None else None
         if path and (run := read_run(path)):
             machine.service.adopt_launcher_run(run.number)
         hello = machine.service.create_hello()
         if self._history:
             self._history.write_event("sent", hello)
-        connection.send_message(hello)
-        await self._wait_for_event(answered, WELCOME_TIMEOUT_SECONDS)
-        if machine.context.session != session:
-            connection.close()
+        link.connection.send_message(hello)
+        await self._wait_for_event(link.answered, WELCOME_TIMEOUT_SECONDS)
+        if link.session not in (None, machine.context.session):
+            link.connection.close()

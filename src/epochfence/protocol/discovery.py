@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from epochfence.protocol.records import Address, Message, SettingValue, Term
+from epochfence.protocol.records import Address, EpochRecord, Message, SettingValue, Term
 
 MAX_LEARNED_ADDRESSES = 8
 RELAY_DELAY_SECONDS = 5.0
@@ -17,6 +17,8 @@ class GetServiceInfo(Message, frozen=True):
     address: Address | None = None
     """Where members reach the sender, if it was started as a standby."""
     job_id: str | None = None
+    known_epoch: tuple[int, Term, int] | None = None
+    """A standby requests the current epoch's record, unless that has this `order`."""
 
 
 class ServiceInfo(Message, frozen=True):
@@ -36,6 +38,8 @@ class ServiceInfo(Message, frozen=True):
     """That of its log. A recovered, working service omits it, since each step changes it."""
     epoch_number: int = 0
     """Only the active service's answer to GetServiceInfo has the number of its epoch."""
+    epoch: EpochRecord | None = None
+    """The record that GetServiceInfo has requested, which the groups' votes may then omit."""
 
     @property
     def preference(self) -> tuple[bool, bool, Term]:

@@ -142,6 +142,8 @@ def get_batch_list(schedule: Schedule, step: int, group: int) -> tuple[int, ...]
     index = bisect_left(schedule.contributors, group)
     if schedule.contributors[index : index + 1] != (group,):
         return ()
+    if not schedule.batch_counts:
+        return (_get_pool_entry(schedule, _get_pool_offset(schedule, step) + index),)
     offset, bounds = _get_pool_offset(schedule, step), _get_list_bounds(schedule, step)
     return _list_pool_entries(schedule, offset + bounds[index], offset + bounds[index + 1])
 

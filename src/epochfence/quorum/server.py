@@ -11,6 +11,7 @@ import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -23,13 +24,12 @@ from epochfence.protocol.service_messages import (
     Drain,
     FromService,
     GetStatus,
-    Propose,
     RankRefused,
     Resize,
     RollBackJob,
     ToService,
 )
-from epochfence.protocol.status import FINAL_STATUS_SECONDS, Status, Subscribe
+from epochfence.protocol.status import FINAL_STATUS_SECONDS, LauncherStatus, Status, Subscribe
 from epochfence.quorum.effects import (
     AccessIndex,
     Append,
@@ -56,7 +56,7 @@ from epochfence.transport.connection import Connection, is_process_dead
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import Channel, ClientRefusedError
 from epochfence.transport.listener import accept_clients
-from epochfence.transport.packing import pack_proposal
+from epochfence.transport.packing import PackedReport, ToServiceWire, pack_message, unpack_report
 from epochfence.transport.peer_log import PeerLog
 from epochfence.transport.sockets import raise_file_limit
 from epochfence.transport.tcp_progress import count_queued_connections
@@ -64,6 +64,7 @@ from epochfence.transport.tcp_progress import count_queued_connections
 logger = logging.getLogger(__name__)
 TIMER_RESOLUTION_SECONDS = 0.001
 DELETION_TIMEOUT_SECONDS = 1.0
+MAX_STATUS_BATCH_COUNT = 128
 MIN_BACKLOG_COUNT = 32
 """With this many connections in the accept queue, a silent group may be among them."""
 _QUERY_TYPES = frozenset({Subscribe, GetStatus, GetIncidents, ReportScriptPosition})
@@ -224,7 +225,9 @@ class QuorumServer:
             raise ProtocolError(f"channel {channel} is not served by the quorum service")
         connection_id = next(self._connection_ids)
 
-        def handle_message(message: ToService) -> None:
+        def handle_message(message: Any) -> None:
+            if type(message) is PackedReport:
+                message = unpack_report(message)
             if type(message) in _QUERY_TYPES:
                 connection.send_message(self._answer_query(connection_id, message))
                 return
@@ -246,23 +249,33 @@ class QuorumServer:
             self._machine.handle_disconnect(connection_id, time.monotonic())
             self._execute_effects()
 
-        connection: Connection[ToService] = Connection(ToService, handle_message, handle_close)
+        connection: Connection[ToService] = Connection(ToServiceWire, handle_message, handle_close)
         self._connections[connection_id] = connection
         await connection.attach_client(client)
 
     def _notify_launchers(self) -> None:
         if self._failure.done():
             return
-        self._loop.call_later(CHECK_SECONDS, self._notify_launchers)
         if state := self._machine.state:
             if count_queued_connections(self._listener) >= MIN_BACKLOG_COUNT:
                 self._machine.record_accept_backlog(time.monotonic())
             state.readers.expect_groups(self._subscriptions.get_expected_groups())
-        if subscriptions := self._subscriptions:
-            for receiver, status in subscriptions.iter_due_messages(
-                self._machine.get_status(), time.monotonic()
-            ):
-                self._send_message((receiver,), status)
+        subscriptions, now = self._subscriptions, time.monotonic()
+        self._send_statuses(
+            subscriptions.iter_due_messages(self._machine.get_status(), now)
+            if subscriptions
+            else iter(())
+        )
+
+    def _send_statuses(self, statuses: Iterator[tuple[int, LauncherStatus]]) -> None:
+        """Send them in batches, so that thousands of launchers delay no commit."""
+        batch = list(itertools.islice(statuses, MAX_STATUS_BATCH_COUNT))
+        for receiver, status in batch:
+            self._send_message((receiver,), status)
+        if len(batch) == MAX_STATUS_BATCH_COUNT:
+            self._loop.call_later(TIMER_RESOLUTION_SECONDS, self._send_statuses, statuses)
+        else:
+            self._loop.call_later(CHECK_SECONDS, self._notify_launchers)
 
     def _advance(self) -> None:
         self._timer_at = math.inf
@@ -335,8 +348,9 @@ class QuorumServer:
         return filter(None, map(self._connections.get, sorted(connection_ids)))
 
     def _send_message(self, connection_ids: tuple[int, ...], message: FromService) -> None:
-        packed = pack_proposal(message) if type(message) is Propose else message
-        Connection.broadcast_messages(self._iter_connections(connection_ids), [packed])
+        Connection.broadcast_messages(
+            self._iter_connections(connection_ids), [pack_message(message)]
+        )
 
     def _create_log_fields(self, cause: str, group: int | None) -> dict[str, object]:
         state = self._machine.state

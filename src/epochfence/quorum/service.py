@@ -35,6 +35,7 @@ from epochfence.quorum.state import JobState
 from epochfence.quorum.status import create_status
 
 REVIEW_SECONDS = 0.1
+STANDBY_STATUS_SECONDS_PER_GROUP = 2e-3
 WORKING_TIMEOUT_SECONDS = 2.0
 WORKING_TIMEOUT_SECONDS_PER_GROUP = 0.01
 """For how long a service that cannot recover or start an epoch still counts as working."""
@@ -44,6 +45,9 @@ WORKING_PEER_DELAY_SECONDS = 1.0
 """Added while another service claims to work, since the voters may be about to connect to it."""
 FENCED_DELAY_SECONDS = 2.0
 """A fenced service ignores votes for this long, while its groups move to its successor."""
+_STEP_TYPES = frozenset(
+    {messages.Acknowledge, messages.Heartbeat, messages.ProposalSynced, messages.UpdateAbsent}
+)
 
 
 @dataclass(frozen=True)
@@ -79,6 +83,8 @@ class ServiceMachine:
         self._connections: set[int] = set()
         self._effects: list[Effect] = []
         self._pool = PoolMachine()
+        self._standby_status: tuple[float, Status] | None = None
+        """The expiry time, and the part of a standby's status that lists all groups."""
 
     @property
     def state(self) -> JobState | None:
@@ -124,8 +130,12 @@ class ServiceMachine:
         if isinstance(role, QuorumMachine):
             standbys = tuple(str(a) for a in addresses if a != self._peers.own_address)
             return replace(role.get_status(), standbys=standbys) if standbys else role.get_status()
+        if self._standby_status is None or self._now >= self._standby_status[0]:
+            status = create_status(role.create_state((), self._now))
+            expires_at = self._now + STANDBY_STATUS_SECONDS_PER_GROUP * status.group_count
+            self._standby_status = (expires_at, status)
         return replace(
-            create_status(role.create_state((), self._now)),
+            self._standby_status[1],
             job_id=self.job_id,
             stall_kind="standby",
             stall_reason=f"this service is a standby: {role.reason}",
@@ -220,6 +230,8 @@ class ServiceMachine:
         )
         if epoch := election.find_newest_epoch():
             machine.state.adopt_size(epoch.job)
+        if known := election.known_epoch:
+            machine.state.recovery.evidence.intern_epoch(known)
         if is_automatic:
             machine.state.recovery.mark_automatic()
         self._viable_at = self._now
@@ -268,6 +280,9 @@ class ServiceMachine:
             return
         self._review_at = now + REVIEW_SECONDS
         query = GetServiceInfo(self._peers.own_address, self.job_id)
+        if isinstance(role, Election):
+            known = role.known_epoch
+            query = replace(query, known_epoch=known.order if known else (0, Term(), 0))
         self._effects += [QueryPeer(peer, query) for peer in self._peers.take_due_queries(now)]
         if isinstance(role, QuorumMachine):
             self._review_at = max(self._review_at, role.wake_at)  # A large job's tick is longer.
@@ -339,20 +354,25 @@ class ServiceMachine:
 
     def handle_message(self, connection: int, message: ToService, now: float) -> None:
         self._set_time(now)
+        if type(message) in _STEP_TYPES and type(role := self._role) is QuorumMachine:
+            role.handle_message(connection, message, now)
+            return
         self._connections.add(connection)
         if type(message) is Hello and self.state and self._must_yield(self.state, message):
             self._become_standby(f"another service has term {message.term.counter}")
         if type(message) is GetServiceInfo:
             if message.address and not self._is_foreign(message.job_id):
                 self._peers.record_query(message.address, now)
-            epoch_number = self.state.epoch_number if self.state else 0
-            info = replace(self.create_info(), epoch_number=epoch_number)
+            epoch = self.state.epoch if self.state else None
+            info = replace(self.create_info(), epoch_number=epoch.number if epoch else 0)
+            if epoch and message.known_epoch not in (None, epoch.order):
+                info = replace(info, epoch=epoch)
             self._send_reply(connection, info, is_last=False)
         elif type(message) is MachineReport or type(message) is CordonMachine:
             self._handle_pool_message(connection, message)
         elif isinstance(self._role, Election):
             self._handle_standby_message(self._role, connection, message)
-        else:
+        elif type(message) is not messages.Vote:  # A late one's connection serves the next Hello.
             if type(message) is messages.Report and self._announced:
                 self._send_reply(connection, self._announced, is_last=False)
             self._role.handle_message(connection, message, now)
@@ -377,7 +397,6 @@ class ServiceMachine:
                 self._send_reply(connection, redirect or self.create_info())
             case messages.Vote():
                 election.record_vote(connection, message, self._now)
-                self._effects.append(Close(connection))
             case OfferStripes():
                 pass  # Its launcher's subscription stays open, and it is repeated after a takeover.
             case messages.Recover():

@@ -286,6 +286,12 @@ def _find_epoch_stall(state: JobState, members: list[Group]) -> Stall | None:
 
 
 def _get_group_state(state: JobState, group: Group, contributors: set[int]) -> GroupState:
+    is_staying = not (group.departure.has_started or group.departure.is_drain)
+    if group.is_member and is_staying and not group.run.has_reached_end:  # Nearly all groups.
+        if not state.is_responsive(group):
+            return "silent"
+        if group.id < state.settings.group_count:
+            return "training" if group.id in contributors else "spare"
     conditions: tuple[tuple[object, GroupState], ...] = (
         (group.departure.has_started and not group.departure.is_drain, "finished"),
         (group.run.has_reached_end and not group.has_reported, "finished"),
@@ -353,7 +359,7 @@ def create_status(state: JobState) -> Status:
     next_step = max(1, state.saved_step + 1)
     contributors = set(state.schedule.contributors if epoch else ())
     job = state.job or (epoch.job if epoch else None)
-    slow_groups = describe_stragglers(state)
+    slow_groups, group_limit = describe_stragglers(state), state.group_limit
     return Status(
         job_id=job.full_id if job else None,
         term=state.term.counter,
@@ -397,8 +403,8 @@ def create_status(state: JobState) -> Status:
                 is_drain_confirmed=group.run.is_drain_confirmed,
                 was_drained=group.removal_cause is LeaveCause.DRAIN,
             )
-            for group in (*state.groups, *map(Group, range(len(state.groups), state.group_limit)))
-            if group.id < state.group_limit or group.session.connection is not None
+            for group in (*state.groups, *map(Group, range(len(state.groups), group_limit)))
+            if group.id < group_limit or group.session.connection is not None
         ),
         recent_epochs=tuple(
             EpochStatus(e.number, e.schedule.first_step, len(e.groups), e.cause, state.now - time)

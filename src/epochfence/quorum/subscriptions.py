@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from epochfence.protocol.status import (
+    GroupState,
     LauncherStatus,
     PeerPrograms,
     ProgramReport,
@@ -33,8 +34,19 @@ class Subscriptions:
         self._running_counts = Counter[tuple[int, int]]()
         self._failed_counts = Counter[tuple[int, int]]()
         """Both sum the reports by their `runs`."""
+        self._expected_groups: dict[int, int] | None = None
+        self._peers: dict[tuple[tuple[int, int] | None, bool], PeerPrograms] = {}
+        """This caches the summaries by the `runs` and the `is_running` of their receivers."""
+        self._states: dict[int, GroupState] = {}
+        self._job_key: tuple[object, ...] = ()
+        self._changed_groups: set[int] = set()
+        self._is_job_changed = False
+        """Like `_changed_groups`, it covers the time since the last `iter_due_messages`."""
 
     def record_report(self, connection: int, report: ProgramReport | None) -> None:
+        if report == self._reports.get(connection):
+            return
+        self._expected_groups, self._peers, self._is_job_changed = None, {}, True
         for each, sign in ((self._reports.pop(connection, None), -1), (report, 1)):
             if each and each.runs:
                 self._running_counts += {each.runs: sign * each.is_running}
@@ -43,35 +55,50 @@ class Subscriptions:
             self._reports[connection] = report
 
     def get_expected_groups(self) -> dict[int, int]:
-        return dict(pair for report in self._reports.values() for pair in report.expected_groups)
+        if self._expected_groups is None:
+            reports = self._reports.values()
+            self._expected_groups = dict(pair for each in reports for pair in each.expected_groups)
+        return self._expected_groups
 
     def _summarize_peers(self, connection: int) -> PeerPrograms:
         """The launchers of the job's next command share no run with this one."""
         if (own := self._reports.get(connection)) is None or own.runs is None:
             return PeerPrograms()
+        if known := self._peers.get((own.runs, own.is_running)):
+            return known
         first, last = own.runs
         running, failed = self._running_counts, self._failed_counts
         shared = [runs for runs in running | failed if runs[0] <= last and first <= runs[1]]
-        return PeerPrograms(
+        self._peers[own.runs, own.is_running] = summary = PeerPrograms(
             max((runs[1] for runs in shared), default=last),
             sum(running[runs] for runs in shared) > own.is_running,
             sum(failed[runs] for runs in shared),
             self._drained_count,
         )
+        return summary
 
     def __bool__(self) -> bool:
         return bool(self._subscriptions)
 
-    def _load_status(self, status: Status) -> None:
-        if status is self._status:
-            return
-        self._status = status
-        self._states = {group.group: group.state for group in status.group_details}
+    def _load_groups(self, status: Status) -> None:
+        states = {group.group: group.state for group in status.group_details}
+        if states != self._states:
+            self._changed_groups.update(group for group, _ in states.items() ^ self._states.items())
+        self._states, drained_count = states, self._drained_count
         self._stopping = {g.group for g in status.group_details if g.is_launcher_stopping}
         self._drained = {g.group for g in status.group_details if g.is_drain_confirmed}
         self._drained_count = sum(group < status.group_count for group in self._drained)
         self._all_states = frozenset(self._states.values())
-        upload = status.upload
+        if drained_count != self._drained_count:
+            self._peers, self._is_job_changed = {}, True
+
+    def _load_status(self, status: Status) -> None:
+        previous, self._status = self._status, status
+        if status is previous:
+            return
+        if previous is None or status.group_details is not previous.group_details:
+            self._load_groups(status)
+        upload, job_key = status.upload, self._job_key
         self._is_uploading = upload is not None and upload.is_final
         self._upload_error = upload.error if upload and upload.step != status.saved_step else ""
         self._job_key = (
@@ -85,6 +112,7 @@ class Subscriptions:
                 status.stall_kind == "standby",
             ),
         )
+        self._is_job_changed |= job_key != self._job_key
 
     def _get_key(self, connection: int, groups: tuple[int, ...]) -> object:
         """Return the values whose change is sent at once."""
@@ -139,7 +167,18 @@ class Subscriptions:
         self.record_report(connection, None)
 
     def iter_due_messages(self, status: Status, now: float) -> Iterator[tuple[int, LauncherStatus]]:
+        """Other methods may be called between two messages, and each has the newest status."""
         self._load_status(status)
-        for connection, (groups, key, refresh_at) in list(self._subscriptions.items()):
-            if now >= refresh_at or key != self._get_key(connection, groups):
-                yield connection, self.renew_subscription(connection, groups, status, now)
+        is_job_changed, changed_groups = self._is_job_changed, self._changed_groups
+        self._is_job_changed, self._changed_groups = False, set()
+        candidates = [
+            connection
+            for connection, (groups, _, refresh_at) in self._subscriptions.items()
+            if now >= refresh_at or is_job_changed or not changed_groups.isdisjoint(groups)
+        ]
+        for connection in candidates:
+            if (known := self._subscriptions.get(connection)) and (
+                now >= known.refresh_at or known.key != self._get_key(connection, known.groups)
+            ):
+                status = self._status or status
+                yield connection, self.renew_subscription(connection, known.groups, status, now)

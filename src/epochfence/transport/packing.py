@@ -1,20 +1,60 @@
-"""The wire form of a proposal, whose size hardly grows with the job.
+"""The wire forms of the messages that grow with the job, and that every group sends or gets.
 
-Every group gets the proposal at once. Unpacked, that burst overflows the queue of the service's
-link, and the epoch starts only after a retransmission timeout.
+Unpacked, a burst of proposals overflows the queue of the service's link, and the epoch starts only
+after a retransmission timeout.
 """
 
 import zlib
 from collections.abc import Iterable
-from itertools import accumulate, pairwise
+from functools import lru_cache
+from itertools import accumulate, islice, pairwise
 
 import msgspec
 from msgspec.structs import replace
 
 from epochfence.errors import ProtocolError
-from epochfence.protocol.service_messages import PackedProposal, Propose
+from epochfence.protocol.records import (
+    Address,
+    EpochRecord,
+    Message,
+    RestorePoints,
+    ScheduleRevision,
+)
+from epochfence.protocol.service_messages import (
+    Directive,
+    FromService,
+    PackedProposal,
+    Propose,
+    Report,
+    ToService,
+    Vote,
+)
 from epochfence.transport.framing import MAX_FRAME_BYTES, encode_payload
 
+MIN_PACKED_ADDRESS_COUNT = 256
+MIN_PACKED_GROUP_COUNT = 16
+
+
+class PackedDirective(Message, frozen=True):
+    directive: Directive
+    addresses: bytes
+    """The compressed columns of `directive.addresses`, in which a machine's ranks share a host."""
+
+
+class PackedReport(Message, frozen=True):
+    message: Report | Vote
+    records: bytes
+    """The report's records that list all groups. The service decodes equal ones only once."""
+
+
+ToServiceWire = ToService | PackedReport
+FromServiceWire = FromService | PackedDirective
+PACKED_TYPES = frozenset({PackedProposal, PackedDirective})
+_Records = tuple[
+    EpochRecord | None, tuple[EpochRecord, ...], ScheduleRevision | None, RestorePoints
+]
+_records_decoder = msgspec.msgpack.Decoder(_Records)
+_columns_decoder = msgspec.msgpack.Decoder(tuple[dict[int, int], list[str], list[int]])
 _Deltas = list[int]
 _decoder = msgspec.msgpack.Decoder(
     tuple[Propose, _Deltas, _Deltas, _Deltas, list[tuple[_Deltas, _Deltas]]]
@@ -60,3 +100,81 @@ def unpack_proposal(packed: PackedProposal) -> Propose:
         schedule=schedule,
     )
     return replace(message, proposal=record)
+
+
+def pack_message(message: FromService) -> FromServiceWire:
+    """Return the wire form of a message to leaders."""
+    if type(message) is Propose:
+        return pack_proposal(message)
+    if type(message) is not Directive or not (directory := message.addresses):
+        return message
+    addresses = [address for group in directory.values() for address in group]
+    if len(addresses) < MIN_PACKED_ADDRESS_COUNT:
+        return message
+    columns = (
+        {group: len(ranks) for group, ranks in directory.items()},
+        [address.host for address in addresses],
+        [address.port for address in addresses],
+    )
+    return PackedDirective(replace(message, addresses=None), zlib.compress(encode_payload(columns)))
+
+
+def unpack_message(packed: PackedProposal | PackedDirective) -> Propose | Directive:
+    """Raises ProtocolError."""
+    if isinstance(packed, PackedProposal):
+        return unpack_proposal(packed)
+    try:
+        payload = zlib.decompressobj().decompress(packed.addresses, MAX_FRAME_BYTES)
+        rank_counts, hosts, ports = _columns_decoder.decode(payload)
+        if not len(hosts) == len(ports) == sum(rank_counts.values()):
+            raise ValueError("its columns differ in length")
+        addresses = map(Address, hosts, ports)
+        directory = {group: tuple(islice(addresses, count)) for group, count in rank_counts.items()}
+    except (zlib.error, msgspec.DecodeError, ValueError) as error:
+        raise ProtocolError(f"packed directive is invalid: {error}") from error
+    return replace(packed.directive, addresses=directory)
+
+
+def pack_report(message: ToService) -> ToServiceWire:
+    """Return the wire form of a leader's message."""
+    report = message.report if type(message) is Vote else message
+    if type(report) is not Report:
+        return message
+    known = report.membership
+    lists = (record.groups for record in (known.epoch, *known.proposals) if record)
+    holders = (point.holders for point in known.restore_points.points)
+    if max(map(len, (*lists, *holders)), default=0) < MIN_PACKED_GROUP_COUNT:
+        return message
+    records = encode_payload((known.epoch, known.proposals, known.revision, known.restore_points))
+    report = _replace_records(report, (None, (), None, RestorePoints()))
+    return PackedReport(
+        replace(message, report=report) if type(message) is Vote else report, records
+    )
+
+
+def _replace_records(report: Report, records: _Records) -> Report:
+    epoch, proposals, revision, points = records
+    membership = replace(
+        report.membership,
+        epoch=epoch,
+        proposals=proposals,
+        revision=revision,
+        restore_points=points,
+    )
+    return replace(report, membership=membership)
+
+
+@lru_cache(8)
+def _decode_records(data: bytes) -> _Records:
+    try:
+        return _records_decoder.decode(data)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise ProtocolError(f"packed report is invalid: {error}") from error
+
+
+def unpack_report(packed: PackedReport) -> Report | Vote:
+    """Raises ProtocolError."""
+    message, records = packed.message, _decode_records(packed.records)
+    if isinstance(message, Report):
+        return _replace_records(message, records)
+    return replace(message, report=message.report and _replace_records(message.report, records))

@@ -212,7 +212,7 @@ def expand_report(state: JobState, group: Group, report: Report) -> Report:
     if epoch is None:
         epoch = group.session.welcomed_epoch if report.epoch_number else None
     elif not state.is_recovered:
-        epoch = state.recovery.evidence.epochs.setdefault(epoch.order, epoch)
+        epoch = state.recovery.evidence.intern_epoch(epoch)
     else:
         epoch = intern_value(epoch)
     proposals = tuple(map(intern_value, report.membership.proposals))

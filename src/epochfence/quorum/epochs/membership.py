@@ -63,7 +63,7 @@ def is_admissible(state: JobState, group: Group) -> bool:
 
 
 def _is_ready(state: JobState, group: Group) -> bool:
-    return state.is_at_head(group) and is_admissible(state, group)
+    return not group.is_member and state.is_at_head(group) and is_admissible(state, group)
 
 
 def get_ready_learners(state: JobState, group_count: int | None = None) -> list[Group]:

@@ -402,10 +402,16 @@ def _is_update_refuted(state: JobState, claim: Claim) -> bool:
 
 def review_claims(state: JobState) -> None:
     """Drop the claims on the adopted step that the reports refute together."""
-    if state.adopted and state.adopted.claims:
-        is_refuted = _is_update_refuted if state.commit else is_step_zero_refuted
-        claims = tuple(claim for claim in state.adopted.claims if not is_refuted(state, claim))
-        state.history.adopt_step(replace(state.adopted, claims=claims))
+    if not (state.adopted and state.adopted.claims):
+        return
+    # A recovery answers all reports in a row, and each review scans all of them.
+    position = (state.epoch_number, state.saved_step)
+    if state.commit and state.recovery.reviewed_claims == (*position, state.adopted.claims):
+        return
+    is_refuted = _is_update_refuted if state.commit else is_step_zero_refuted
+    claims = tuple(claim for claim in state.adopted.claims if not is_refuted(state, claim))
+    state.history.adopt_step(replace(state.adopted, claims=claims))
+    state.recovery.record_review(*position, claims)
 
 
 def review_job_id(state: JobState) -> None:

@@ -29,7 +29,7 @@ from epochfence.quorum.store.witness import can_replace_quorum
 
 VOTE_LIFETIME_SECONDS = 2.0
 """Twice the longest interval between two votes of a group."""
-REHEARSAL_SECONDS_PER_GROUP = 1e-3
+REHEARSAL_SECONDS_PER_GROUP = 1.5e-4
 NO_VOTES_REASON = "no group asks for a takeover"
 MANUAL_COMMAND = "epochfence recover --take-over"
 UNKNOWN_SETTINGS_REASON = (
@@ -114,7 +114,7 @@ class Election:
         """Why the standby does not take over."""
         self.options = dataclasses.replace(settings, inherited_settings=STANDBY_SETTINGS)
         self._logged_epoch = next((r for r in reversed(log) if isinstance(r, EpochRecord)), None)
-        self._known_epoch = self._logged_epoch
+        self.known_epoch = self._logged_epoch
         """The record that votes may omit, since it is as large as the job."""
         self._requests: dict[int, tuple[Hello, EpochRecord | None]] = {}
         self._leaders: dict[int, tuple[Hello, float]] = {}
@@ -136,6 +136,7 @@ class Election:
         """Copy those of a working service. The job's record overrides them at a takeover."""
         values: dict[str, Any] = {**info.settings, "run_id": info.run_id or self.options.run_id}
         self.options, self._knows_settings = dataclasses.replace(self.options, **values), True
+        self.known_epoch = info.epoch or self.known_epoch
 
     def abort_superseded_transfers(self, epoch_number: int) -> list[TransferRecord]:
         """Return the records that end the log's open transfers from before `epoch_number`.
@@ -155,10 +156,10 @@ class Election:
 
     def request_vote(self, connection: int, hello: Hello, now: float) -> EpochRecord | None:
         """Expect a vote on `connection`, and return the record that it may omit."""
-        self._requests[connection] = (hello, self._known_epoch)
+        self._requests[connection] = (hello, self.known_epoch)
         if not hello.is_voter:
             self._leaders[hello.group] = (hello, now)
-        return self._known_epoch
+        return self.known_epoch
 
     def cancel_request(self, connection: int) -> None:
         self._requests.pop(connection, None)
@@ -171,7 +172,7 @@ class Election:
             self._votes.pop(hello.group, None)
             return
         if report.membership.epoch:
-            self._known_epoch = report.membership.epoch
+            self.known_epoch = report.membership.epoch
         elif report.epoch_number:
             report = replace(report, membership=replace(report.membership, epoch=known))
         self._votes[hello.group] = _Vote(hello, report, now, vote.is_blocked)

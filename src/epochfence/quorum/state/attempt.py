@@ -58,7 +58,10 @@ class Attempt:
 
     def record_result(self, group: int, value: StepValue) -> None:
         self.tally.acknowledgers.add(group)
-        self.tally.results.setdefault(value, set()).add(group)
+        results = self.tally.results
+        first = next(iter(results.items()), None)
+        # A comparison is cheaper than a hash of all ranks' checksums.
+        (first[1] if first and first[0] == value else results.setdefault(value, set())).add(group)
 
     def record_absent_update(self, group: int, *, is_result_lost: bool) -> None:
         self.tally.absentees.add(group)

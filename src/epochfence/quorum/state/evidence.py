@@ -54,6 +54,10 @@ class RecoveryEvidence:
         self.late_reports = previous.late_reports
         self.ended_transfer_ids |= previous.ended_transfer_ids
 
+    def intern_epoch(self, epoch: EpochRecord) -> EpochRecord:
+        """Return the one copy of `epoch`, which later reports may omit. It proves nothing."""
+        return self.epochs.setdefault(epoch.order, epoch)
+
     def add_late_report(self, group: int, report: Report) -> None:
         self.late_reports.append((group, report))
 

@@ -4,7 +4,7 @@ from enum import Enum, auto
 
 from msgspec.structs import replace
 
-from epochfence.protocol.records import NO_STEP, EpochRecord
+from epochfence.protocol.records import NO_STEP, Claim, EpochRecord
 from epochfence.protocol.service_messages import Report
 from epochfence.quorum.state.evidence import RecoveryEvidence
 
@@ -58,6 +58,11 @@ class Recovery:
         """Until when a proof of restarted groups alone waits for the absent groups."""
         self.is_delayed = False
         """The recovery has its proof, and waits only for that deadline."""
+        self.reviewed_claims: tuple[int, int, tuple[Claim, ...]] | None = None
+        """An epoch, a saved step, and the claims that the current reports do not refute in them."""
+
+    def record_review(self, epoch: int, saved_step: int, claims: tuple[Claim, ...]) -> None:
+        self.reviewed_claims = (epoch, saved_step, claims)
 
     def record_accept_backlog(self, now: float) -> None:
         self.last_arrival_at = now
@@ -111,7 +116,7 @@ class Recovery:
         is_older = _get_history_position(report) < _get_history_position(previous)
         if is_older and report.job_id == previous.job_id and not self.is_complete:
             self.evidence.add_late_report(group, previous)  # It has returned with an old disk.
-        self.reports[group] = report
+        self.reports[group], self.reviewed_claims = report, None
         self.evidence.add_report(group)
 
     def get_latest_reports(self) -> dict[int, Report]:
@@ -139,3 +144,4 @@ class Recovery:
         report = self.reports[group]
         membership = replace(report.membership, has_participated=True, member_epoch=epoch.number)
         self.reports[group] = replace(report, membership=membership, has_current_disk=True)
+        self.reviewed_claims = None

@@ -8,9 +8,9 @@ from epochfence.protocol.records import CommitRecord, StepValue
 from epochfence.protocol.schedule import (
     compute_list_digest,
     count_batches,
-    get_batch_indexes,
     get_batch_list,
     get_max_list_length,
+    list_contributors,
 )
 from epochfence.protocol.service_messages import (
     Acknowledge,
@@ -45,12 +45,13 @@ SLOW_SYNC_STEPS = 5
 
 
 def handle_acknowledge(state: JobState, group: Group, message: Acknowledge) -> None:
-    assert state.epoch is not None
+    epoch, schedule, tally = state.epoch, state.schedule, state.attempt.tally
+    assert epoch is not None
     group.session.record_acknowledgement(message.apply_seconds, state.now)
     acknowledgement = message.acknowledgement
     step = acknowledgement.value.step
-    indexes = get_batch_list(state.schedule, step, group.id)
-    expected = (next(iter(indexes), None), compute_list_digest(indexes))
+    indexes = get_batch_list(schedule, step, group.id)
+    expected = (indexes[0] if indexes else None, compute_list_digest(indexes))
     if (acknowledgement.batch_index, acknowledgement.list_digest) != expected:
         listed = ", ".join(map(str, indexes)) or None
         cause = f"used batch {acknowledgement.batch_index} in step {step}, not {listed}"
@@ -60,12 +61,13 @@ def handle_acknowledge(state: JobState, group: Group, message: Acknowledge) -> N
     state.checkpoints.record_sizes(update_bytes=message.update_bytes)
     state.checkpoints.record_apply_time(step, message.apply_seconds)
     group.steps.record_step(message, len(indexes))
-    if state.schedule.batch_counts:
+    if schedule.batch_counts:
         group.steps.record_speed(len(indexes))
     if state.change.causes:
         state.request_advance()
-    review_results(state)
-    try_commit(state)
+    if len(tally.results) > 1 or len(tally.acknowledgers) >= len(epoch.groups):
+        review_results(state)
+        try_commit(state)
 
 
 def _find_majority_value(state: JobState) -> StepValue | None:
@@ -135,7 +137,7 @@ def _commit_step(state: JobState, value: StepValue) -> None:
     members = state.get_members()
     steady = (g.steps.compute_seconds for g in members if not g.steps.is_first_computation)
     busy = (group.session.acknowledged_busy_seconds for group in members)
-    contributors = get_batch_indexes(state.schedule, value.step)
+    contributors = set(list_contributors(state.schedule, value.step))
     seconds = {
         group.id: max(group.steps.compute_seconds, group.session.acknowledged_busy_seconds)
         for group in members
