@@ -1,16 +1,36 @@
-"""The wire form of a proposal."""
+"""The wire forms of proposals, directories and reports."""
 
+import random
 import zlib
 
 import pytest
 
 from epochfence.errors import ProtocolError
 from epochfence.protocol.planning import plan_schedule
-from epochfence.protocol.records import EpochRecord, JobRecord, Schedule, Term, order_holders
+from epochfence.protocol.records import (
+    Address,
+    EpochRecord,
+    HardState,
+    JobRecord,
+    ProgressRecord,
+    Schedule,
+    Term,
+    order_holders,
+)
 from epochfence.protocol.schedule import MAX_BATCH_COUNT
-from epochfence.protocol.service_messages import PackedProposal, Propose
-from epochfence.transport.framing import encode_frame
-from epochfence.transport.packing import pack_proposal, unpack_proposal
+from epochfence.protocol.service_messages import Directive, PackedProposal, Propose, Report, Vote
+from epochfence.transport.framing import FrameParser, encode_frame, encode_payload
+from epochfence.transport.packing import (
+    FromServiceWire,
+    PackedDirective,
+    ToServiceWire,
+    pack_message,
+    pack_proposal,
+    pack_report,
+    unpack_message,
+    unpack_proposal,
+    unpack_report,
+)
 
 
 def create_records(group_count, next_index):
@@ -40,3 +60,41 @@ def test_proposal_is_small_and_restored_exactly(group_count, next_index):
 def test_invalid_data_is_a_protocol_error(data):
     with pytest.raises(ProtocolError, match="packed proposal is invalid"):
         unpack_proposal(PackedProposal(data))
+
+
+def send_and_receive(message, wire_type):
+    (received,) = FrameParser(wire_type).parse_messages(encode_frame(message))
+    return received
+
+
+def test_directory_takes_under_four_bytes_per_rank():
+    ports = iter(random.Random(0).choices(range(32768, 61000), k=256 * 64))
+    directory = {
+        group: tuple(Address(f"10.0.{group}.{rank // 8}", next(ports)) for rank in range(64))
+        for group in range(256)
+    }
+    directive = Directive(3, 1, None, is_held=True, addresses=directory)
+    packed = send_and_receive(pack_message(directive), FromServiceWire)
+    assert unpack_message(packed) == directive
+    assert len(encode_frame(packed)) < 4 * 256 * 64
+
+
+@pytest.mark.parametrize("columns", [({0: 2}, ["host"], [1]), ({0: -1, 1: 2}, ["host"], [1]), 7])
+def test_invalid_directory_is_a_protocol_error(columns):
+    packed = PackedDirective(Directive(1, 0, None), zlib.compress(encode_payload(columns)))
+    with pytest.raises(ProtocolError, match="packed directive is invalid"):
+        unpack_message(packed)
+
+
+@pytest.mark.parametrize("is_vote", [False, True])
+def test_equal_records_of_reports_are_decoded_once(is_vote):
+    epoch, proposal, _ = create_records(64, 0)
+    membership = HardState(Term(2, 1), epoch, (proposal,), has_participated=True)
+    report = Report(membership, ProgressRecord(), 1, "job", (), ("layout",), 0, {}, 9)
+    message = Vote(report, is_blocked=True) if is_vote else report
+    first, second = (
+        unpack_report(send_and_receive(pack_report(message), ToServiceWire)) for _ in range(2)
+    )
+    assert first == second == message
+    first, second = (first.report, second.report) if is_vote else (first, second)
+    assert first.membership.epoch is second.membership.epoch
