@@ -4,7 +4,7 @@ Both sides count the messages of a rank's process, whose Join states its counts.
 """
 
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
@@ -22,6 +22,7 @@ from epochfence.protocol.service_messages import KeepAlive, Leave, Ping, Refusal
 RECONNECT_TIMEOUT_SECONDS = 1.0
 """A live rank without a connection is lost after this time."""
 MAX_RESENT_REPLY_COUNT = 64
+MAX_LOGGED_COMMAND_COUNT = 64
 _UNCOUNTED_COMMANDS = frozenset((Ping, Refusal, UseAggregator))
 _UNCOUNTED_REPLIES = frozenset((RankHeartbeat, KeepAlive, Leave, Stop))
 """They are periodic, or every new connection repeats them."""
@@ -60,29 +61,33 @@ class LeaderLink:
 class RankLink:
     """A leader's side. It lasts until another process joins as that rank."""
 
+    __slots__ = (
+        "_commands", "_confirmed_count", "_duplicate_count", "_first_count", "_reply_count",
+        "_sent_count", "process_id",
+    )  # fmt: skip
+
     def __init__(self, join: Join) -> None:
         self.process_id = join.process_id
-        self._first_count = self._confirmed_count = join.link.command_count
-        self._unconfirmed: deque[RankCommand] = deque()
+        self._first_count = self._confirmed_count = self._sent_count = join.link.command_count
+        self._commands: list[RankCommand] = []
+        """The last of the `_sent_count` commands, which include all unconfirmed ones."""
         self._reply_count = join.link.reply_count
         self._duplicate_count = join.link.resent_reply_count
 
-    @staticmethod
-    def record_command(links: Iterable["RankLink"], command: RankCommand) -> None:
-        if type(command) not in _UNCOUNTED_COMMANDS:
-            for link in links:
-                link._unconfirmed.append(command)
+    def record_commands(self, commands: list[RankCommand]) -> None:
+        self._sent_count += len(commands)
+        self._commands += commands
+        self._drop_confirmed_commands()
 
-    def _confirm_commands(self, command_count: int) -> None:
-        while self._unconfirmed and self._confirmed_count < command_count:
-            self._unconfirmed.popleft()
-            self._confirmed_count += 1
+    def _drop_confirmed_commands(self) -> None:
+        unconfirmed_count = max(0, self._sent_count - self._confirmed_count)
+        del self._commands[: max(0, len(self._commands) - unconfirmed_count)]
 
     def accept_reply(self, reply: RankReply) -> bool:
         """Return False for a resent reply that must be dropped."""
         if type(reply) in _UNCOUNTED_REPLIES:
             if type(reply) is RankHeartbeat and reply.command_count > self._confirmed_count:
-                self._confirm_commands(reply.command_count)
+                self._confirmed_count = reply.command_count
             return True
         if self._duplicate_count:
             self._duplicate_count -= 1
@@ -103,10 +108,11 @@ class RankLink:
             or position.reply_count < self._reply_count
         )
 
-    def take_missed_commands(self, position: LinkPosition) -> deque[RankCommand]:
+    def take_missed_commands(self, position: LinkPosition) -> list[RankCommand]:
         """The caller sends and records them again."""
-        self._confirm_commands(position.command_count)
-        missed, self._unconfirmed = self._unconfirmed, deque()
+        self._confirmed_count = min(position.command_count, self._sent_count)
+        self._drop_confirmed_commands()
+        missed, self._commands, self._sent_count = self._commands, [], self._confirmed_count
         return missed
 
     def resume_replies(self, position: LinkPosition) -> bool:
@@ -114,3 +120,26 @@ class RankLink:
         missed_count = position.reply_count - self._reply_count
         self._duplicate_count = position.resent_reply_count - missed_count
         return self._duplicate_count >= 0
+
+
+class CommandLog:
+    """Passes commands to their links in batches, since one pass per command is a round's tenth."""
+
+    def __init__(self, links: Mapping[int, RankLink]) -> None:
+        self._links = links
+        self._receivers: tuple[int, ...] = ()
+        self._commands: list[RankCommand] = []
+
+    def record_command(self, receivers: tuple[int, ...], command: RankCommand) -> None:
+        if type(command) in _UNCOUNTED_COMMANDS:
+            return
+        if receivers is not self._receivers or len(self._commands) >= MAX_LOGGED_COMMAND_COUNT:
+            self.update_links()
+            self._receivers = receivers
+        self._commands.append(command)
+
+    def update_links(self) -> None:
+        """Call this before a link is replaced, or its commands are read."""
+        commands, self._commands = self._commands, []
+        for link in filter(None, map(self._links.get, self._receivers if commands else ())):
+            link.record_commands(commands)

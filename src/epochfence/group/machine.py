@@ -20,7 +20,7 @@ from epochfence.group.context import (
 )
 from epochfence.group.heal import HealDriver
 from epochfence.group.inputs import GroupInputs
-from epochfence.group.links import RankLink
+from epochfence.group.links import CommandLog, RankLink
 from epochfence.group.ranks import RankTable
 from epochfence.group.session import LeaderIdentity, ServiceSession
 from epochfence.group.steps import StepDriver
@@ -76,6 +76,7 @@ class GroupMachine:
         self._address = identity.address
         self._links: dict[int, RankLink] = {}
         """Of the ranks above 0, lost ones included."""
+        self._command_log = CommandLog(self._links)
         self._inputs = GroupInputs(self.context)
         self.role: StepDriver | HealDriver | None = None
         self.is_released = False
@@ -134,8 +135,7 @@ class GroupMachine:
         for effect in effects:
             if type(effect) is SendToRanks:
                 self.ranks.record_command(effect.ranks, effect.command)
-                links = filter(None, map(self._links.get, effect.ranks))
-                RankLink.record_command(links, effect.command)
+                self._command_log.record_command(effect.ranks, effect.command)
         return effects
 
     def _set_time(self, now: float) -> None:
@@ -170,6 +170,7 @@ class GroupMachine:
         self._set_time(now)
         if refusal := self.ranks.check_join(join, self.service.get_job_id(), now):
             return refusal
+        self._command_log.update_links()
         link, cause = self._links.get(join.rank), "was restarted"
         is_same_process = link and self.ranks.find_process_id(join.rank) == join.process_id
         if is_same_process and self.ranks.is_complete:
