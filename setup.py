@@ -9,7 +9,7 @@ setup(
         Extension(
             ".".join(path.with_suffix("").parts[1:]),
             [str(path)],
-            depends=[str(header) for header in path.parent.glob("*.h")],
+            depends=[str(header) for header in sorted(Path("src").rglob("*.h"))],
             extra_compile_args=[
                 "-O3",
                 "-ffp-contract=off",

@@ -13,6 +13,7 @@ import xxhash
 from epochfence.state import _hashes, block_sums
 from epochfence.state.block_sums import create_parity
 from epochfence.state.layout import Layout
+from epochfence.state.memory import compute_checksum
 
 MIN_LONG_BYTES = 241
 
@@ -52,6 +53,26 @@ def test_digest_and_parity_are_independent_of_the_pieces(module):
         digest = module.hash_pieces([part.copy() for part in np.split(data, cuts)], offset, parity)
         assert digest == (xxhash.xxh3_128_digest(data) if length >= MIN_LONG_BYTES else None)
         assert np.array_equal(parity, compute_parity(data, offset))
+
+
+def test_checksum_is_xxh3_64(module):
+    data = np.random.default_rng(0).bytes((1 << 20) + 1)
+    for length in [*range(3200), len(data)]:
+        expected = xxhash.xxh3_64_intdigest(data[:length])
+        assert module.hash_bytes(data[:length]) == (expected if length >= MIN_LONG_BYTES else None)
+        assert compute_checksum(data[:length]) == expected
+
+
+def test_uncached_copy_writes_exactly_its_target_at_every_alignment():
+    source = np.random.default_rng(0).integers(1, 256, (1 << 20) + 9, np.uint8)
+    for offset in range(65):
+        for length in (*range(200), len(source) - 3):
+            memory = np.zeros(length + 130, np.uint8)
+            _hashes.copy_uncached(memory[offset : offset + length].data, source[3:][:length].data)
+            assert np.array_equal(memory[offset : offset + length], source[3:][:length])
+            assert np.count_nonzero(memory) == length
+    with pytest.raises(ValueError, match="cannot copy 2 bytes to 1"):
+        _hashes.copy_uncached(bytearray(1), b"ab")
 
 
 @pytest.mark.parametrize("dtype", [np.float16, ml_dtypes.bfloat16, np.float32, np.float64])

@@ -4,8 +4,6 @@ import socket
 from contextlib import suppress
 from enum import Enum, auto
 
-from xxhash import xxh3_64_intdigest
-
 from epochfence.collective.frames import (
     HEADER_BYTES,
     Header,
@@ -15,6 +13,7 @@ from epochfence.collective.frames import (
 )
 from epochfence.collective.pacing import FlowLimits, compute_flow_limits
 from epochfence.errors import ProtocolError
+from epochfence.state.memory import compute_checksum
 from epochfence.transport.encryption import get_decryptor
 from epochfence.transport.sockets import (
     TCP_NOTSENT_LOWAT,
@@ -148,7 +147,7 @@ class PeerConnection:
             # 100 ms. See journal/all-reduce.md.
             self.socket.setsockopt(socket.IPPROTO_TCP, _TCP_QUICKACK, 1)
         destination = self.destination if self._is_payload_hashed else None
-        if destination is not None and xxh3_64_intdigest(destination) != header.payload_checksum:
+        if destination is not None and compute_checksum(destination) != header.payload_checksum:
             raise ProtocolError(f"a frame of {len(destination)} bytes has an incorrect checksum")
         return PayloadState.COMPLETE
 

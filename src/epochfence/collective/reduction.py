@@ -8,13 +8,12 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
-from xxhash import xxh3_64_intdigest
 
 from epochfence.collective.frames import OperationKey
 from epochfence.collective.topology import Plan
 from epochfence.errors import EpochfenceError
 from epochfence.state.encodings import Encoding
-from epochfence.state.memory import Array, ArrayChecksum
+from epochfence.state.memory import Array, ArrayChecksum, compute_checksum
 
 
 def get_bytes(array: Array) -> memoryview:
@@ -100,7 +99,7 @@ class ResultSpan(NamedTuple):
 
     def is_intact(self, outputs: list[Array]) -> bool:
         elements = outputs[self.output_index][self.start : self.start + self.element_count]
-        return xxh3_64_intdigest(get_bytes(elements)) == self.checksum
+        return compute_checksum(get_bytes(elements)) == self.checksum
 
 
 class Reduction:

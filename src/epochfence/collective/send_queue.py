@@ -10,9 +10,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from enum import IntEnum
 
-from xxhash import xxh3_64_intdigest
-
 from epochfence.collective.frames import Kind
+from epochfence.state.memory import compute_checksum
 
 
 class Priority(IntEnum):
@@ -37,7 +36,7 @@ class Payload:
 
     def get_checksum(self) -> int:
         if self.checksum is None:
-            self.checksum = xxh3_64_intdigest(self.data)
+            self.checksum = compute_checksum(self.data)
         return self.checksum
 
 

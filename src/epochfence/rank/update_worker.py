@@ -19,6 +19,7 @@ from epochfence.protocol.records import MIN_RESUMABLE_BYTES
 from epochfence.rank import effects as work
 from epochfence.rank.outliers import MOMENT_COUNT, find_outlier
 from epochfence.rank.row_reduction import ROW_PHASE, RowReduction
+from epochfence.rank.seal import seal_reduced_update
 from epochfence.rank.submission import GradientProgress, Submission
 from epochfence.rank.threads import RankThreads
 from epochfence.repair.download import ResultDownload
@@ -47,8 +48,7 @@ class HeldUpdate:
         """Return whether the bytes, after the seal has read them, are still those received."""
         if self.received_spans is None:
             return self.update.is_intact()
-        self.update.seal_chunks(link)
-        return all(span.is_intact(self.update.segments) for span in self.received_spans)
+        return seal_reduced_update(self.update, link, self.received_spans)
 
 
 class UpdateWorker:

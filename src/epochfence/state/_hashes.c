@@ -1,4 +1,4 @@
-/* Hashes a chunk and computes its parity in one pass, and copies a gradient while hashing it. */
+/* Hashes and copies memory that is not in the cache, with as few passes as possible. */
 
 #include "native.h"
 #include "xxh3.h"
@@ -105,6 +105,36 @@ static PyObject *hash_pieces(PyObject *module, PyObject *arguments) {
     return digest;
 }
 
+static PyObject *hash_bytes(PyObject *module, PyObject *argument) {
+    Py_buffer view;
+    if (PyObject_GetBuffer(argument, &view, PyBUF_SIMPLE)) return NULL;
+    Py_ssize_t byte_count = view.len;
+    if (byte_count < MIN_LONG_BYTES) {
+        PyBuffer_Release(&view);
+        Py_RETURN_NONE;
+    }
+    PyThreadState *thread = release_gil(byte_count);
+    Lanes accumulators = accumulate_pieces(&view, byte_count, 0, NULL, &(BlockSums){0});
+    restore_gil(thread);
+    PyBuffer_Release(&view);
+    return PyLong_FromUnsignedLongLong(compute_low_word(&accumulators, byte_count));
+}
+
+static PyObject *copy_uncached(PyObject *module, PyObject *arguments) {
+    Py_buffer target, source;
+    if (!PyArg_ParseTuple(arguments, "w*y*", &target, &source)) return NULL;
+    if (target.len == source.len) {
+        PyThreadState *thread = target.len >= MIN_UNLOCKED_HASH_BYTES ? PyEval_SaveThread() : NULL;
+        copy_past_cache(target.buf, source.buf, target.len);
+        restore_gil(thread);
+    } else {
+        PyErr_Format(PyExc_ValueError, "cannot copy %zd bytes to %zd", source.len, target.len);
+    }
+    PyBuffer_Release(&target);
+    PyBuffer_Release(&source);
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}
+
 /* Integers order the magnitudes of floats, with NaN last. */
 #define FIND_LARGEST(type)                                                       \
     do {                                                                         \
@@ -169,6 +199,8 @@ static PyObject *copy_floats(PyObject *module, PyObject *arguments) {
 
 static PyMethodDef METHODS[] = {
     {"hash_pieces", hash_pieces, METH_VARARGS, NULL},
+    {"hash_bytes", hash_bytes, METH_O, NULL},
+    {"copy_uncached", copy_uncached, METH_VARARGS, NULL},
     {"copy_floats", copy_floats, METH_VARARGS, NULL},
     {NULL},
 };

@@ -201,7 +201,7 @@ def _copy_pieces(pieces: list[_Piece], flat: memoryview, *, to_flat: bool) -> No
         if data is None:
             tensor.copy_strided(start, stop, flat[flat_range.start - start :], to_flat=to_flat)
         elif to_flat:
-            copy_memory(flat[flat_range], data)
+            _hashes.copy_uncached(flat[flat_range], data)
         else:
             copy_memory(data, flat[flat_range])
 
@@ -235,7 +235,7 @@ class Layout:
             for tensor, span in zip(self._tensors, pairwise(self._offsets), strict=True)
         ]
         self._chunks = self._split_pieces(self.chunk_bytes)
-        # Few large ranges per thread: few GIL acquisitions, and memcpy bypasses the cache.
+        # Few large ranges per thread need few GIL acquisitions.
         range_count = 2 * count_threads(self._parallel_bytes) - 1
         self._copy_ranges = self._split_pieces(self.byte_count // range_count + 1)
         self._block_bytes = max(self.chunk_bytes, MIN_BLOCK_BYTES)

@@ -8,6 +8,7 @@ import msgspec
 import xxhash
 
 from epochfence.protocol.records import STRIPE_COPY_COUNT, Record, Stripe
+from epochfence.state import _hashes
 from epochfence.state.memory import map_parallel
 
 DIGEST_BYTES = 16
@@ -89,7 +90,7 @@ class Manifest(msgspec.Struct, frozen=True, dict=True, array_like=True):
         return min(self.chunk_bytes, self.byte_count - index * self.chunk_bytes)
 
     def verify_chunk(self, index: int, chunk: memoryview) -> bool:
-        return compute_digest((chunk,)) == self.get_digest(index)
+        return compute_chunk_digest(chunk) == self.get_digest(index)
 
 
 _decoder = msgspec.msgpack.Decoder(Manifest)
@@ -127,9 +128,13 @@ def compute_digest(pieces: Iterable[memoryview | bytes]) -> bytes:
     return hasher.digest()
 
 
+def compute_chunk_digest(chunk: memoryview) -> bytes:
+    return (_hashes.hash_pieces([chunk]) if chunk else None) or compute_digest((chunk,))
+
+
 def compute_digests(chunks: Sequence[memoryview]) -> bytes:
     byte_count = sum(len(chunk) for chunk in chunks if len(chunk) >= MIN_UNLOCKED_HASH_BYTES)
-    return b"".join(map_parallel(lambda chunk: compute_digest((chunk,)), chunks, byte_count))
+    return b"".join(map_parallel(compute_chunk_digest, chunks, byte_count))
 
 
 def compute_layout_digest(tensors: Sequence[TensorSpec]) -> str:

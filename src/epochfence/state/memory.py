@@ -17,6 +17,8 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
+from epochfence.state import _hashes
+
 Array = NDArray[Any]
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
@@ -53,16 +55,22 @@ def allocate_buffer(byte_count: int) -> Array:
     return np.frombuffer(_map_memory(byte_count), np.uint8)
 
 
+def compute_checksum(data: memoryview | bytes) -> int:
+    """Return XXH3-64 of `data`. The native loop prefetches further ahead than the library's."""
+    checksum = _hashes.hash_bytes(data)
+    return xxh3_64_intdigest(data) if checksum is None else checksum
+
+
 class ArrayChecksum:
     """Detects later changes of a contiguous `array`."""
 
     def __init__(self, array: Array, checksum: int | None = None) -> None:
         """`checksum` is the array's XXH3-64, if the caller has it."""
         self._data = array.reshape(-1).view(np.uint8).data
-        self._checksum = xxh3_64_intdigest(self._data) if checksum is None else checksum
+        self._checksum = compute_checksum(self._data) if checksum is None else checksum
 
     def is_intact(self) -> bool:
-        return xxh3_64_intdigest(self._data) == self._checksum
+        return compute_checksum(self._data) == self._checksum
 
 
 class BufferPool:

@@ -208,6 +208,10 @@ class Update:
         return self._buffer.data
 
     @cached_property
+    def address(self) -> int:
+        return self._buffer.ctypes.data
+
+    @cached_property
     def chunks(self) -> list[memoryview]:
         return split_chunks(self.data, choose_chunk_bytes(self.byte_count, is_update=True))
 
@@ -249,8 +253,8 @@ class Update:
         """Return the manifest that `seal_chunks` will, but with zeros as its digests."""
         return self._create_manifest(link, bytes(DIGEST_BYTES * len(self.chunks)))
 
-    def seal_chunks(self, link: UpdateLink) -> Manifest:
-        """Hash the segments and set `manifest`."""
+    def seal_chunks(self, link: UpdateLink, digests: bytes | None = None) -> Manifest:
+        """Set `manifest`. Without the `digests` of `chunks`, they are computed."""
         if link.group_sum is not None:
             # An int or a numpy scalar would decode to another type than survivors applied.
             link = UpdateLink(
@@ -260,5 +264,5 @@ class Update:
                 link.contributor_count,
                 float(link.group_sum),
             )
-        self._manifest = self._create_manifest(link, compute_digests(self.chunks))
+        self._manifest = self._create_manifest(link, digests or compute_digests(self.chunks))
         return self._manifest

@@ -6,6 +6,8 @@
  * Include native.h first.
  */
 
+#include "../system/memory_copy.h"
+
 #ifdef __x86_64__
 #include <immintrin.h>
 #endif
@@ -20,7 +22,6 @@
 #define MIN_LONG_BYTES 241
 /* A prime number of words, so that a strided write spreads over the columns. */
 #define PARITY_BYTES (509 * 8)
-#define PREFETCH_BYTES 4096
 
 typedef struct { uint64_t lanes[8]; } Lanes;
 

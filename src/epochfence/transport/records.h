@@ -15,9 +15,8 @@
 #include <sys/socket.h>
 #include <sys/uio.h>
 #include <time.h>
-#ifdef __SSE2__
-#include <emmintrin.h>
-#endif
+
+#include "../system/memory_copy.h"
 
 #ifndef MAX_PLAINTEXT_BYTES
 /* A record stays in the L2 cache between the cipher and the kernel. See journal/native-lanes.md. */
@@ -202,19 +201,6 @@ static size_t send_records(Stream *stream, Socket socket, Cursor source, double 
     byte_count -= stream->start < stream->end;
     release_empty_buffer(stream);
     return byte_count;
-}
-
-/* An ordinary store first reads its cache line, which doubles the traffic to memory. */
-static void copy_past_cache(uint8_t *target, const uint8_t *source, size_t byte_count) {
-    size_t offset = 0;
-#ifdef __SSE2__
-    offset = get_minimum(-(uintptr_t)target % sizeof(__m128i), byte_count);
-    memcpy(target, source, offset);
-    for (; byte_count - offset >= sizeof(__m128i); offset += sizeof(__m128i))
-        _mm_stream_si128((void *)(target + offset), _mm_loadu_si128((const void *)(source + offset)));
-    _mm_sfence();
-#endif
-    memcpy(target + offset, source + offset, byte_count - offset);
 }
 
 /* Reads once, until at most `record_bytes` and the read-ahead are buffered. Returns the error. */

@@ -9,11 +9,10 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 from torch import Tensor
-from xxhash import xxh3_64_intdigest
 
 from epochfence.errors import ConfigurationError
 from epochfence.state.gradients import Gradients
-from epochfence.state.memory import Array, map_parallel
+from epochfence.state.memory import Array, compute_checksum, map_parallel
 from epochfence.torch.backward.sparse import ROWS_PREFIX, SparseParameter
 from epochfence.torch.model.parameters import sort_parameters
 from epochfence.torch.tensors import (
@@ -121,7 +120,7 @@ class Bucket:
 
     def compute_checksum(self, array: Array) -> int:
         """Identify the content of `array`, the last packed one. Safe on any thread."""
-        return xxh3_64_intdigest(array.view(np.uint8).data)
+        return compute_checksum(array.view(np.uint8).data)
 
     def unpack_gradients(self, mean: Array, scale: float, *, is_read_only: bool) -> list[Tensor]:
         """Copy `mean`, unless the optimizer only reads it, since the core stores it afterwards.
