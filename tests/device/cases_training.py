@@ -14,6 +14,7 @@ from epochfence.checkpoint.export import export_from_service
 from epochfence.testing.cluster import Cluster
 from epochfence.torch import Replica, load_export, select_device
 from epochfence.torch.auxiliary import json_values
+from epochfence.torch.backward import streaming
 from epochfence.torch.data.source_digest import compute_source_digest
 from epochfence.torch.determinism import isolate_update
 from epochfence.torch.device import buckets, fingerprint
@@ -21,6 +22,8 @@ from epochfence.torch.device.fingerprint import view_as_bytes
 from epochfence.torch.device.selection import validate_member_device
 from epochfence.torch.model.buffers import ModelBuffers
 from epochfence.torch.parallel.dropout_masks import DropoutMaskGuard
+
+streaming.MIN_PART_BYTES = 0  # The gradients are small.
 
 DEVICE = open_device()
 IS_EMULATED = DEVICE.type == "emulated"

@@ -13,8 +13,11 @@ from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 
 from epochfence.torch import Replica, load_export
+from epochfence.torch.backward import streaming
 from epochfence.torch.determinism import derive_seed
 from epochfence.torch.tensors import get_local_tensor
+
+streaming.MIN_PART_BYTES = 0  # The gradients are small.
 
 RANK, RANK_COUNT = int(os.environ.get("RANK", 0)), int(os.environ.get("WORLD_SIZE", 1))
 

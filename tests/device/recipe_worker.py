@@ -10,6 +10,9 @@ from torch.distributed.fsdp import fully_shard
 from torch.nn.attention import SDPBackend, sdpa_kernel
 
 from epochfence.torch import Replica
+from epochfence.torch.backward import streaming
+
+streaming.MIN_PART_BYTES = 0  # The gradients are small.
 
 
 def run_member(recipe, device_type):

@@ -13,6 +13,9 @@ import torch
 from torch import nn
 
 from epochfence.torch import Replica
+from epochfence.torch.backward import streaming
+
+streaming.MIN_PART_BYTES = 0  # The gradients are small.
 
 WIDTH, KILL_STEP, MAX_GRAD_NORM = 257, 4, 0.01
 DIRECTORY, DTYPE, IS_STREAMING = (

@@ -11,6 +11,10 @@ from pathlib import Path
 import torch
 from torch import nn, optim
 
+from epochfence.torch.backward import streaming
+
+streaming.MIN_PART_BYTES = 0  # The gradients are small.
+
 SAMPLE_COUNT = 50
 BATCH_SIZE = 3
 SEQUENCE_LENGTH = 4

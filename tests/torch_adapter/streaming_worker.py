@@ -115,6 +115,7 @@ def list_shards(model):
     return [get_local_tensor(parameter) for parameter in model.parameters()]
 
 
+streaming.MIN_PART_BYTES = 0
 torch.set_num_threads(1)
 dist.init_process_group("gloo")
 trained_model, batches = train_replica()

@@ -12,8 +12,14 @@ import epochfence
 from epochfence import ConfigurationError
 from epochfence.testing.cluster import Cluster
 from epochfence.torch import Replica
+from epochfence.torch.backward import streaming
 
 WIDTH = 160
+
+
+@pytest.fixture(autouse=True)
+def stream_small_gradients(monkeypatch):
+    monkeypatch.setattr(streaming, "MIN_PART_BYTES", 0)
 
 
 class Model(nn.Module):
@@ -71,6 +77,31 @@ def test_result_equals_a_plain_loop_if_a_gradient_changes_after_its_hook(
     torch.testing.assert_close(model.state_dict(), plain.state_dict(), rtol=0, atol=0)
     assert (streamed[3], streamed[4]) == ({"shared", "last"}, {"last"})
     assert 0 < replica.gradient_norm < 10
+
+
+def test_small_gradients_share_a_part_and_the_remainder_is_not_streamed(tmp_path, monkeypatch):
+    models = [nn.Sequential(*(nn.Linear(WIDTH, WIDTH, bias=False) for _ in range(5))) for _ in "ab"]
+    plain, model, parts = *models, []
+    model.load_state_dict(plain.state_dict())
+    for each in models:
+        each.optimizer = torch.optim.SGD(each.parameters(), 0.1)
+    plain(torch.ones(WIDTH)).sum().backward()
+    plain.optimizer.step()
+    submit = epochfence.Replica.submit_partial_gradients
+
+    def record_and_submit(core, gradients):
+        parts.append([key.split(".")[1] for key in gradients])
+        submit(core, gradients)
+
+    monkeypatch.setattr(epochfence.Replica, "submit_partial_gradients", record_and_submit)
+    monkeypatch.setattr(streaming, "MIN_PART_BYTES", 2 * model[0].weight.nbytes)
+    with open_replica(tmp_path, model) as replica:
+        for _ in replica.iter_steps(1):
+            parts.clear()
+            replica.backward(model(torch.ones(WIDTH)).sum())
+            replica.submit_gradients()
+    assert parts == [["4", "3"], ["2", "1"]]
+    torch.testing.assert_close(model.state_dict(), plain.state_dict(), rtol=0, atol=0)
 
 
 @pytest.mark.parametrize(

@@ -27,12 +27,14 @@ def train_and_compare(dtype, prepare_optimizer=lambda *_: None) -> float:
             parameter.grad = None if index == step else torch.randn_like(parameter)
         backend.apply_update(state.collect_contribution(), step)
         sums = backend._sums
+        share = sums.buffers[1].mean() if sums.buffers else 0
         digests, parity = backend.shard.hash_with_parity(sums)
         expected_digests, expected_parity = backend.shard.hash_with_parity()
         assert digests == expected_digests and np.array_equal(parity, expected_parity)
         assert backend.record_applied_state(None)() == backend.shard.compute_manifest()
+        assert sums.buffers is None
     backend.close()
-    return sums.buffers[1].mean()
+    return share
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])

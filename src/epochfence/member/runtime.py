@@ -46,6 +46,9 @@ class MemberRuntime:
         self.heartbeat_receiver: Address | None = None
         """The last one, which for rank 0 is the active service."""
         with ExitStack() as resources:
+            # Its imports overlap the allocation of the saved copy.
+            self._watchdog = Watchdog(settings.token)
+            resources.callback(self._watchdog.close)
             self._loop = uvloop.new_event_loop()
             resources.callback(self._loop.close)
             backend = callbacks.create_backend(
@@ -91,8 +94,7 @@ class MemberRuntime:
             )
             if self.client.history:
                 resources.callback(self.client.history.close)
-            self._watchdog = Watchdog(settings.token)
-            resources.callback(self._watchdog.close)
+            resources.callback(self._watchdog.close)  # No heartbeat may follow the loop's end.
             self._watchdog.wait_until_ready()
             self._loop.set_exception_handler(self._handle_loop_error)
             self._task = self._loop.create_task(self.client.run())

@@ -97,6 +97,8 @@ class HostBackend:
         # Hashed later, they could include a write of the loop that no replay repeats.
         sums, self._sums = self._sums, None
         exposed_digests, parity = self.shard.hash_with_parity(sums)
+        if sums:
+            sums.clear_blocks()
         if manifest is not None:
             exposed_digests = {index: manifest.get_digest(index) for index in exposed_digests}
         self._applied_digests = exposed_digests

@@ -20,18 +20,19 @@ def create_parity() -> Array:
 
 
 class BlockSums:
-    """Valid from an update until the hash that follows it. Only written pages take memory."""
+    """Valid from an update until the hash that follows it."""
 
     def __init__(self, offsets: Mapping[tuple[int, int], int], byte_count: int) -> None:
         """`offsets` has the position of each tensor in the state, by its address and size."""
         block_count = -(-byte_count // BLOCK_BYTES)
         self._offsets, self._claimed = offsets, set[int]()
         self._is_recorded, self.parity = allocate_buffer(block_count), create_parity()
-        self.buffers = (allocate_buffer(block_count * SUM_BYTES), self._is_recorded, self.parity)
+        self.buffers: tuple[Array, Array, Array] | None = None
+        """None unless a tensor is claimed."""
 
     def clear_blocks(self) -> None:
         if self._claimed:
-            self._claimed = set()
+            self._claimed, self.buffers = set(), None
             self._is_recorded.fill(0)
             self.parity.fill(0)
 
@@ -43,6 +44,10 @@ class BlockSums:
         if (offset := self._offsets.get((address, byte_count), NO_OFFSET)) != NO_OFFSET:
             assert offset not in self._claimed
             self._claimed.add(offset)
+            if self.buffers is None:
+                # On the heap, the sums reuse the pages of the step's gradients and activations.
+                sums = np.empty(len(self._is_recorded) * SUM_BYTES, np.uint8)
+                self.buffers = (sums, self._is_recorded, self.parity)
         return offset
 
 

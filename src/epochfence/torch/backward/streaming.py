@@ -13,6 +13,9 @@ from epochfence.state.memory import Array, map_parallel
 from epochfence.torch.backward.gradients import Bucket, GradientBuckets
 from epochfence.torch.tensors import get_local_tensor
 
+MIN_PART_BYTES = 1 << 20
+"""Each part wakes several threads, which costs the backward pass about a millisecond."""
+
 
 def _get_versions(gradient: Tensor | None) -> tuple[int, int] | None:
     return None if gradient is None else (gradient._version, get_local_tensor(gradient)._version)
@@ -41,13 +44,12 @@ class GradientStream:
     def begin_step(self) -> None:
         self._checksums, self._final_gradients = {}, {}
 
-    def _submit_array(self, bucket: Bucket, array: Array) -> None:
-        if not bucket.wait_for_array():
-            return
-        # The checksum comes first, so that it also reveals a change during the copy.
-        checksum = bucket.compute_checksum(array)
-        self._core.submit_partial_gradients({bucket.key: array})
-        self._checksums[bucket] = checksum
+    def _submit_part(self, arrays: dict[Bucket, Array]) -> None:
+        # The checksums come first, so that they also reveal a change during the copy.
+        checksums = {b: b.compute_checksum(a) for b, a in arrays.items() if b.wait_for_array()}
+        if checksums:
+            self._core.submit_partial_gradients({b.key: arrays[b] for b in checksums})
+            self._checksums |= checksums
 
     def run_backward(self, loss: Tensor) -> None:
         if self._final_gradients:
@@ -58,13 +60,20 @@ class GradientStream:
         # This raises outside a step. Parts exist if an earlier call ended with an exception.
         self._core.withdraw_partial_gradients()
         self.begin_step()
-        copies: dict[str, Future[None]] = {}
+        copies: list[Future[None]] = []
+        submitted: set[Bucket] = set()
+        finished_bytes: dict[Bucket, int] = {}
 
-        def submit_bucket(bucket: Bucket, _: Tensor) -> None:
-            if bucket.key in copies:
+        def submit_bucket(bucket: Bucket, parameter: Tensor) -> None:
+            if bucket in submitted:
                 self._buckets.pop(bucket.key, None)
-            elif (array := bucket.pack_if_local()) is not None:
-                copies[bucket.key] = copier.submit(self._submit_array, bucket, array)
+                return
+            finished_bytes[bucket] = get_local_tensor(parameter).nbytes
+            if sum(finished_bytes.values()) >= MIN_PART_BYTES:
+                arrays = {b: a for b in finished_bytes if (a := b.pack_if_local()) is not None}
+                finished_bytes.clear()
+                submitted.update(arrays)
+                copies.append(copier.submit(self._submit_part, arrays))
 
         with ThreadPoolExecutor(1, "epochfence-gradients") as copier, ExitStack() as hooks:
             for bucket in self._buckets.values():
@@ -72,7 +81,7 @@ class GradientStream:
                     hook = partial(submit_bucket, bucket)
                     hooks.enter_context(parameter.register_post_accumulate_grad_hook(hook))  # type: ignore[no-untyped-call]
             torch.autograd.backward(loss)
-        for copy in copies.values():
+        for copy in copies:
             copy.result()
         self._final_gradients = {
             name: (parameter.grad, _get_versions(parameter.grad))
