@@ -16,6 +16,7 @@ from epochfence.state.layout import Layout
 from epochfence.state.memory import compute_checksum
 
 MIN_LONG_BYTES = 241
+PAGE = np.zeros(block_sums.PAGE_BLOCK_COUNT * block_sums.SUM_BYTES, np.uint8)
 
 
 @pytest.fixture(scope="module", params=["installed", "portable", "avx2"])
@@ -94,8 +95,11 @@ def test_copy_returns_the_checksum_and_the_largest_magnitude(module, dtype):
         ([bytes(2000)], 1),
         ([bytes(2000)], -1024),
         ([bytes(2000)], 0, np.zeros(8, np.uint8)),
-        ([bytes(2000)], 0, None, (np.zeros(64, np.uint8), np.zeros(1, np.uint8), create_parity())),
-        ([bytes(2000)], 0, None, (np.zeros(64, np.uint8), np.zeros(2, np.uint8), create_parity())),
+        ([bytes(2000)], 0, None, ((PAGE,), np.zeros(1, np.uint8), create_parity())),
+        ([bytes(2000)], 0, None, ((PAGE[1:],), np.zeros(2, np.uint8), create_parity())),
+        ([bytes(2000)], 0, None, ((), np.zeros(2, np.uint8), create_parity())),
+        ([bytes(2000)], 0, None, ((PAGE,), np.zeros(2, np.uint8), create_parity()[1:])),
+        ([bytes(9 << 20)], 0, None, ((PAGE, PAGE), np.zeros(1 << 14, np.uint8), create_parity())),
     ],
 )
 def test_inconsistent_arguments_are_refused(arguments):

@@ -13,7 +13,7 @@ from epochfence.torch.training_state import TrainingState  # noqa: E402
 def train_and_compare(dtype, prepare_optimizer=lambda *_: None) -> float:
     """Return the share of the state's blocks that the last update has hashed itself."""
     torch.manual_seed(0)
-    sizes = [(5,), (4099,), (3, 200_003), (1 << 14,), (77,), (300, 211)]
+    sizes = [(5,), (4099,), (3, 500_009), (1 << 14,), (77,), (300, 211)]
     tensors = [torch.randn(size, dtype=dtype) for size in sizes]
     model = torch.nn.ParameterList([*tensors[:-1], tensors[-1].t()])
     optimizer = torch.optim.AdamW(model.parameters())

@@ -19,6 +19,7 @@ typedef struct {
     int is_bfloat16;
     Py_ssize_t offsets[OUTPUT_COUNT]; /* These are in the state, or negative if not recorded. */
     BlockSums table;
+    SumRange sums[OUTPUT_COUNT];
     Parity parity;
 } Task;
 
@@ -84,7 +85,7 @@ INLINED void step_buffers(Task *task) {
         for (int k = 0; k < OUTPUT_COUNT; k++) {
             if (block_starts[k] + BLOCK_BYTES > start + count) continue;
             Py_ssize_t offset = task->offsets[k] + block_starts[k], index = offset / BLOCK_BYTES;
-            sum_block(data[k] + block_starts[k], (Lanes *)task->table.sums.buf + index,
+            sum_block(data[k] + block_starts[k], get_block_sum(&task->sums[k], index),
                       get_columns(&task->parity, offset));
             is_recorded[index] = true;
             block_starts[k] += BLOCK_BYTES;
@@ -111,15 +112,18 @@ static void dispatch_step(Task *task) {
         step_buffers(task);
 }
 
-static const char *find_task_error(const Task *task) {
+static bool prepare_task(Task *task) {
     Py_ssize_t size = task->views[PARAMETER].len;
-    for (int k = 0; k < BUFFER_COUNT; k++)
-        if (task->views[k].len != size) return "parameter, moments and gradient differ in length";
+    for (int k = 0; k < BUFFER_COUNT; k++) {
+        if (task->views[k].len == size) continue;
+        PyErr_SetString(PyExc_ValueError, "parameter, moments and gradient differ in length");
+        return false;
+    }
     for (int k = 0; k < OUTPUT_COUNT; k++)
         if (task->offsets[k] >= 0 &&
-            task->offsets[k] > task->table.is_recorded.len * BLOCK_BYTES - size)
-            return "one of offsets is outside block_sums";
-    return NULL;
+            !acquire_sum_range(&task->table, task->offsets[k], size, &task->sums[k]))
+            return false;
+    return true;
 }
 
 static void run_task(Task *task) {
@@ -147,11 +151,8 @@ static PyObject *step_adam(PyObject *module, PyObject *arguments) {
                           &task.offsets[PARAMETER], &task.offsets[FIRST_MOMENT],
                           &task.offsets[SECOND_MOMENT]))
         return NULL;
-    if (acquire_block_sums(block_sums, &task.table)) {
-        const char *error = find_task_error(&task);
-        if (error) PyErr_SetString(PyExc_ValueError, error);
-        else run_task(&task);
-    }
+    if (acquire_block_sums(block_sums, &task.table) && prepare_task(&task)) run_task(&task);
+    for (int k = 0; k < OUTPUT_COUNT; k++) release_sum_range(&task.sums[k]);
     release_block_sums(&task.table);
     for (int k = 0; k < BUFFER_COUNT; k++) PyBuffer_Release(&views[k]);
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);

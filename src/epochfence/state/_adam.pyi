@@ -6,7 +6,7 @@ def step_adam(
     buffers: Sequence[Array],
     scalars: Sequence[float],
     is_bfloat16: bool,
-    block_sums: tuple[Array, Array, Array] | None = None,
+    block_sums: tuple[tuple[Array, ...], Array, Array] | None = None,
     offsets: Sequence[int] = ...,
     /,
 ) -> None: ...

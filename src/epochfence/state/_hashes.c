@@ -32,18 +32,17 @@ static inline const uint8_t *read_bytes(Cursor *cursor, Py_ssize_t byte_count, u
 
 VECTORIZED static Lanes accumulate_pieces(const Py_buffer *views, Py_ssize_t byte_count,
                                           Py_ssize_t offset, Parity *parity,
-                                          const BlockSums *table) {
+                                          const uint8_t *is_recorded, const SumRange *sums) {
     SumBlock *sum_block = select_sum_block();
     Lanes accumulators = INITIAL_ACCUMULATORS, sum;
     uint8_t scratch[STRIPE_BYTES + BLOCK_BYTES];
-    const uint8_t *is_recorded = table->is_recorded.buf;
     Cursor cursor = {views, 0}, previous = cursor;
     Py_ssize_t block_count = (byte_count - 1) / BLOCK_BYTES, index = offset / BLOCK_BYTES;
     for (Py_ssize_t end = index + block_count; index < end; index++) {
         previous = cursor;
         if (is_recorded && is_recorded[index]) {
             read_bytes(&cursor, BLOCK_BYTES, NULL);
-            memcpy(&sum, (const Lanes *)table->sums.buf + index, sizeof sum);
+            memcpy(&sum, get_block_sum(sums, index), sizeof sum);
         } else {
             const uint8_t *block = read_bytes(&cursor, BLOCK_BYTES, scratch);
             sum_block(block, &sum, get_columns(parity, index * BLOCK_BYTES));
@@ -68,13 +67,18 @@ static PyObject *hash_views(const Py_buffer *views, Py_ssize_t byte_count, Py_ss
     if (target->obj && target->len != PARITY_BYTES)
         return PyErr_Format(PyExc_ValueError, "parity has %zd bytes, expected %d", target->len,
                             PARITY_BYTES);
-    if (table->sums.obj && byte_count > table->is_recorded.len * BLOCK_BYTES - offset)
-        return PyErr_Format(PyExc_ValueError, "block_sums ends before the pieces at offset=%zd", offset);
+    SumRange sums = {0};
+    if (table->pages && !acquire_sum_range(table, offset, byte_count, &sums)) {
+        release_sum_range(&sums);
+        return NULL;
+    }
     Parity parity;
     if (target->obj) memset(&parity, 0, sizeof parity);
     PyThreadState *thread = byte_count >= MIN_UNLOCKED_HASH_BYTES ? PyEval_SaveThread() : NULL;
-    Lanes accumulators = accumulate_pieces(views, byte_count, offset, target->obj ? &parity : NULL, table);
+    Lanes accumulators = accumulate_pieces(views, byte_count, offset, target->obj ? &parity : NULL,
+                                           table->is_recorded.buf, &sums);
     restore_gil(thread);
+    release_sum_range(&sums);
     if (target->obj) merge_parity(target->buf, &parity);
     if (byte_count < MIN_LONG_BYTES) Py_RETURN_NONE;
     uint64_t digest[2] = {__builtin_bswap64(compute_high_word(&accumulators, byte_count)),
@@ -114,7 +118,7 @@ static PyObject *hash_bytes(PyObject *module, PyObject *argument) {
         Py_RETURN_NONE;
     }
     PyThreadState *thread = release_gil(byte_count);
-    Lanes accumulators = accumulate_pieces(&view, byte_count, 0, NULL, &(BlockSums){0});
+    Lanes accumulators = accumulate_pieces(&view, byte_count, 0, NULL, NULL, NULL);
     restore_gil(thread);
     PyBuffer_Release(&view);
     return PyLong_FromUnsignedLongLong(compute_low_word(&accumulators, byte_count));

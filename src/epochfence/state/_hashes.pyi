@@ -4,7 +4,7 @@ def hash_pieces(
     pieces: list[memoryview | bytes],
     offset: int = 0,
     parity: Array | None = None,
-    block_sums: tuple[Array, Array, Array] | None = None,
+    block_sums: tuple[tuple[Array, ...], Array, Array] | None = None,
     /,
 ) -> bytes | None: ...
 def hash_bytes(data: memoryview | bytes, /) -> int | None: ...

@@ -10,6 +10,8 @@ from epochfence.state.memory import Array, allocate_buffer
 
 BLOCK_BYTES = 1 << 10
 SUM_BYTES = 64
+PAGE_BLOCK_COUNT = 1 << 13
+"""A page of sums covers the largest chunk, and fits between the allocations of a heap."""
 PARITY_WORD_COUNT = 509
 """A prime, so that a strided write spreads over the columns."""
 NO_OFFSET = -1
@@ -27,7 +29,7 @@ class BlockSums:
         block_count = -(-byte_count // BLOCK_BYTES)
         self._offsets, self._claimed = offsets, set[int]()
         self._is_recorded, self.parity = allocate_buffer(block_count), create_parity()
-        self.buffers: tuple[Array, Array, Array] | None = None
+        self.buffers: tuple[tuple[Array, ...], Array, Array] | None = None
         """None unless a tensor is claimed."""
 
     def clear_blocks(self) -> None:
@@ -45,9 +47,10 @@ class BlockSums:
             assert offset not in self._claimed
             self._claimed.add(offset)
             if self.buffers is None:
-                # On the heap, the sums reuse the pages of the step's gradients and activations.
-                sums = np.empty(len(self._is_recorded) * SUM_BYTES, np.uint8)
-                self.buffers = (sums, self._is_recorded, self.parity)
+                # On the heap, the sums reuse the memory of the step's gradients and activations.
+                starts = range(0, len(self._is_recorded), PAGE_BLOCK_COUNT)
+                pages = tuple(np.empty(PAGE_BLOCK_COUNT * SUM_BYTES, np.uint8) for _ in starts)
+                self.buffers = (pages, self._is_recorded, self.parity)
         return offset
 
 

@@ -161,13 +161,20 @@ static inline uint64_t compute_high_word(const Lanes *accumulators, uint64_t byt
 
 /* The sums that an update has computed for the blocks of the state that it wrote. */
 typedef struct {
-    Py_buffer sums;        /* This has one `Lanes` per block. */
+    PyObject *pages;       /* Each buffer of this tuple has the `Lanes` of PAGE_BLOCK_COUNT blocks. */
     Py_buffer is_recorded; /* This has one byte per block. */
     Py_buffer parity;      /* This is the parity of the recorded blocks. */
 } BlockSums;
 
+#define PAGE_BLOCK_COUNT (1 << 13)
+
+/* The pages of a range of at most PAGE_BLOCK_COUNT blocks. */
+typedef struct {
+    Py_buffer views[2];
+    Py_ssize_t first_page;
+} SumRange;
+
 static inline void release_block_sums(BlockSums *table) {
-    PyBuffer_Release(&table->sums);
     PyBuffer_Release(&table->is_recorded);
     PyBuffer_Release(&table->parity);
 }
@@ -175,11 +182,39 @@ static inline void release_block_sums(BlockSums *table) {
 /* `table` must be zeroed, and stays so if `object` is None. Always call `release_block_sums`. */
 static inline bool acquire_block_sums(PyObject *object, BlockSums *table) {
     if (object == Py_None) return true;
-    if (!PyArg_Parse(object, "(w*w*w*)", &table->sums, &table->is_recorded, &table->parity))
+    if (!PyArg_Parse(object, "(O!w*w*)", &PyTuple_Type, &table->pages, &table->is_recorded,
+                     &table->parity))
         return false;
-    if (table->sums.len == table->is_recorded.len * (Py_ssize_t)sizeof(Lanes) &&
-        table->parity.len == PARITY_BYTES)
-        return true;
-    PyErr_SetString(PyExc_ValueError, "the buffers of block_sums have inconsistent lengths");
+    if (table->parity.len == PARITY_BYTES) return true;
+    PyErr_SetString(PyExc_ValueError, "the parity of block_sums has an incorrect length");
     return false;
+}
+
+static inline void release_sum_range(SumRange *range) {
+    for (int k = 0; k < 2; k++) PyBuffer_Release(&range->views[k]);
+}
+
+/* `range` must be zeroed, and `offset` not negative. Always call `release_sum_range`. */
+static inline bool acquire_sum_range(const BlockSums *table, Py_ssize_t offset,
+                                     Py_ssize_t byte_count, SumRange *range) {
+    const Py_ssize_t page_span = PAGE_BLOCK_COUNT * BLOCK_BYTES;
+    bool is_valid = table->pages && byte_count <= page_span &&
+                    offset <= table->is_recorded.len * BLOCK_BYTES - byte_count;
+    range->first_page = offset / page_span;
+    for (Py_ssize_t i = range->first_page; is_valid && i * page_span < offset + byte_count; i++) {
+        Py_buffer *view = &range->views[i - range->first_page];
+        is_valid = i < PyTuple_GET_SIZE(table->pages);
+        if (is_valid && PyObject_GetBuffer(PyTuple_GET_ITEM(table->pages, i), view, PyBUF_WRITABLE))
+            return false;
+        is_valid = is_valid && view->len == PAGE_BLOCK_COUNT * (Py_ssize_t)sizeof(Lanes);
+    }
+    if (!is_valid)
+        PyErr_Format(PyExc_ValueError, "%zd bytes at offset=%zd are outside block_sums", byte_count,
+                     offset);
+    return is_valid;
+}
+
+static inline Lanes *get_block_sum(const SumRange *range, size_t block_index) {
+    const Py_buffer *view = &range->views[block_index / PAGE_BLOCK_COUNT - range->first_page];
+    return (Lanes *)view->buf + block_index % PAGE_BLOCK_COUNT;
 }

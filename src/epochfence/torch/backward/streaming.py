@@ -103,14 +103,16 @@ class GradientStream:
             self._checksums = {}
 
     def select_remainder(self, contribution: dict[str, Array]) -> dict[str, Array]:
-        """Return the part of `contribution` that the core does not have."""
+        """Remove what the core has from `contribution`, so that the update can reuse its memory."""
         sent, self._checksums = self._checksums, {}
         arrays = {bucket.key: contribution[bucket.key] for bucket in sent}
         byte_count = sum(array.nbytes for array in arrays.values())
         checksums = map_parallel(lambda b: b.compute_checksum(arrays[b.key]), [*sent], byte_count)
         changed = [b.key for b, value in zip(sent, checksums, strict=True) if sent[b] != value]
         if not changed:
-            return {key: array for key, array in contribution.items() if key not in arrays}
+            for key in arrays:
+                del contribution[key]
+            return contribution
         for key in changed:
             self._buckets.pop(key, None)
         self._core.withdraw_partial_gradients()
