@@ -4,7 +4,8 @@ import math
 
 import pytest
 import torch
-from torch import nn, optim
+from torch import distributed, nn, optim
+from torch.distributed.tensor import DTensor, Partial, Replicate, Shard
 
 from epochfence.torch.optim import adam
 from epochfence.torch.optim.square_root import ExactSquareRoots, replace_square_roots
@@ -65,6 +66,50 @@ def test_state_equals_torchs(dtype, options, is_native, monkeypatch):
     calls, step_adam = [], adam.step_adam
     monkeypatch.setattr(adam, "step_adam", lambda *task: calls.append(step_adam(*task)))
     assert train_state(replace_square_roots, dtype, **options) == expected
+    if HAS_FUSED_KERNELS:
+        assert bool(calls) == is_native
+
+
+@pytest.fixture
+def mesh(monkeypatch):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    distributed.init_process_group("gloo", store=distributed.HashStore(), rank=0, world_size=1)
+    yield distributed.device_mesh.init_device_mesh("cpu", (1,))
+    distributed.destroy_process_group()
+
+
+def train_shards(context, mesh, dtype, placement, gradient_placement):
+    torch.manual_seed(0)
+    tensors = [*create_tensors(dtype), torch.empty(0, 3, dtype=dtype)]
+    parameters = [nn.Parameter(DTensor.from_local(t, mesh, [placement])) for t in tensors]
+    optimizer = optim.AdamW(parameters, foreach=False)
+    for _ in range(3):
+        for parameter, tensor in zip(parameters, tensors, strict=True):
+            gradient = torch.randn_like(tensor) * torch.empty_like(tensor).uniform_(-60, 50).exp()
+            parameter.grad = DTensor.from_local(gradient, mesh, [gradient_placement])
+        versions = [parameter._version for parameter in parameters]
+        with context():
+            optimizer.step()
+        assert all(p._version > version for p, version in zip(parameters, versions, strict=True))
+    states = (t for p in parameters for t in (p, *optimizer.state[p].values()))
+    return [hash(view_as_array(tensor).tobytes()) for tensor in states]
+
+
+@pytest.mark.parametrize(
+    ("dtype", "placements", "is_native"),
+    [
+        (torch.float32, (Shard(0), Shard(0)), True),
+        (torch.float32, (Replicate(), Replicate()), True),
+        (torch.float32, (Replicate(), Partial()), False),
+        (torch.bfloat16, (Shard(0), Shard(0)), False),
+    ],
+)
+def test_shards_equal_torchs(mesh, dtype, placements, is_native, monkeypatch):
+    expected = train_shards(ExactSquareRoots, mesh, dtype, *placements)
+    train_state(replace_square_roots, dtype, create_overlapping_tensors)  # Runs the probe.
+    calls, step_adam = [], adam.step_adam
+    monkeypatch.setattr(adam, "step_adam", lambda *task: calls.append(step_adam(*task)))
+    assert train_shards(replace_square_roots, mesh, dtype, *placements) == expected
     if HAS_FUSED_KERNELS:
         assert bool(calls) == is_native
 

@@ -13,7 +13,12 @@ from torch import Tensor, nn
 from epochfence.state._adam import step_adam
 from epochfence.state.block_sums import NO_OFFSET, get_offered_sums
 from epochfence.state.memory import map_parallel
-from epochfence.torch.tensors import get_dense_strides, view_as_array
+from epochfence.torch.tensors import (
+    get_dense_strides,
+    get_local_tensor,
+    is_distributed,
+    view_as_array,
+)
 
 MIN_ELEMENT_COUNT = 1 << 12
 TASK_BYTES = 1 << 20
@@ -37,6 +42,21 @@ def _supports_options(options: dict[str, Any]) -> bool:
         and (options["decoupled_weight_decay"] or not options["weight_decay"])
         and sys.float_info.min / 2 > 0  # False after torch.set_flush_denormal(True).
     )
+
+
+def _select_local_operands(operands: _Operands) -> _Operands:
+    """Return the shards of float32 DTensors with one layout, and otherwise `operands`.
+
+    Logged updates have stepped bfloat16 shards with torch's loops, whose NaNs have other bits.
+    """
+    *tensors, step_count = operands
+    distributed = [tensor for tensor in tensors if is_distributed(tensor)]
+    layouts = {(t.device_mesh, t.placements, t.shape, t.dtype) for t in distributed}
+    if len(distributed) < len(tensors) or len(layouts) > 1 or is_distributed(step_count):
+        return operands
+    if tensors[0].dtype != torch.float32 or any(p.is_partial() for p in distributed[0].placements):
+        return operands
+    return (*map(get_local_tensor, tensors), step_count)
 
 
 def _are_disjoint_plain_tensors(tensors: Sequence[Tensor]) -> bool:
@@ -106,11 +126,15 @@ def step_parameters(reference: _Reference, *lists: list[Tensor], **options: Any)
     """Replaces `reference`, torch's default Adam on CPUs, and calls it for unsupported cases."""
     if not (len(lists) == 6 and _supports_options(options)):
         return reference(*lists, **options)
-    rows = list(zip(*lists[:4], lists[5], strict=True))
+    whole_rows = list(zip(*lists[:4], lists[5], strict=True))
+    rows = list(map(_select_local_operands, whole_rows))
     rows_by_support: dict[bool, list[_Operands]] = {False: [], True: []}
     for row in rows:
         rows_by_support[_supports_operands(row, reference)].append(row)
-    if not (rows_by_support[True] and _are_disjoint_plain_tensors(lists[0])):
+    if not (rows_by_support[True] and _are_disjoint_plain_tensors([row[0] for row in rows])):
         return reference(*lists, **options)
+    # A DTensor's version is separate from its shard's.
+    written = (tensor for row in whole_rows for tensor in (row[0], *row[2:4]))
+    torch.autograd.graph.increment_version(list(filter(is_distributed, written)))
     _step_with_reference(rows_by_support[False], options, reference)
     return _step_natively(rows_by_support[True], options)
