@@ -24,6 +24,7 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 from full_size_member import LAYER_BYTES
 
 FIRST_MEASURED_STEP = 3
@@ -32,6 +33,9 @@ STEPS_AFTER_REJOIN = 3
 EXIT_SECONDS = 2
 """Killed members must have exited before their directories are deleted."""
 BETA1 = 0.9
+SERIAL_GRADIENT_COUNT = 11
+"""The memory traffic between two computations, in gradients: 1 to find late changes of the
+gradient, 3 to verify the state, and 7 for Adam."""
 COPY_PATTERN = re.compile(
     r"copied (\d+) bytes of step \d+ in (\S+) s, and installed them in (\S+) s"
 )
@@ -206,6 +210,18 @@ def measure_write_rate(parent: str, options: argparse.Namespace) -> float:
         return sum(path.stat().st_size for path in paths) / (time.monotonic() - start_time) / 1e9
 
 
+def measure_memory_rate() -> float:
+    """Return the bytes per second that all cores together read and write in an addition."""
+    pairs = [np.ones((2, 16 * LAYER_BYTES // 4), np.float32) for _ in os.sched_getaffinity(0)]
+    rates = []
+    with ThreadPoolExecutor(len(pairs)) as pool:
+        for _ in range(7):
+            start_time = time.monotonic()
+            list(pool.map(lambda pair: np.add(*pair, out=pair[0]), pairs))
+            rates.append(3 * pairs[0][0].nbytes * len(pairs) / (time.monotonic() - start_time))
+    return statistics.median(rates)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--state-gb", type=float, default=2.5, help="the gradient is a third")
@@ -225,7 +241,12 @@ def main() -> None:
         for parent in options.data_dirs:
             result = measure_job("epochfence", os.path.abspath(parent), options)
             if ddp:
+                memory_rate = measure_memory_rate()
+                byte_count = SERIAL_GRADIENT_COUNT * options.layer_count * LAYER_BYTES
+                roofline = options.compute_seconds + options.groups * byte_count / memory_rate
                 summary = {
+                    "memory_gb_per_second": round(memory_rate / 1e9),
+                    "rooflines": round(result["step_seconds"] / roofline, 3),
                     "write_gb_per_second": round(measure_write_rate(parent, options), 2),
                     "start_ratio": round(result["start_seconds"] / ddp["start_seconds"], 2),
                     "step_ratio": round(result["step_seconds"] / ddp["step_seconds"], 3),

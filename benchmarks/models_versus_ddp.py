@@ -2,7 +2,8 @@
 
 `numpy` trains a perceptron with momentum, against Gloo's all-reduce of one flat gradient. `torch`
 trains a transformer, against DDP with fused AdamW and bucket views. `fsdp` shards it over two ranks
-per group, against FSDP2's own replication. Ranks have disjoint cores. The last losses must agree.
+per group, against FSDP2's own replication. `int8` is `torch` with compressed gradients. Ranks have
+disjoint cores. The last losses must agree.
 """
 
 import argparse
@@ -19,7 +20,7 @@ from pathlib import Path
 
 SIZES = {"small": (128, 2, 512), "large": (1024, 6, 512)}
 """The width, the layer count and the tokens per batch."""
-GROUP_SIZES = {"numpy": 1, "torch": 1, "fsdp": 2}
+GROUP_SIZES = {"numpy": 1, "torch": 1, "int8": 1, "fsdp": 2}
 SEQUENCE_LENGTH = 128
 WARM_UP_STEP_COUNT = 3
 TIMEOUT_SECONDS = 600
@@ -117,7 +118,8 @@ def train_torch(options, group, record_loss):
     else:
         from epochfence.torch import Replica
 
-        with Replica(model, optimizer) as replica:
+        compression = "int8" if options.interfaces == ["int8"] else None
+        with Replica(model, optimizer, gradient_compression=compression) as replica:
             for _ in replica.iter_steps(options.steps):
                 replica.backward(compute_loss())
                 replica.submit_gradients()
