@@ -42,9 +42,14 @@ class CheckpointStore(StripeSource, Protocol):
     def bind_job(self, job_id: str) -> None: ...
 
     def write_chunks(
-        self, update: Update, link: UpdateLink, stripe: Stripe
+        self, update: Update, link: UpdateLink, stripe: Stripe, batches: Iterable[Iterable[int]]
     ) -> WrittenChunks | None:
-        """Begin the write of an unsealed update. This is not durable, and raises no OSError."""
+        """Begin the write of an unsealed update. This is not durable, and raises no OSError.
+
+        `batches` yields the indexes of chunks once they are final. It must cover all of them.
+        """
+
+    def discard_chunks(self, written: WrittenChunks) -> None: ...
 
     def write_update(
         self, update: Update, stripe: Stripe, written: WrittenChunks | None = None
