@@ -8,12 +8,19 @@ from epochfence.checkpoint.export import export_from_disks
 from epochfence.checkpoint.resumability import check_resumable
 from epochfence.errors import StorageError
 from epochfence.protocol.erasure_code import MIN_CODED_BYTES
+from epochfence.rank import stripe_writer
 from epochfence.storage.stripe_file import StripeFile
 
 STEP_COUNT = 4
 
 
 class LargeUpdateTrainer(Trainer):
+    """From step 2 on, its stripes are written during the all-reduce."""
+
+    def create_state(self):
+        stripe_writer.MIN_EARLY_WRITE_BYTES = stripe_writer.MIN_EARLY_WRITE_SHARE = 0
+        return super().create_state()
+
     def compute_gradients(self, step):
         if step.index > STEP_COUNT:
             self.block_on_flag("paused", step.index)
