@@ -3,12 +3,20 @@
 import collections
 import enum
 
+import numpy as np
 import pytest
 import torch
+import torch.distributed as dist
 from torch import nn, optim
+from torch.distributed.tensor import DTensor, Shard
+from torch.testing._internal.distributed.fake_pg import FakeStore
 from torch_adapter.local_member import LocalMember, assert_plain_equivalence
+from torch_adapter.test_differential import Program
 
 from epochfence import ConfigurationError
+from epochfence.torch import load_export
+from epochfence.torch.optim.optimizer_step import OptimizerStep
+from epochfence.torch.update_format import SEED_KEY
 
 
 class Mode(enum.Enum):
@@ -212,6 +220,42 @@ def test_state_that_outgrows_its_capacity_needs_a_reserve():
     assert train_member(optimizer_reserve_bytes=1 << 18) == 5
     with pytest.raises(ConfigurationError, match="optimizer_reserve_bytes=-1"):
         train_member(optimizer_reserve_bytes=-1)
+
+
+@pytest.mark.parametrize("optimizer_type", [NestedState, SavedCounter, Wrapper])
+def test_job_continues_after_a_resume_and_from_an_export(tmp_path, optimizer_type):
+    class ScheduledProgram(Program):
+        def configure_objects(self):
+            self.optimizer = optimizer_type(self.model.parameters())
+            self.scheduler = optim.lr_scheduler.ExponentialLR(self.optimizer, 0.5)
+
+        def run_step(self, index, apply_gradients):
+            super().run_step(1, apply_gradients)
+
+    ScheduledProgram().run_job(tmp_path / "first", 2)
+    ScheduledProgram().run_job(tmp_path / "first", 4, tmp_path / "export")
+    program = ScheduledProgram()
+    load_export(tmp_path / "export", program.model, program.optimizer, program.scheduler)
+    torch.testing.assert_close(
+        program.run_job(tmp_path / "next", 2), ScheduledProgram().run_plain(6)
+    )
+
+
+def test_sharded_optimizer_may_require_its_step_to_be_compiled(request):
+    class CompiledOptimizer(CustomOptimizer):
+        def compute_direction(self, parameter, state):
+            compiled = torch.compile(lambda value: 10 * value, fullgraph=True, backend="eager")
+            compiled(parameter.grad.to_local())
+            return 10 * parameter.grad
+
+    dist.init_process_group("fake", rank=0, world_size=2, store=FakeStore())
+    request.addfinalizer(dist.destroy_process_group)
+    mesh, model = dist.device_mesh.init_device_mesh("cpu", (2,)), nn.Module()
+    model.weight = nn.Parameter(DTensor.from_local(torch.zeros(2), mesh, [Shard(0)]))
+    step = OptimizerStep(model, CompiledOptimizer([model.weight]), {"weight": model.weight}, 0, 0)
+    model.weight.grad = torch.ones_like(model.weight)
+    step.run_step({SEED_KEY: np.array([b"0"])}, 1)
+    assert model.weight.to_local().tolist() == [-1, -1]
 
 
 def test_state_lives_in_its_slots():

@@ -15,7 +15,11 @@ from epochfence.torch.checks.unsaved_state import UnsavedStateGuard, is_user_hoo
 from epochfence.torch.determinism import isolate_update, limit_threads
 from epochfence.torch.optim.optimizer_step import OptimizerStep, derive_update_seed
 from epochfence.torch.optim.optimizers import Optimizers, list_contained_optimizers
-from epochfence.torch.optim.shard_generators import ShardGenerators, find_shard_addresses
+from epochfence.torch.optim.shard_generators import (
+    CompilingShardGenerators,
+    ShardGenerators,
+    find_shard_addresses,
+)
 from epochfence.torch.optim.square_root import ExactSquareRoots
 
 _hooked_optimizers: WeakValueDictionary[int, Optimizer] = WeakValueDictionary()
@@ -86,6 +90,8 @@ class ContainerStep:
         self._members = list_contained_optimizers(container)
         self._guards = [UnsavedStateGuard(model, container)]
         self._guards += [step.unsaved_state for step in steps if step.optimizer in self._members]
+        are_flat = all(step.has_flat_state for step in steps if step.optimizer in self._members)
+        self._generators_type = ShardGenerators if are_flat else CompilingShardGenerators
         self._initial_options = self._format_own_options()
 
     def _format_own_options(self) -> str:
@@ -104,7 +110,7 @@ class ContainerStep:
             contexts.enter_context(limit_threads(is_single_threaded=True))
             contexts.enter_context(isolate_update(seed, runs_user_code=True))
             if shards:
-                contexts.enter_context(ShardGenerators(shards, seed))
+                contexts.enter_context(self._generators_type(shards, seed))
             contexts.enter_context(ExactSquareRoots())
             for guard in self._guards:
                 contexts.enter_context(guard.check_step())

@@ -28,16 +28,20 @@ def create_refusal(optimizer: Optimizer, reason: str) -> ConfigurationError:
 class _CollectiveGuard(TorchDispatchMode):  # type: ignore[no-untyped-call]
     """The ranks may stop probing at different parameters, so their collectives would not match."""
 
-    @classmethod
-    def ignore_compile_internals(cls) -> bool:
-        return True
-
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         if any(hasattr(tensor_type, "placements") for tensor_type in types):
             return NotImplemented  # DTensor then issues its local operations and collectives.
         if func.namespace in _COLLECTIVE_NAMESPACES:
             raise RuntimeError(f"it runs the collective {func}")
         return func(*args, **(kwargs or {}))
+
+
+class _CompilingCollectiveGuard(_CollectiveGuard):  # type: ignore[no-untyped-call]
+    """An unsharded parameter's step may be compiled. A shard's needs `StateDictState` for that."""
+
+    @classmethod
+    def ignore_compile_internals(cls) -> bool:
+        return True
 
 
 def validate_optimizer(optimizer: Optimizer) -> None:
@@ -98,11 +102,14 @@ def _run_trial_step(
     address = get_local_tensor(trial_parameter).data_ptr()
     guard: AbstractContextManager[object] = nullcontext()
     if torch.distributed.is_initialized() and torch.distributed.get_world_size() > 1:
-        guard = _CollectiveGuard()  # type: ignore[no-untyped-call]
+        guard_type = _CollectiveGuard if is_distributed(parameter) else _CompilingCollectiveGuard
+        guard = guard_type()  # type: ignore[no-untyped-call]
     try:
         with guard, fork_torch_generators():
             probe.step()
     except Exception as error:
+        if "torch.compile" in str(error):  # It would also skip those functions in later steps.
+            torch.compiler.reset()
         reason = f"a trial step on a parameter of shape {list(parameter.shape)} failed: {error}"
         raise create_refusal(optimizer, reason) from error
     if get_local_tensor(trial_parameter).data_ptr() != address:

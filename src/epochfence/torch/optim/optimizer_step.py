@@ -25,7 +25,11 @@ from epochfence.torch.model.parameters import MODEL_PREFIX
 from epochfence.torch.optim.optimizer_copies import list_inner_optimizers
 from epochfence.torch.optim.optimizer_probe import validate_optimizer
 from epochfence.torch.optim.optimizer_state import OptimizerState
-from epochfence.torch.optim.shard_generators import ShardGenerators, find_shard_addresses
+from epochfence.torch.optim.shard_generators import (
+    CompilingShardGenerators,
+    ShardGenerators,
+    find_shard_addresses,
+)
 from epochfence.torch.optim.state_dicts import StateDictState, has_own_state_dict
 from epochfence.torch.update_format import (
     SEED_KEY,
@@ -77,6 +81,7 @@ class OptimizerStep:
         sparse_names = self.sparse.list_sparse_inputs()
         self.state = _create_state(optimizer, parameters, sparse_names, index, reserve_bytes)
         self.has_flat_state = isinstance(self.state, OptimizerState)
+        self._generators_type = ShardGenerators if self.has_flat_state else CompilingShardGenerators
         self.inner_optimizers = [] if self.has_flat_state else list_inner_optimizers(optimizer)
         """The step may run these, since `state_dict()` has their state."""
         self._is_single_threaded = not is_thread_invariant(optimizer)
@@ -111,7 +116,7 @@ class OptimizerStep:
         with (
             limit_threads(is_single_threaded=self._is_single_threaded),
             isolate_update(seed, runs_user_code=self.runs_user_code()),
-            ShardGenerators(shards, seed) if shards else nullcontext(),
+            self._generators_type(shards, seed) if shards else nullcontext(),
             square_roots if update_format.has_exact_square_roots else nullcontext(),
             self.unsaved_state.check_step()
             if update_format.checks_unsaved_state

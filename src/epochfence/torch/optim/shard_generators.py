@@ -53,3 +53,14 @@ class ShardGenerators(TorchDispatchMode):  # type: ignore[no-untyped-call]
         with fork_torch_generators():
             seed_torch_generators(derive_seed(self._seed, self._draw_count, shard))
             return func(*args, **kwargs or {})
+
+
+class CompilingShardGenerators(ShardGenerators):  # type: ignore[no-untyped-call]
+    """Lets `torch.compile` run, whose kernels then draw the same numbers for all shards.
+
+    The flat layout's update logs have the arithmetic of uncompiled steps, so it cannot use this.
+    """
+
+    @classmethod
+    def ignore_compile_internals(cls) -> bool:
+        return True
