@@ -18,7 +18,8 @@ MAX_REPLAY_SECONDS = 12.0
 """A checkpoint is also due before a cold start would fetch, or apply, the log for longer."""
 NEGLIGIBLE_LOG_SHARD_RATIO = 1 / 3
 """A smaller log adds little to the copy of the checkpoint, however slow the links are."""
-MAX_REPAIR_DELAY_SECONDS = 0.5
+MIN_REPAIR_DELAY_SECONDS = 0.5
+CHECKPOINT_BYTES_PER_SECOND = 1e9
 STALLED_REPAIR_SECONDS = 3.0
 """Longer than the epoch change after a storage failure, which has its own repair."""
 RETENTION_DELAY_SECONDS = 5.0
@@ -140,6 +141,18 @@ def _is_repair_useful(state: JobState) -> bool:
         or bool(epoch.job.resize_epoch)
         or not table.full_holders.issuperset(epoch.holders)
     )
+
+
+def _get_repair_delay(state: JobState) -> float:
+    """Return for how long a repair waits for the first commit of its epoch.
+
+    A write that starts at a commit has a whole step before the next save must copy its pins. The
+    wait is about the write's duration, so it at most doubles the time with too few copies.
+    """
+    assert state.epoch is not None
+    share = min(1, STRIPE_COPY_COUNT / len(state.epoch.holders))
+    write_seconds = share * state.checkpoints.shard_bytes / CHECKPOINT_BYTES_PER_SECOND
+    return max(MIN_REPAIR_DELAY_SECONDS, write_seconds)
 
 
 def handle_full_disk(state: JobState, group: Group, failure: StorageFailed) -> None:
@@ -331,7 +344,7 @@ def advance_checkpoints(state: JobState) -> None:
         is_repair_due = _is_repair_useful(state) and (
             state.commit.epoch == state.epoch_number
             or _has_failed_holder(state)
-            or state.has_reached(state.history.epoch_started_at + MAX_REPAIR_DELAY_SECONDS)
+            or state.has_reached(state.history.epoch_started_at + _get_repair_delay(state))
         )
         if is_repair_due or lacks_base or _is_checkpoint_due(state, log_length):
             start_checkpoint(state)
