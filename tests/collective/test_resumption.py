@@ -171,6 +171,28 @@ def test_result_of_a_changed_input_is_not_recorded():
         assert not cluster.members[0].finished_spans
 
 
+def test_further_copies_follow_those_for_an_admitted_peer():
+    queue, sent_counts = SendQueue([1, 2], [], admitted_peers=[2]), Counter()
+    for block in range(6):
+        payload = Payload(Kind.RESULT, block, 0, memoryview(b"result"))
+        for peer in (1, 2):
+            queue.add_frame(peer, payload, Priority.FURTHER_COPY)
+
+    def send_frames(peer):
+        """The socket of `peer` accepts every frame, and the other one accepts none."""
+        while queue.release_frames() or any(each == peer for each, _ in queue.outbox):
+            for entry in [entry for entry in queue.outbox if entry[0] == peer]:
+                queue.outbox.remove(entry)
+                queue.complete_send(peer)
+                sent_counts[peer] += 1
+
+    send_frames(1)
+    assert not sent_counts
+    send_frames(2)
+    send_frames(1)
+    assert sent_counts == {1: 6, 2: 6}
+
+
 def test_no_result_leaves_while_an_input_is_queued_for_any_peer():
     queue, data = SendQueue([1, 2], ()), memoryview(b"0")
     frames = [(2, Priority.FURTHER_COPY), (1, Priority.FIRST_COPY), *[(1, Priority.INPUT)] * 2]

@@ -65,11 +65,12 @@ class Operation:
             self.receive_counts.update({p: n * count for p, n in plan.receive_counts.items()})
             self.send_counts.update({p: n * count for p, n in plan.send_counts.items()})
         peers = self.send_counts.keys() | self.receive_counts.keys()
+        admitted_peers = peers - self.receive_counts.keys() if reduction.is_resumable else set()
         self._control_peers = sorted(peers) if reduction.is_resumable else []
         for counts in (self.send_counts, self.receive_counts):
             counts.update(2 * self._control_peers)
         self._unsent_count = self.send_counts.total()
-        self._queue = SendQueue(peers, self._control_peers)
+        self._queue = SendQueue(peers, self._control_peers, admitted_peers)
         self.outbox = self._queue.outbox
         """Frames to send, with their peers. The lane removes them, and calls `complete_send`."""
         self._blocks, self._window_blocks, self._store = blocks, window_blocks, store

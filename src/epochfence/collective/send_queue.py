@@ -13,6 +13,9 @@ from enum import IntEnum
 from epochfence.collective.frames import Kind
 from epochfence.state.memory import compute_checksum
 
+ADMITTED_LEAD_FRAMES = 2
+"""A slow flow's socket holds about this many frames (journal/admission-stall.md)."""
+
 
 class Priority(IntEnum):
     """No frame leaves while one with a lower value is queued for any peer."""
@@ -43,7 +46,11 @@ class Payload:
 class SendQueue:
     """Hands the lane one frame per peer at a time, so that a later one can still overtake."""
 
-    def __init__(self, peers: Iterable[int], unready_peers: Iterable[int]) -> None:
+    def __init__(
+        self, peers: Iterable[int], unready_peers: Iterable[int], admitted_peers: Iterable[int] = ()
+    ) -> None:
+        self._admitted_peers = frozenset(admitted_peers)
+        """They only receive results, on connections that were opened for this operation."""
         self.outbox: list[tuple[int, Payload]] = []
         self.unready_peers = set(unready_peers)
         """They have no memory for results yet."""
@@ -64,6 +71,16 @@ class SendQueue:
     def complete_send(self, peer: int) -> None:
         self._busy_counts[peer] -= 1
 
+    def _select_lagging_peers(
+        self, peers: list[int], queues: dict[int, deque[Payload]]
+    ) -> list[int]:
+        """Keep the admitted peers ahead, since new flows get a quarter of an old one's share."""
+        admitted = self._admitted_peers
+        if not (backlog := max(len(queues.get(peer, ())) for peer in admitted)):
+            return peers
+        min_count = backlog + ADMITTED_LEAD_FRAMES
+        return [peer for peer in peers if peer in admitted or len(queues[peer]) >= min_count]
+
     def release_frames(self) -> bool:
         """Move frames of the first priority to `outbox`, and return whether there were any."""
         priority = next((index for index, queues in enumerate(self._queues) if queues), None)
@@ -72,6 +89,8 @@ class SendQueue:
         queues, busy_counts = self._queues[priority], self._busy_counts
         blocked = self.unready_peers if priority >= Priority.FIRST_COPY else ()
         peers = [peer for peer in queues if not (busy_counts[peer] or peer in blocked)]
+        if self._admitted_peers and priority >= Priority.FURTHER_COPY:
+            peers = self._select_lagging_peers(peers, queues)
         for peer in peers:
             self.add_control_frame(peer, payload := queues[peer].popleft())
             if not queues[peer]:
