@@ -145,7 +145,11 @@ def measure_fault(job: Job, index: int, step_seconds: float) -> dict[str, Any]:
     opened = job.wait_for_event(kill_time, kind="open", group=victim)
     rejoined = job.wait_for_event(opened["time"], kind="step", group=victim)
     events = job.wait_for_steps(index, rejoined["index"] + STEPS_AFTER_REJOIN - 1)
-    intervals = list_intervals(events)
+    intervals, later_index = list_intervals(events), events[-1]["index"]
+    checkpoint_count = len(job.checkpoint_names - earlier_checkpoints)
+    # A job's first steps are often slower, which would hide the delays.
+    later_steps = list_intervals(job.wait_for_steps(later_index, later_index + options.steps - 1))
+    step_seconds = min(step_seconds, statistics.median(later_steps))
     written_bytes = events[-1]["written_bytes"] - events[0]["written_bytes"]
     copies = COPY_PATTERN.findall((job.directory / "log").read_text())
     byte_count, copy_seconds, install_seconds = map(float, copies[-1] if copies else (0, 1, 0))
@@ -157,9 +161,10 @@ def measure_fault(job: Job, index: int, step_seconds: float) -> dict[str, Any]:
     return {
         **(heal if copies else {}),
         "fault_steps": intervals,
+        "later_steps": later_steps,
         "seconds_lost": round(sum(max(0, each - step_seconds) for each in intervals), 2),
         "net_seconds_lost": round(sum(intervals) - len(intervals) * step_seconds, 2),
-        "fault_checkpoints": len(job.checkpoint_names - earlier_checkpoints),
+        "fault_checkpoints": checkpoint_count,
         "rejoin_seconds": round(rejoined["time"] - kill_time, 1),
         "fault_written_updates": round(written_bytes / (options.layer_count * LAYER_BYTES), 1),
     }

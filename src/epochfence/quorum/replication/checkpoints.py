@@ -18,7 +18,7 @@ MAX_REPLAY_SECONDS = 12.0
 """A checkpoint is also due before a cold start would fetch, or apply, the log for longer."""
 NEGLIGIBLE_LOG_SHARD_RATIO = 1 / 3
 """A smaller log adds little to the copy of the checkpoint, however slow the links are."""
-MIN_REPAIR_DELAY_SECONDS = 0.5
+MIN_REPAIR_DELAY_SECONDS, MAX_REPAIR_DELAY_SECONDS = 0.5, 5.0
 CHECKPOINT_BYTES_PER_SECOND = 1e9
 STALLED_REPAIR_SECONDS = 3.0
 """Longer than the epoch change after a storage failure, which has its own repair."""
@@ -152,7 +152,7 @@ def _get_repair_delay(state: JobState) -> float:
     assert state.epoch is not None
     share = min(1, STRIPE_COPY_COUNT / len(state.epoch.holders))
     write_seconds = share * state.checkpoints.shard_bytes / CHECKPOINT_BYTES_PER_SECOND
-    return max(MIN_REPAIR_DELAY_SECONDS, write_seconds)
+    return min(MAX_REPAIR_DELAY_SECONDS, max(MIN_REPAIR_DELAY_SECONDS, write_seconds))
 
 
 def handle_full_disk(state: JobState, group: Group, failure: StorageFailed) -> None:
