@@ -167,10 +167,10 @@ def measure_case(group_count, group_size, options, directory):
         cluster.start(service)
         # The first commit may be one that the previous process had logged.
         saved_at = wait_for_saved_step(leader, lambda step: step["step"] > known_step + 1)
-        status = cluster.wait_for_step(0)
+        time.sleep(options.warmup_seconds)
+        status = cluster.wait_for_groups(range(group_count), TIMEOUT_SECONDS)
         figures["restart_seconds"] = saved_at - restarted_at
         figures["restart_removals"] = status.counters["removals"]
-        time.sleep(options.warmup_seconds)
         lost_at = time.time()
         cluster.kill(*groups[-1])
         saved_at = wait_for_saved_step(leader, lambda step: step["epoch"] > status.epoch)

@@ -21,7 +21,7 @@ iteration. The simulator calls it after every message, so it does not exercise m
 
 The two changes were not timed separately. The first acts on every step, and the second mostly on starts and heals.
 A group of 4,096 now starts, but on a loaded machine it was then removed as silent. Its 41,000 heartbeats per second and about 100 µs per rank
-and step fill one core, so larger groups need aggregators, which are not built.
+and step fill one core, so larger groups need aggregators, which [aggregators.md](aggregators.md) describes.
 
 ## The rendezvous
 
