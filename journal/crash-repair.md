@@ -40,7 +40,7 @@ Operand reuse alone accounts for the first five crashes of a run (0.17 to 0.50 s
 | 20 groups in two levels, 12 MiB, 100 Mbit/s | 2.08 | 0.19, 0.72, 0.56, 0.89, **5.22**, 0.36 |
 | The same, with all survivors as sources, crashes from 0.6 to 0.85 T | 2.10 | 0.84, 1.32, 0.44, 0.58 |
 
-The 5.22 s are unexplained. That run had no trace and a load above 100, and four traced crashes did not repeat it.
+That run with 5.22 s had no trace and a load above 100. [Two levels](two-level-crash-stall.md) has the later search for its cause.
 
 With two levels the gain is smaller. Priorities are local, so a fast row gathers while a slow one still scatters. At 0.7 T two members lacked a
 sum, and all gathered results were lost. Holding results back until a member's own sums are complete would bound that, but would idle the links
