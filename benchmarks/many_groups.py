@@ -99,13 +99,14 @@ class Job:
 
     def start_nodes(self):
         started_at = time.time()
-        self.cluster.start(self.service, self.standby, *self.launchers)
-        figures = {"launcher_start_seconds": self.wait_for_launchers(started_at)}
-        started_at = time.time()
-        self.cluster.start(*self.leaders)
+        self.cluster.start(self.service, self.standby, *self.leaders)
         saved_at = wait_for_saved_step(self.leaders[0], lambda step: step["step"] > 1)
         self.wait_for_status(lambda s: len(s.groups) == s.group_count and s.standbys)
-        return figures | {"start_seconds": saved_at - started_at}
+        # Before the aggregators, 16,384 launchers would need 32,768 open files in the service.
+        time.sleep(self.options.warmup_seconds)
+        self.cluster.start(*self.launchers)
+        launcher_seconds = self.wait_for_launchers(time.time())
+        return {"start_seconds": saved_at - started_at, "launcher_start_seconds": launcher_seconds}
 
     def measure_rounds(self):
         time.sleep(self.options.warmup_seconds)
@@ -174,7 +175,7 @@ def run_benchmark():
     )
     parser.add_argument("cases", nargs="*", default=["2048x8", "2048x64"], metavar="GROUPSxSIZE")
     parser.add_argument("--seconds", type=float, default=15.0, help="of rounds")
-    parser.add_argument("--warmup-seconds", type=float, default=2.0)
+    parser.add_argument("--warmup-seconds", type=float, default=4.0)
     parser.add_argument("--standby-seconds", type=float, default=8.0, help="before the takeover")
     parser.add_argument("--compute-seconds", type=float, default=0.0)
     parser.add_argument("--processes", type=int, default=len(cores), help="of leaders")

@@ -5,6 +5,7 @@ import itertools
 import math
 import socket
 from collections import Counter
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -17,11 +18,13 @@ from epochfence.aggregator.frames import ChildMessages, Registration
 from epochfence.errors import RefusedError
 from epochfence.protocol.rank_messages import RankHeartbeat, RankReply
 from epochfence.protocol.records import Address
+from epochfence.protocol.service_messages import Heartbeat
 from epochfence.transport.connection import Connection
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import Channel
 from epochfence.transport.listener import accept_clients
-from epochfence.transport.sockets import connect_async, extend_user_timeout
+from epochfence.transport.packing import ToServiceWire
+from epochfence.transport.sockets import connect_async, enable_keepalive, extend_user_timeout
 
 MESSAGE_DELAY_SECONDS = 0.005
 """A message waits this long for those of the other children, unless all have sent its type."""
@@ -33,18 +36,26 @@ _ParentFrame = list[tuple[list[int], list[Raw]]]
 
 @dataclass(frozen=True)
 class ChildProtocol:
-    message_type: Any
+    message_types: dict[int, Any]
+    """These are the types of the children's messages, by the channels that they may use."""
     heartbeat_type: type
+    configure_socket: Callable[[socket.socket], socket.socket]
 
 
-CHILD_PROTOCOLS = {Channel.GROUP: ChildProtocol(RankReply, RankHeartbeat)}
+CHILD_PROTOCOLS = {
+    Channel.GROUP: ChildProtocol({Channel.GROUP: RankReply}, RankHeartbeat, extend_user_timeout),
+    Channel.SERVICE: ChildProtocol(
+        {Channel.SERVICE: ToServiceWire, Channel.RENDEZVOUS: Raw}, Heartbeat, enable_keepalive
+    ),
+}
+"""These are by the main channel of the parent's port."""
 
 
 class Aggregator:
     """It has children only while it has a connection to its parent."""
 
     def __init__(self, credentials: Credentials, channel: Channel, registration: Registration):
-        self._credentials, self._channel, self._registration = credentials, channel, registration
+        self._credentials, self._registration = credentials, registration
         self._protocol = CHILD_PROTOCOLS[channel]
         self._loop = asyncio.get_running_loop()
         self._parent_address: Address | None = None
@@ -78,7 +89,7 @@ class Aggregator:
         parent: Connection[_ParentFrame] = Connection(
             _ParentFrame, self._deliver_messages, self._parent_changed.set
         )
-        await parent.attach_socket(extend_user_timeout(connected))
+        await parent.attach_socket(self._protocol.configure_socket(connected))
         self._parent = parent
         parent.send_message(ChildMessages([], [], self._registration))
         await self._parent_changed.wait()
@@ -89,8 +100,8 @@ class Aggregator:
         self._flush_batch()
 
     async def _accept_child(self, client: socket.socket, channel: int) -> None:
-        parent = self._parent
-        if channel != self._channel or parent is None:
+        parent, message_type = self._parent, self._protocol.message_types.get(channel)
+        if message_type is None or parent is None:
             client.close()
             return
         tunnel_id = -1
@@ -110,8 +121,8 @@ class Aggregator:
             if self._children.pop(tunnel_id, None):
                 self._add_message(tunnel_id, None)
 
-        child: Connection[Any] = Connection(self._protocol.message_type, open_tunnel, close_tunnel)
-        await child.attach_client(extend_user_timeout(client))
+        child: Connection[Any] = Connection(message_type, open_tunnel, close_tunnel)
+        await child.attach_client(self._protocol.configure_socket(client))
 
     def _add_message(self, tunnel_id: int, message: object, *, is_first: bool = False) -> None:
         self._batch.add_message(tunnel_id, message, is_first=is_first)

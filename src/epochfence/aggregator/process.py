@@ -42,6 +42,8 @@ class AggregatorSettings(Record, frozen=True):
     first_child: int
     child_count: int
     parent: Address | None = None
+    job_id: str | None = None
+    """It refuses the children of other jobs, as the parent's own handshake would."""
 
 
 class AggregatorProcess:
@@ -102,7 +104,9 @@ async def _run_child(member: socket.socket) -> None:
     listener = create_listener(settings.host, range(*settings.ports), settings.token)
     address = Address(*listener.getsockname()[:2])
     registration = Registration(address, settings.first_child, settings.child_count)
-    credentials = Credentials(settings.token, is_member_port=True)
+    credentials = Credentials(
+        settings.token, job_id=settings.job_id, is_member_port=settings.channel != Channel.SERVICE
+    )
     aggregator = Aggregator(credentials, settings.channel, registration)
     async with asyncio.TaskGroup() as tasks:
         serving = tasks.create_task(aggregator.run(listener))

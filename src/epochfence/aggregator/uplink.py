@@ -1,16 +1,27 @@
 """The parent's end of an aggregator's connection."""
 
+import asyncio
 import socket
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Iterable
 from types import NoneType
 from typing import Any, Generic
 
+from msgspec import Raw
+
 from epochfence.aggregator.frames import ChildMessages, Delivery, Registration
+from epochfence.errors import RefusedError
+from epochfence.protocol.records import Address
 from epochfence.transport.connection import Connection
-from epochfence.transport.framing import MessageT
+from epochfence.transport.credentials import Token
+from epochfence.transport.framing import MessageT, encode_payload
+from epochfence.transport.handshake import Channel
+from epochfence.transport.sockets import connect_async
 
 MAX_FRAME_DELIVERY_COUNT = 128
 """This bounds the size of a frame, in which each child may get a message of its own."""
+MAX_QUEUED_MESSAGE_BYTES = 64 << 10
+RECALL_TIMEOUT_SECONDS = 1.0
 
 
 class Tunnel(Generic[MessageT]):
@@ -23,6 +34,14 @@ class Tunnel(Generic[MessageT]):
 
     def __init__(self, uplink: "Uplink[MessageT]", tunnel_id: int) -> None:
         self.uplink, self.id = uplink, tunnel_id
+
+    @property
+    def is_open(self) -> bool:
+        return self.id in self.uplink.tunnels
+
+    @property
+    def peer_host(self) -> str:
+        return "a host behind an aggregator"
 
     def send_message(self, message: object) -> None:
         self.uplink.queue_messages([self.id], [message])
@@ -107,3 +126,39 @@ class Uplink(Generic[MessageT]):
     def close(self) -> None:
         self.flush_messages()
         self._connection.close()
+
+
+ChildLink = Connection[MessageT] | Tunnel[MessageT]
+
+
+def queue_broadcast(links: Iterable[ChildLink[Any]], message: object) -> Iterable[Uplink[Any]]:
+    """Encode `message` once for all `links`. The caller flushes the returned uplinks."""
+    connections: list[Connection[Any]] = []
+    tunnel_ids: defaultdict[Uplink[Any], list[int]] = defaultdict(list)
+    for link in links:
+        if isinstance(link, Tunnel):
+            tunnel_ids[link.uplink].append(link.id)
+        else:
+            connections.append(link)
+    payload = Raw(encode_payload(message))
+    for uplink, ids in tunnel_ids.items():
+        uplink.queue_messages(ids, [payload])
+        if len(payload) > MAX_QUEUED_MESSAGE_BYTES:
+            uplink.flush_messages()
+    Connection.broadcast_messages(connections, [payload])
+    return tunnel_ids
+
+
+def broadcast_message(links: Iterable[ChildLink[Any]], message: object) -> None:
+    for uplink in queue_broadcast(links, message):
+        uplink.flush_messages()
+
+
+async def recall_child(address: Address, token: Token) -> bool:
+    """Tell the member at `address` to connect directly. Return whether it has answered."""
+    try:
+        async with asyncio.timeout(RECALL_TIMEOUT_SECONDS):
+            (await connect_async(address, Channel.RECALL, token)).close()
+    except (OSError, RefusedError):
+        return False
+    return True

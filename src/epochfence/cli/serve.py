@@ -136,12 +136,13 @@ async def _serve_until_signal(
     import asyncio
     from contextlib import AsyncExitStack, suppress
 
-    from epochfence.launcher.rendezvous import RendezvousServer
+    from epochfence.launcher.rendezvous import LauncherState, RendezvousServer
     from epochfence.launcher.shutdown import cancel_on_signal
     from epochfence.transport.handshake import Channel
 
     rendezvous = RendezvousServer(server.report_refusal)
     server.channel_handlers[Channel.RENDEZVOUS] = rendezvous.attach_launcher
+    server.tunnel_handlers[LauncherState] = rendezvous.attach_tunnel
     async with AsyncExitStack() as stack:
         lines = [f"listening on {server.address}"]
         if http_address is not None:

@@ -5,11 +5,14 @@ import itertools
 import socket
 import time
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any, Protocol
 
 from msgspec.structs import replace
 
+from epochfence.aggregator.process import AggregatorProcess, AggregatorSettings
+from epochfence.errors import RefusedError
 from epochfence.group.context import (
     CloseSession,
     GroupEffect,
@@ -23,7 +26,7 @@ from epochfence.group.session import LeaderIdentity
 from epochfence.monitoring.history import HistoryWriter
 from epochfence.protocol.discovery import ServiceInfo
 from epochfence.protocol.member_settings import MemberSettings
-from epochfence.protocol.rank_messages import Join, RankCommand, RankReply
+from epochfence.protocol.rank_messages import Join, RankCommand, RankReply, UseAggregator
 from epochfence.protocol.records import Address, HardState, ProgressRecord
 from epochfence.protocol.service_messages import (
     Directive,
@@ -38,7 +41,9 @@ from epochfence.protocol.service_messages import (
 from epochfence.system.run_file import read_run
 from epochfence.transport.connection import Connection
 from epochfence.transport.credentials import Credentials
+from epochfence.transport.handshake import Channel
 from epochfence.transport.packing import PACKED_TYPES, FromServiceWire, pack_report, unpack_message
+from epochfence.transport.sockets import connect_async
 
 WELCOME_TIMEOUT_SECONDS = 10.0
 PROBE_SECONDS = 1.0
@@ -47,6 +52,8 @@ VOTE_SPREAD_SECONDS_PER_GROUP = 2e-4
 MAX_VOTE_SPREAD_SECONDS = 0.8
 REDIAL_SPREAD_SECONDS_PER_GROUP = 0.005
 STORAGE_RETRY_SECONDS = 1.0
+MOVE_TIMEOUT_SECONDS = 0.3
+"""A leader dials the service if its Hello through an aggregator is unanswered for this long."""
 
 
 class RecordStore(Protocol):
@@ -69,6 +76,8 @@ class _ServiceLink:
     """A connection carries one session with a service, after any number of votes to a standby."""
 
     address: Address
+    """This is the service's address, even if the connection ends at an aggregator."""
+    is_aggregated: bool = False
     connection: Connection[FromServiceWire] = field(init=False)
     session: int | None = None
     """It is None between two votes."""
@@ -112,6 +121,10 @@ class Leader:
         self._is_executing = self._is_closed = self._is_execution_scheduled = False
         self._reconnect_at = 0.0
         self._run_file_path = settings.run_file_path
+        self._settings, self._credentials, self._host = settings, credentials, identity.address.host
+        self._aggregator: AggregatorProcess | None = None
+        self._aggregated_groups = range(0)
+        self._move_task: asyncio.Task[None] | None = None
 
     @property
     def service_address(self) -> Address | None:
@@ -131,6 +144,10 @@ class Leader:
         for link in (*self._sessions.values(), *self._idle_links.values()):
             link.connection.close()
         self.ranks.close()
+        if self._move_task:
+            self._move_task.cancel()
+        if self._aggregator:
+            self._aggregator.close()
 
     def release_from_run(self, run_number: int, release: Release) -> None:
         """Release the ranks if they belong to run `run_number`, which has ended."""
@@ -143,6 +160,7 @@ class Leader:
     def advance(self) -> None:
         self._machine.advance(now := time.monotonic())
         self.ranks.advance(now)
+        self._maintain_aggregator(now)
         if self._was_responsive and not self._machine.service.is_responsive:
             self._wake_dialers()
         self._was_responsive = self._machine.service.is_responsive
@@ -209,6 +227,48 @@ class Leader:
         if (session := self._context.session) in self._sessions:
             report = RankRefused(join.group, join.address.host, refusal.reason)
             self._sessions[session].connection.send_message(report)
+
+    # Aggregators between the leaders and the service.
+
+    def _maintain_aggregator(self, now: float) -> None:
+        if (epoch := self._context.membership.epoch) is None:
+            return
+        groups = self._settings.list_aggregated_groups(epoch.job.group_count)
+        if groups != self._aggregated_groups:
+            if self._aggregator:
+                self._aggregator.close()
+            ports = (self._settings.ports.start, self._settings.ports.stop)
+            settings = AggregatorSettings(
+                self._settings.token,
+                Channel.SERVICE,
+                self._host,
+                ports,
+                groups.start,
+                len(groups),
+                job_id=epoch.job.job_id,
+            )
+            self._aggregated_groups = groups
+            self._aggregator = AggregatorProcess(settings) if groups else None
+        if self._aggregator:
+            self._aggregator.maintain_child(self.service_address, now)
+
+    def leave_aggregator(self) -> None:
+        for link in list(self._sessions.values()):
+            if link.is_aggregated:
+                link.connection.close()
+
+    async def _move_session(self, previous: _ServiceLink, aggregator: Address) -> None:
+        with suppress(OSError, RefusedError):
+            connected = await connect_async(aggregator, Channel.SERVICE, self._credentials)
+            link = await self._create_link(connected, previous.address, is_aggregated=True)
+            session, now = self._context.session, time.monotonic()
+            if session is None or session != previous.session or self._machine.is_released:
+                link.connection.close()
+                return
+            self._reconnect_at = max(self._reconnect_at, now + MOVE_TIMEOUT_SECONDS)
+            self._machine.handle_session_closed(session, now)
+            await self._open_session(link)
+            previous.connection.close()  # An earlier close would make the service probe this port.
 
     # The service.
 
@@ -277,15 +337,21 @@ class Leader:
         await event.wait()
         timer.cancel()
 
-    async def _create_link(self, connected: socket.socket, address: Address) -> _ServiceLink:
-        machine, link = self._machine, _ServiceLink(address)
+    async def _create_link(
+        self, connected: socket.socket, address: Address, *, is_aggregated: bool = False
+    ) -> _ServiceLink:
+        machine, link = self._machine, _ServiceLink(address, is_aggregated)
 
         def handle_message(message: Any) -> None:
             if (session := link.session) is None:
                 link.connection.close()
                 return
+            if type(message) is UseAggregator:
+                if self._move_task is None or self._move_task.done():
+                    self._move_task = asyncio.create_task(self._move_session(link, message.address))
+                return
             link.answered.set()
-            link.is_voting = type(message) is RequestVote
+            link.is_voting = type(message) is RequestVote and not is_aggregated
             if type(message) in PACKED_TYPES:
                 message = unpack_message(message)
             if type(message) is Directive:

@@ -1,6 +1,9 @@
 """Finds the job's active service among the configured addresses and its standbys."""
 
 import asyncio
+import math
+import socket
+import time
 from collections.abc import Sequence
 
 from epochfence.errors import RefusedError, WrongPortError
@@ -15,6 +18,9 @@ from epochfence.transport.sockets import connect_async
 
 STRAGGLER_SECONDS = 0.3
 """After one answer, a lost machine delays the choice by at most this long."""
+AGGREGATOR_RETRY_SECONDS = 60.0
+MAX_EMPTY_SUBSCRIPTION_COUNT = 4
+"""An aggregator closes connections while it lacks the service, which may be its own fault."""
 
 
 class ServiceLocator:
@@ -25,6 +31,45 @@ class ServiceLocator:
         self.backoff = ConnectionBackoff()
         self._has_found_job = False
         self._refusal_count = 0
+        self.aggregator: Address | None = None
+        """It carries the lasting connections, to the service that its host's group is with."""
+        self._failed_aggregator: tuple[Address | None, float] = (None, -math.inf)
+        self._route_number = self._empty_subscription_count = 0
+
+    @property
+    def route(self) -> tuple[Address | None, int]:
+        """When this changes, all lasting connections are opened again."""
+        return self.address, self._route_number
+
+    def set_aggregator(self, aggregator: Address | None) -> None:
+        failed, retry_at = self._failed_aggregator
+        self.aggregator = (
+            None if aggregator == failed and time.monotonic() < retry_at else aggregator
+        )
+
+    def _drop_aggregator(self) -> None:
+        if self.aggregator:
+            self._failed_aggregator = (self.aggregator, time.monotonic() + AGGREGATOR_RETRY_SECONDS)
+        self.aggregator = None
+
+    def record_subscription_end(self, *, has_status: bool, is_silent: bool) -> None:
+        """The other connections follow the next subscription, so that all reach one service."""
+        self._empty_subscription_count = 0 if has_status else self._empty_subscription_count + 1
+        has_failed = is_silent or self._empty_subscription_count >= MAX_EMPTY_SUBSCRIPTION_COUNT
+        if self.aggregator and (has_status or has_failed):
+            self._route_number += 1
+        if has_failed:
+            self._drop_aggregator()
+
+    async def connect_stream(self, channel: Channel, token: Token) -> socket.socket:
+        """Open a lasting connection to the service. Raises OSError or RefusedError."""
+        if self.aggregator:
+            try:
+                return await connect_async(self.aggregator, channel, token)
+            except (OSError, RefusedError):
+                self._drop_aggregator()
+        assert self.address is not None
+        return await self.backoff.connect_service(self.address, channel, token)
 
     @property
     def has_alternative(self) -> bool:

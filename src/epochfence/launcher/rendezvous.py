@@ -17,8 +17,8 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from epochfence.aggregator.uplink import ChildLink, Tunnel, broadcast_message
 from epochfence.errors import RefusedError
-from epochfence.launcher.backoff import ConnectionBackoff
 from epochfence.launcher.locator import ServiceLocator
 from epochfence.protocol.records import Address, Message
 from epochfence.protocol.service_messages import Refusal
@@ -76,7 +76,7 @@ ServerMessage = StartRound | EndRound | FinishRound | Refusal
 
 @dataclass
 class _Peer:
-    connection: Connection[LauncherState]
+    connection: ChildLink[LauncherState]
     state: LauncherState
     started_at: float
     """The launcher's start on the server's clock."""
@@ -147,7 +147,7 @@ class _Group:
         self._rounds, self._ready_indexes = {start.round_id: _Round(set(self.peers))}, set()
         for peer in list(self.peers.values()):
             peer.state = replace(peer.state, round_id=start.round_id, is_ready=False)
-        Connection.broadcast_messages([peer.connection for peer in self.peers.values()], [start])
+        broadcast_message([peer.connection for peer in self.peers.values()], start)
 
     def _enter_round(self, round_id: int, peer: _Peer) -> None:
         if known := self._rounds.get(round_id):
@@ -166,7 +166,7 @@ class _Group:
         kind = (type(notice), isinstance(notice, EndRound) and notice.is_draining)
         if current.notices.setdefault(kind, notice) is notice:
             connections = [self.peers[index].connection for index in current.indexes]
-            Connection.broadcast_messages(connections, [notice])
+            broadcast_message(connections, notice)
 
 
 class RendezvousServer:
@@ -175,25 +175,33 @@ class RendezvousServer:
         self._groups: dict[int, _Group] = {}
 
     async def attach_launcher(self, client: socket.socket) -> None:
+        connection: Connection[LauncherState] = Connection(
+            LauncherState, *self._create_handlers(lambda: connection)
+        )
+        await connection.attach_client(enable_keepalive(client))
+
+    def attach_tunnel(self, tunnel: Tunnel[LauncherState]) -> None:
+        tunnel.on_message, tunnel.on_close = self._create_handlers(lambda: tunnel)
+
+    def _create_handlers(
+        self, get_link: Callable[[], ChildLink[LauncherState]]
+    ) -> tuple[Callable[[LauncherState], None], Callable[[], None]]:
         reported: list[LauncherState] = []
         connected_at = time.monotonic()
 
         def handle_state(state: LauncherState) -> None:
             reported[:] = [state]
-            self._handle_state(_Peer(connection, state, connected_at - state.uptime_seconds))
+            self._handle_state(_Peer(get_link(), state, connected_at - state.uptime_seconds))
 
         def handle_close() -> None:
             for state in reported:
                 group = self._groups[state.group]
-                if (peer := group.peers.get(state.index)) and peer.connection is connection:
+                if (peer := group.peers.get(state.index)) and peer.connection is get_link():
                     group.remove_peer(state.index)
 
-        connection: Connection[LauncherState] = Connection(
-            LauncherState, handle_state, handle_close
-        )
-        await connection.attach_client(enable_keepalive(client))
+        return handle_state, handle_close
 
-    def _send_refusal(self, connection: Connection[LauncherState], reason: str) -> None:
+    def _send_refusal(self, connection: ChildLink[LauncherState], reason: str) -> None:
         self._on_refusal(connection.peer_host, reason)
         connection.send_message(Refusal(reason))
 
@@ -242,12 +250,11 @@ class RendezvousClient:
     async def maintain_connection(self, locator: ServiceLocator, token: Token) -> None:
         """Run until cancelled. Raises RefusedError if the server refuses this launcher."""
         while True:
-            address = locator.address
-            assert address is not None
-            session = asyncio.create_task(self._run_session(address, token, locator.backoff))
+            route = locator.route
+            session = asyncio.create_task(self._run_session(locator, token))
             try:
                 # The launchers of a group meet only if all follow the active service.
-                while locator.address == address and not session.done():
+                while locator.route == route and not session.done():
                     await asyncio.sleep(RECONNECT_SECONDS)
             finally:
                 session.cancel()
@@ -265,22 +272,20 @@ class RendezvousClient:
                 return
             await asyncio.sleep(min(remaining_seconds, RECONNECT_SECONDS))
 
-    async def _run_session(
-        self, address: Address, token: Token, backoff: ConnectionBackoff
-    ) -> None:
+    async def _run_session(self, locator: ServiceLocator, token: Token) -> None:
         closed = asyncio.Event()
         connection: Connection[ServerMessage] = Connection(
             ServerMessage, self._handle_message, closed.set
         )
         try:
-            connected = await backoff.connect_service(address, Channel.RENDEZVOUS, token)
+            connected = await locator.connect_stream(Channel.RENDEZVOUS, token)
             await connection.attach_socket(enable_keepalive(connected))
             self._connection = connection
             uptime_seconds = time.clock_gettime(time.CLOCK_BOOTTIME) - self._started_at
             self._report_state(replace(self._state, uptime_seconds=uptime_seconds))
             await closed.wait()
         except (OSError, RefusedError) as error:
-            logger.debug("no rendezvous at %s: %r", address, error)
+            logger.debug("no rendezvous at %s: %r", locator.address, error)
         finally:
             connection.close()
 

@@ -36,6 +36,8 @@ RETRY_SECONDS = 0.25
 REQUEST_TIMEOUT_SECONDS = 2.0
 WARNING_SECONDS = 10.0
 RECORD_READ_TIMEOUT_SECONDS = 10.0
+LOCATE_SECONDS_PER_GROUP = 0.02
+"""In a stall, launchers look for another service at this interval, or else with each status."""
 
 
 class StatusWatcher:
@@ -52,6 +54,8 @@ class StatusWatcher:
         self._connection: Connection[FromService] | None = None
         self._refusal, self._refusal_deadline = "", math.inf
         self._standby_status: LauncherStatus | None = None
+        self._may_be_relocated = False
+        """The aggregator may have followed a takeover, of which `locator.address` knows nothing."""
         self.run = RunTracker()
         self._programs = ProgramReport()
         self.peers = PeerPrograms()
@@ -137,6 +141,9 @@ class StatusWatcher:
 
     async def send_command(self, command: ToService, timeout: float | None) -> FromService | None:
         """Return the answer of the service that was last located. Raises RefusedError."""
+        if self._may_be_relocated:
+            self._may_be_relocated = False
+            await self.locator.locate_service()
         if address := self.locator.address:
             try:
                 async with asyncio.timeout(timeout):
@@ -187,6 +194,7 @@ class StatusWatcher:
 
     def _record_status(self, answer: LauncherStatus, requested_at: float) -> None:
         self.locator.known.learn_addresses(map(parse_address, answer.standbys))
+        self.locator.set_aggregator(answer.aggregator)
         if answer.stall_kind == "standby":
             # Groups must start in order to vote. A standby that knows no job reports one group.
             if self.status is None and (answer.job_id or answer.group_count > 1):
@@ -219,14 +227,26 @@ class StatusWatcher:
             await self.refresh_status()
         return self.status
 
-    async def _receive_statuses(self, address: Address) -> None:
+    def _get_locate_time(self) -> float:
+        group_count = self.status.group_count if self.status else 0
+        return time.monotonic() + max(self.refresh_seconds, LOCATE_SECONDS_PER_GROUP * group_count)
+
+    def _may_be_superseded(self, status: LauncherStatus) -> bool:
+        """An aggregator's host and this launcher's groups look for a working service themselves."""
+        is_absent = not {"absent", "silent"}.isdisjoint(status.group_states.values())
+        return status.stall_kind is not None and (is_absent or status.aggregator is None)
+
+    async def _receive_statuses(self) -> None:
         """Return when the connection closes or another service is active. Raises OSError."""
         messages: asyncio.Queue[FromService | None] = asyncio.Queue()
         connection: Connection[FromService] = Connection(
             FromService, messages.put_nowait, lambda: messages.put_nowait(None)
         )
-        await connection.attach_socket(await self.connect_service(address))
-        self._connection, locate_at = connection, time.monotonic() + self.refresh_seconds
+        address, aggregator = self.locator.address, self.locator.aggregator
+        connected = await self.locator.connect_stream(Channel.SERVICE, self.credentials)
+        await connection.attach_socket(connected)
+        self._may_be_relocated |= aggregator is not None
+        self._connection, locate_at = connection, self._get_locate_time()
         with closing(connection):
             self._send_subscription()
             while self.locator.address == address:
@@ -237,20 +257,24 @@ class StatusWatcher:
                 self.peers = status.peers  # Only a subscription with a ProgramReport has them.
                 self.run.record_peer_run(status.peers.run_number)
                 self._record_status(status, now := time.monotonic())
-                if status.stall_kind and now >= locate_at:
-                    locate_at = now + self.refresh_seconds
+                if self._may_be_superseded(status) and now >= locate_at:
+                    locate_at = self._get_locate_time()
                     await self.locator.locate_service()
 
     async def watch_status(self) -> None:
         is_request_due = True
         while True:
             # A request reports a refusal and finds another service, but costs a handshake.
-            if is_request_due:
+            if is_request_due and not self.locator.aggregator:
                 await self.wait_for_status()
-            requested_at = self.requested_at
-            if address := self.locator.address:
-                with suppress(OSError, RefusedError):
-                    await self._receive_statuses(address)
+            requested_at, is_silent = self.requested_at, False
+            try:
+                if self.locator.address:
+                    await self._receive_statuses()
+            except (OSError, RefusedError) as error:
+                is_silent = isinstance(error, TimeoutError)
+            has_status = self.requested_at != requested_at
+            self.locator.record_subscription_end(has_status=has_status, is_silent=is_silent)
             is_request_due = self.requested_at == requested_at or len(self.quorum) > 1
             # The members of a large job reconnect to a restarted service first.
             await asyncio.sleep(random.uniform(RETRY_SECONDS, self.refresh_seconds))

@@ -12,6 +12,8 @@ DEFAULT_DATA_DIRECTORY = Path(".epochfence")
 DEFAULT_AGGREGATOR_FAN_OUT = 64
 MIN_AGGREGATOR_COUNT = 4
 """A group that would have fewer has none."""
+MIN_SERVICE_AGGREGATOR_COUNT = 8
+"""The same applies to the aggregators between a job's leaders and its service."""
 
 
 def get_default_directory(quorum: tuple[Address, ...]) -> Path:
@@ -81,3 +83,10 @@ class MemberSettings:
         if self.group_size <= MIN_AGGREGATOR_COUNT * fan_out or self.rank % fan_out:
             return range(0)
         return range(self.rank + 1, min(self.rank + 1 + fan_out, self.group_size))
+
+    def list_aggregated_groups(self, group_count: int) -> range:
+        """Return the groups that connect to the service through this leader's aggregator."""
+        fan_out = self.aggregator_fan_out
+        if group_count <= MIN_SERVICE_AGGREGATOR_COUNT * fan_out or self.group % fan_out:
+            return range(0)
+        return range(self.group + 1, min(self.group + fan_out, group_count))

@@ -7,7 +7,7 @@ from msgspec import field
 
 from epochfence.protocol.incidents import IncidentSummary, RefusalStatus
 from epochfence.protocol.pool import MachineStatus
-from epochfence.protocol.records import FailedBatch, HealProgress, Message, Record
+from epochfence.protocol.records import Address, FailedBatch, HealProgress, Message, Record
 
 GroupState = Literal[
     "absent", "starting", "training", "spare", "silent", "healing", "ready", "backoff", "hung",
@@ -226,7 +226,7 @@ class LauncherStatus(Message, frozen=True, rename={
     "exporting_group": "x", "group_limit": "l", "waiting_group_limit": "w", "peers": "p",
     "is_resuming": "u", "is_uploading": "up", "upload_error": "ue",
     "sealed_url": "us",
-    "earlier_group_counts": "h",
+    "earlier_group_counts": "h", "aggregator": "v",
 }):  # fmt: skip
     """The part of a Status that concerns one launcher. Thousands get it, so its keys are short."""
 
@@ -261,6 +261,8 @@ class LauncherStatus(Message, frozen=True, rename={
     sealed_url: str | None = None
     """The job has stopped on the last saved step, which this store has."""
     earlier_group_counts: tuple[int, ...] = ()
+    aggregator: Address | None = None
+    """The launcher opens its next lasting connections to the service through this aggregator."""
 
 
 def get_refresh_seconds(group_count: int) -> float:

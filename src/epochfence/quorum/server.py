@@ -5,16 +5,19 @@ import dataclasses
 import itertools
 import logging
 import math
+import operator
 import secrets
 import socket
 import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import suppress
+from functools import partial, reduce
 from pathlib import Path
 from typing import Any
 
 from msgspec.structs import replace
 
+from epochfence.aggregator.uplink import ChildLink, Tunnel, Uplink, queue_broadcast
 from epochfence.errors import EpochfenceError, ProtocolError, RefusedError
 from epochfence.monitoring.history import HistoryWriter
 from epochfence.protocol.incidents import GetIncidents
@@ -24,12 +27,14 @@ from epochfence.protocol.service_messages import (
     Drain,
     FromService,
     GetStatus,
+    Hello,
     RankRefused,
     Resize,
     RollBackJob,
     ToService,
 )
 from epochfence.protocol.status import FINAL_STATUS_SECONDS, LauncherStatus, Status, Subscribe
+from epochfence.quorum.aggregators import REVIEW_SECONDS, ServiceAggregators
 from epochfence.quorum.effects import (
     AccessIndex,
     Append,
@@ -47,7 +52,7 @@ from epochfence.quorum.failover.relay import Relay
 from epochfence.quorum.incidents.recorder import IncidentRecorder
 from epochfence.quorum.lifecycle.script_positions import ScriptPositions
 from epochfence.quorum.log import ServiceLog
-from epochfence.quorum.service import ServiceMachine, StandbySettings
+from epochfence.quorum.service import STEP_MESSAGE_TYPES, ServiceMachine, StandbySettings
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.quorum.store.worker import StoreWorker
 from epochfence.quorum.subscriptions import CHECK_SECONDS, Subscriptions
@@ -109,10 +114,14 @@ class QuorumServer:
         self._incidents = IncidentRecorder(data_directory, lambda: self._machine.state)
         self._watched_at = 0.0
         """When `status --watch` last got the status of an unfinished job."""
-        self._connections: dict[int, Connection[ToService]] = {}
+        self._connections: dict[int, ChildLink[Any]] = {}
         self.channel_handlers: dict[int, Callable[[socket.socket], Awaitable[None]]] = {}
         """Handlers of further channels on the service's port."""
-        self._subscriptions = Subscriptions()
+        self.tunnel_handlers: dict[type, Callable[[Tunnel[Any]], None]] = {}
+        """These are the same for aggregators' tunnels, by the type of the first message."""
+        self._aggregators = ServiceAggregators(self._token)
+        self._unflushed_uplinks: set[Uplink[Any]] = set()
+        self._subscriptions = Subscriptions(self._aggregators.find_address)
         self._positions = ScriptPositions()
         self._relay = Relay(self._token)
         self._store_worker = StoreWorker(self._handle_index_result)
@@ -182,6 +191,7 @@ class QuorumServer:
         try:
             self._execute_effects()
             self._notify_launchers()
+            self._review_aggregators()
             ended, _ = await asyncio.wait(
                 (self._failure, acceptor, recording), return_when=asyncio.FIRST_COMPLETED
             )
@@ -193,11 +203,11 @@ class QuorumServer:
         finally:
             self._failure.cancel()
             tasks = [acceptor, recording, *self._probes, *self._queries.values()]
-            tasks += self._relay.tasks
+            tasks += self._relay.tasks | self._aggregators.tasks
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
-            for connection in list(self._connections.values()):
+            for connection in (*self._aggregators.uplinks, *self._connections.values()):
                 connection.close()
             self._listener.close()
             self._log.close()
@@ -221,37 +231,87 @@ class QuorumServer:
         if handler := self.channel_handlers.get(channel):
             await handler(client)
             return
+        if channel == Channel.AGGREGATOR:
+            await self._attach_aggregator(client)
+            return
         if channel != Channel.SERVICE:
             raise ProtocolError(f"channel {channel} is not served by the quorum service")
         connection_id = next(self._connection_ids)
+        self._connections[connection_id] = connection = Connection(
+            ToServiceWire,
+            partial(self._handle_message, connection_id),
+            partial(self._handle_close, connection_id),
+            self._execute_due_effects,
+        )
+        await connection.attach_client(client)
 
-        def handle_message(message: Any) -> None:
-            if type(message) is PackedReport:
-                message = unpack_report(message)
-            if type(message) in _QUERY_TYPES:
-                connection.send_message(self._answer_query(connection_id, message))
-                return
-            if type(message) is RankRefused:
-                self.report_refusal(message.host, message.reason, message.group)
-                return
-            if self._machine.state is None and self._relay.adopt_connection(connection, message):
-                return
-            if self._history and type(message) in (Drain, Resize, RollBackJob):
-                self._history.write_event("received", message)
+    async def _attach_aggregator(self, client: socket.socket) -> None:
+        def open_tunnel(tunnel: Tunnel[Any], message: Any) -> None:
+            if handler := self.tunnel_handlers.get(type(message)):
+                handler(tunnel)
+            else:
+                self._connections[connection_id := next(self._connection_ids)] = tunnel
+                tunnel.on_message = partial(self._handle_message, connection_id)
+                tunnel.on_close = partial(self._handle_close, connection_id)
+            tunnel.on_message(message)
+
+        def attach_tunnel(tunnel: Tunnel[Any]) -> None:
+            tunnel.on_message, tunnel.on_close = partial(open_tunnel, tunnel), lambda: None
+
+        uplink: Uplink[Any] = Uplink(
+            reduce(operator.or_, self.tunnel_handlers, ToServiceWire),
+            attach_tunnel,
+            lambda uplink: self._aggregators.update_uplink(uplink, self._machine.state),
+            self._execute_due_effects,
+        )
+        await uplink.attach_client(client)
+
+    def _review_aggregators(self) -> None:
+        if self._failure.done():
+            return
+        self._loop.call_later(REVIEW_SECONDS, self._review_aggregators)
+        if self._aggregators.is_used:
+            state, now = self._machine.state, time.monotonic()
+            self._aggregators.review_sessions(state, self._connections.get, now)
+
+    def _handle_message(self, connection_id: int, message: Any) -> None:
+        if type(message) in STEP_MESSAGE_TYPES:  # Their effects follow the end of the read.
             self._machine.handle_message(connection_id, message, time.monotonic())
-            if self._machine.has_work_before(self._timer_at):
-                self._execute_effects()
+            return
+        link = self._connections[connection_id]
+        if type(message) is PackedReport:
+            message = unpack_report(message)
+        if type(message) in _QUERY_TYPES:
+            link.send_message(self._answer_query(connection_id, message))
+            return
+        if type(message) is RankRefused:
+            self.report_refusal(message.host, message.reason, message.group)
+            return
+        if self._machine.state is None:
+            if isinstance(link, Connection) and self._relay.adopt_connection(link, message):
+                return
+        elif type(message) is Hello:
+            self._aggregators.record_hello(link, message)
+        if self._history and type(message) in (Drain, Resize, RollBackJob):
+            self._history.write_event("received", message)
+        self._machine.handle_message(connection_id, message, time.monotonic())
+        self._execute_due_effects()
 
-        def handle_close() -> None:
-            del self._connections[connection_id]
-            self._subscriptions.remove_subscription(connection_id)
-            self._positions.remove_report(connection_id)
-            self._machine.handle_disconnect(connection_id, time.monotonic())
+    def _execute_due_effects(self) -> None:
+        if self._machine.has_work_before(self._timer_at):
             self._execute_effects()
 
-        connection: Connection[ToService] = Connection(ToServiceWire, handle_message, handle_close)
-        self._connections[connection_id] = connection
-        await connection.attach_client(client)
+    def _handle_close(self, connection_id: int) -> None:
+        del self._connections[connection_id]
+        self._subscriptions.remove_subscription(connection_id)
+        self._positions.remove_report(connection_id)
+        self._machine.handle_disconnect(connection_id, time.monotonic())
+        self._execute_due_effects()
+
+    def _close_link(self, link: ChildLink[Any]) -> None:
+        if isinstance(link, Tunnel) and link.is_open:
+            self._loop.call_soon(link.on_close)
+        link.close()
 
     def _notify_launchers(self) -> None:
         if self._failure.done():
@@ -272,6 +332,7 @@ class QuorumServer:
         batch = list(itertools.islice(statuses, MAX_STATUS_BATCH_COUNT))
         for receiver, status in batch:
             self._send_message((receiver,), status)
+        self._flush_uplinks()
         if len(batch) == MAX_STATUS_BATCH_COUNT:
             self._loop.call_later(TIMER_RESOLUTION_SECONDS, self._send_statuses, statuses)
         else:
@@ -312,7 +373,7 @@ class QuorumServer:
         # All messages of a batch reach a receiver in one write.
         sends = [effect for effect in effects if isinstance(effect, Send)]
         receivers = {c for send in sends for c in send.connections} if len(sends) > 1 else ()
-        coalescing = list(self._iter_connections(receivers))
+        coalescing = [c for c in self._iter_connections(receivers) if type(c) is Connection]
         for connection in coalescing:
             connection.coalesce_frames()
         events = []
@@ -321,7 +382,7 @@ class QuorumServer:
                 case Send():
                     self._send_message(effect.connections, effect.message)
                 case Close() if effect.connection in self._connections:
-                    self._connections[effect.connection].close()
+                    self._close_link(self._connections[effect.connection])
                 case Probe():
                     task = asyncio.create_task(self._probe_process(effect))
                     self._probes.add(task)
@@ -336,21 +397,25 @@ class QuorumServer:
                     self._log_notice(effect)
                 case QueryPeer() if effect.address not in self._queries:
                     self._queries[effect.address] = asyncio.create_task(self._query_peer(effect))
+        self._flush_uplinks()
         for connection in coalescing:
             connection.flush_frames()
         for event in events:
             self._record_event(event)
         self._incidents.follow_effects()
 
-    def _iter_connections(self, connection_ids: Iterable[int]) -> Iterator[Connection[ToService]]:
+    def _iter_connections(self, connection_ids: Iterable[int]) -> Iterator[ChildLink[Any]]:
         # Consecutive groups often share a host. In order of connection time the hosts alternate,
         # so none has to wait for the end of a long broadcast before it can start.
         return filter(None, map(self._connections.get, sorted(connection_ids)))
 
     def _send_message(self, connection_ids: tuple[int, ...], message: FromService) -> None:
-        Connection.broadcast_messages(
-            self._iter_connections(connection_ids), [pack_message(message)]
-        )
+        links = self._iter_connections(connection_ids)
+        self._unflushed_uplinks.update(queue_broadcast(links, pack_message(message)))
+
+    def _flush_uplinks(self) -> None:
+        while self._unflushed_uplinks:
+            self._unflushed_uplinks.pop().flush_messages()
 
     def _create_log_fields(self, cause: str, group: int | None) -> dict[str, object]:
         state = self._machine.state

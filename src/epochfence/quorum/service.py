@@ -45,7 +45,7 @@ WORKING_PEER_DELAY_SECONDS = 1.0
 """Added while another service claims to work, since the voters may be about to connect to it."""
 FENCED_DELAY_SECONDS = 2.0
 """A fenced service ignores votes for this long, while its groups move to its successor."""
-_STEP_TYPES = frozenset(
+STEP_MESSAGE_TYPES = frozenset(
     {messages.Acknowledge, messages.Heartbeat, messages.ProposalSynced, messages.UpdateAbsent}
 )
 
@@ -354,7 +354,7 @@ class ServiceMachine:
 
     def handle_message(self, connection: int, message: ToService, now: float) -> None:
         self._set_time(now)
-        if type(message) in _STEP_TYPES and type(role := self._role) is QuorumMachine:
+        if type(message) in STEP_MESSAGE_TYPES and type(role := self._role) is QuorumMachine:
             role.handle_message(connection, message, now)
             return
         self._connections.add(connection)

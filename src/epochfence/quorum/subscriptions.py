@@ -1,9 +1,10 @@
 """Decides when each launcher gets the part of the status that concerns it. No I/O."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
+from epochfence.protocol.records import Address
 from epochfence.protocol.status import (
     GroupState,
     LauncherStatus,
@@ -26,7 +27,8 @@ class _Subscription(NamedTuple):
 
 
 class Subscriptions:
-    def __init__(self) -> None:
+    def __init__(self, find_aggregator: Callable[[int], Address | None] = lambda _: None) -> None:
+        self._find_aggregator = find_aggregator
         self._subscriptions: dict[int, _Subscription] = {}
         self._status: Status | None = None
         self._drained_count = 0
@@ -158,6 +160,7 @@ class Subscriptions:
             peers=self._summarize_peers(connection),
             sealed_url=status.upload.url if status.upload and status.upload.is_sealed else None,
             is_uploading=self._is_uploading,
+            aggregator=self._find_aggregator(groups[0]) if groups else None,
             upload_error=self._upload_error,
             is_resuming=status.stall_kind == "recovering" and status.batch_count > 0,
         )

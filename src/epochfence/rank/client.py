@@ -283,7 +283,9 @@ class MemberClient:
             await self._leader.ranks.attach_aggregator(client)
         elif channel == Channel.RECALL:
             client.close()
-            if self._link and self._redirect and self._link_address != self._redirect.leader:
+            if self._leader:
+                self._leader.leave_aggregator()
+            elif self._link and self._redirect and self._link_address != self._redirect.leader:
                 self._link.close()
                 self._handle_link_closed(self._link)
         elif channel == Channel.PROBE:

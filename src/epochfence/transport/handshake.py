@@ -67,7 +67,7 @@ class Channel(IntEnum):
     RESULTS = 8
     AGGREGATOR = 9
     RECALL = 10
-    """A leader tells a rank behind an aggregator to connect directly. No frame follows."""
+    """A parent tells a child behind an aggregator to connect directly. No frame follows."""
 
 
 class ClientRefusedError(RefusedError):

@@ -13,6 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from epochfence.errors import ProtocolError
+from epochfence.protocol.rank_messages import UseAggregator
 from epochfence.protocol.records import (
     Address,
     EpochRecord,
@@ -48,7 +49,7 @@ class PackedReport(Message, frozen=True):
 
 
 ToServiceWire = ToService | PackedReport
-FromServiceWire = FromService | PackedDirective
+FromServiceWire = FromService | PackedDirective | UseAggregator
 PACKED_TYPES = frozenset({PackedProposal, PackedDirective})
 _Records = tuple[
     EpochRecord | None, tuple[EpochRecord, ...], ScheduleRevision | None, RestorePoints

@@ -11,9 +11,9 @@ from epochfence.errors import ConfigurationError, RefusedError
 from epochfence.launcher.watcher import RETRY_SECONDS, StatusWatcher
 from epochfence.pool.machine import STEADY_PROBE_SECONDS
 from epochfence.protocol.pool import AssignMachine, MachineReport
-from epochfence.protocol.records import Address
 from epochfence.protocol.service_messages import FromService, Refusal
 from epochfence.transport.connection import Connection
+from epochfence.transport.handshake import Channel
 
 logger = logging.getLogger(__name__)
 
@@ -39,17 +39,18 @@ class PoolConnection:
             logger.warning("waiting to join the pool: %s", refusal.reason)
         self._refusal = refusal.reason
 
-    async def _run_session(self, address: Address) -> None:
+    async def _run_session(self) -> None:
         """Return when the connection is closed or silent, or another service is active."""
         messages: asyncio.Queue[FromService | None] = asyncio.Queue()
         connection: Connection[FromService] = Connection(
             FromService, messages.put_nowait, lambda: messages.put_nowait(None)
         )
-        watcher = self._watcher
-        await connection.attach_socket(await watcher.connect_service(address))
+        watcher, route = self._watcher, self._watcher.locator.route
+        connected = await watcher.locator.connect_stream(Channel.SERVICE, watcher.credentials)
+        await connection.attach_socket(connected)
         sent, heard_at = None, time.monotonic()
         with closing(connection):
-            while watcher.locator.address == address:
+            while watcher.locator.route == route:
                 if (report := self._create_report()) != sent:
                     connection.send_message(sent := report)
                 try:
@@ -68,9 +69,9 @@ class PoolConnection:
     async def maintain_connection(self) -> None:
         """Run until cancelled. Raises ConfigurationError if the pool has another shape."""
         while True:
-            if address := self._watcher.locator.address:
+            if self._watcher.locator.address:
                 with suppress(OSError, RefusedError):  # The watcher reports a refusal.
-                    await self._run_session(address)
+                    await self._run_session()
             self.assignment = None
             await asyncio.sleep(random.uniform(RETRY_SECONDS / 2, 2 * RETRY_SECONDS))
             await self._watcher.locator.backoff.wait_for_retry()
