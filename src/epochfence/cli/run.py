@@ -231,6 +231,7 @@ def run_members(
     from epochfence.monitoring.logs import LOG_FORMAT_VARIABLE, configure_logging
     from epochfence.protocol.failure_domains import parse_failure_domain
     from epochfence.protocol.member_settings import DEFAULT_DATA_DIRECTORY, get_default_directory
+    from epochfence.protocol.limits import find_size_error
     from epochfence.protocol.records import MAX_GROUP_COUNT, Address, parse_address, parse_addresses
     from epochfence.transport.credentials import derive_run_id, find_run_id
     from epochfence.transport.handshake import load_token
@@ -240,6 +241,8 @@ def run_members(
     _validate_program(command[0])
     if group_size > MAX_GROUP_SIZE:
         raise ConfigurationError(f"--group-size={group_size} is outside 1..{MAX_GROUP_SIZE}")
+    if size_error := find_size_error(groups or 1, group_size):
+        raise ConfigurationError(size_error)
     options.require_positive("--silence-timeout", silence_timeout)
     if connect_timeout is not None:
         options.require_positive("--connect-timeout", connect_timeout)

@@ -29,6 +29,7 @@ from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol import service_messages as messages
 from epochfence.protocol.discovery import ServiceInfo
 from epochfence.protocol.inputs import Declaration, InputsAccepted, ReplacementNotice
+from epochfence.protocol.limits import merge_tensor_digests
 from epochfence.protocol.records import (
     LAST_CHECKPOINT_TIMEOUT_SECONDS,
     NO_STEP,
@@ -572,7 +573,7 @@ class GroupMachine:
         self.context.broadcast_command(Refusal(reason, is_fatal=True))
 
     def _collect_digests(self, rank: int, reply: messages.TensorDigests) -> None:
-        self._digests[rank] = reply.digests
+        self._digests[rank] = merge_tensor_digests(reply.digests, self.context.group_size)
         if len(self._digests) == self.context.group_size:
             digests = {
                 f"{name} (rank {rank})": digest

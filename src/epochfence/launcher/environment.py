@@ -11,6 +11,7 @@ from epochfence.errors import ConfigurationError, StorageError
 from epochfence.launcher.placement import Assignment
 from epochfence.launcher.runs import MAX_READ_RECORDS
 from epochfence.launcher.settings import LauncherSettings
+from epochfence.protocol.member_settings import DEFAULT_AGGREGATOR_FAN_OUT, MIN_SERVICE_AGGREGATOR_COUNT
 from epochfence.protocol.records import Address, HardState
 
 LOOPBACK_HOST = "127.0.0.1"
@@ -43,6 +44,13 @@ def reserve_port(ports: range | None) -> Iterator[socket.socket]:
                 yield reservation
                 return
     raise ConfigurationError("no port of --port-range is free for MASTER_PORT")
+
+
+def needs_leader_port(settings: LauncherSettings, group_count: int) -> bool:
+    """Return whether the ranks would delay the service if each asked it for its leader."""
+    text = settings.environment.get("EPOCHFENCE_AGGREGATOR_FAN_OUT", "")
+    fan_out = int(text) if text.isdecimal() else DEFAULT_AGGREGATOR_FAN_OUT
+    return group_count * (settings.group_size - 1) > MIN_SERVICE_AGGREGATOR_COUNT * fan_out
 
 
 def find_stored_job_id(data_directory: Path | None) -> str | None:

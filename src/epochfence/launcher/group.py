@@ -12,7 +12,7 @@ from pathlib import Path
 
 from epochfence.errors import ConfigurationError, RefusedError
 from epochfence.group.dialer import LocalHostFinder
-from epochfence.launcher.environment import LOOPBACK_HOST, create_rank_environment, reserve_port
+from epochfence.launcher.environment import LOOPBACK_HOST, create_rank_environment, needs_leader_port, reserve_port
 from epochfence.launcher.failure_kinds import parse_failure_kind
 from epochfence.launcher.output import STDERR, STDOUT, ExceptionRecorder, create_line_writer
 from epochfence.launcher.placement import Assignment
@@ -103,6 +103,7 @@ class GroupSupervisor:
         # It outlasts a supervision, so that a resumed one still knows that the disk is current.
         self._record_digests = create_memory_file(RECORD_DIGESTS_FILE_NAME) if 0 in ranks else None
         self._raising_rank: int | None = None
+        self._leader_port: int | None = None
         self._is_stopping = self._has_missed_end = False
         self._program_files = {rank: ProgramFile() for rank in ranks}
         self._has_successful_rank = False
@@ -483,13 +484,17 @@ class GroupSupervisor:
                 host = await finder.wait_for_host_async()
             reservation = stack.enter_context(reserve_port(settings.ports))
             master = Address(host, reservation.getsockname()[1])
+            status, self._leader_port = self._watcher.status, None
+            if status and needs_leader_port(settings, status.group_count):
+                self._leader_port = stack.enter_context(reserve_port(settings.ports)).getsockname()[1]
         if self.rendezvous is None:
             return master
         self._log_event(logging.INFO, "waiting for the group's other launchers")
         async with self._vote_in_background():
-            start = await self.rendezvous.join_round(master)
+            start = await self.rendezvous.join_round(master, self._leader_port)
         # The launchers of a round share one id, so each may drain that round and no other.
         self.launcher_id = f"{start.round_id:016x}"
+        self._leader_port = start.leader_port
         return start.master
 
     def _vote_in_background(self) -> AbstractAsyncContextManager[None]:
@@ -507,6 +512,8 @@ class GroupSupervisor:
             settings, self._assignment, rank, master, self.failures.total_count, self.launcher_id
         )
         variables["EPOCHFENCE_QUORUM"] = ",".join(map(str, self._watcher.quorum))
+        variables["EPOCHFENCE_LEADER_PORT"] = str(self._leader_port or "")
+        variables["EPOCHFENCE_LEADER_HOST"] = master.host if master and self.rendezvous else ""
         is_whole_job = not (settings.quorum or settings.groups)
         variables["EPOCHFENCE_EXCLUSIVE_QUORUM"] = (
             variables["EPOCHFENCE_QUORUM"] if is_whole_job else ""

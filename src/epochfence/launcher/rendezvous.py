@@ -51,11 +51,14 @@ class LauncherState(Message, frozen=True):
     """Its members have closed their last Replica, and exited with code 0."""
     is_pooled: bool = False
     """The pool has given it this index, so its predecessor's refusal is no incident."""
+    leader_port: int | None = None
+    """In a large job, launcher 0 has reserved this port on `master` for rank 0."""
 
 
 class StartRound(Message, frozen=True):
     round_id: int
     master: Address
+    leader_port: int | None = None
 
 
 class EndRound(Message, frozen=True):
@@ -143,7 +146,7 @@ class _Group:
             self._notify_round(round_id, state)
 
     def _start_round(self, master: Address) -> None:
-        start = StartRound(secrets.randbits(62), master)
+        start = StartRound(secrets.randbits(62), master, self.peers[0].state.leader_port)
         self._rounds, self._ready_indexes = {start.round_id: _Round(set(self.peers))}, set()
         for peer in list(self.peers.values()):
             peer.state = replace(peer.state, round_id=start.round_id, is_ready=False)
@@ -308,10 +311,10 @@ class RendezvousClient:
         if self._connection:
             self._connection.send_message(state)
 
-    async def join_round(self, master: Address | None) -> StartRound:
+    async def join_round(self, master: Address | None, leader_port: int | None = None) -> StartRound:
         """Wait for the group's other launchers. The result has the address that launcher 0 gave."""
         self.round_end, self.has_stopped_sibling = None, False
-        self._report_state(replace(self._state, round_id=None, is_ready=True, master=master))
+        self._report_state(replace(self._state, round_id=None, is_ready=True, master=master, leader_port=leader_port))
         return await self._starts.get()
 
     def leave_round(self) -> None:

@@ -168,6 +168,9 @@ def load_settings(**keywords: Unpack[SettingKeywords]) -> MemberSettings:
         interface_address=interface_address,
         aggregator_fan_out=read_setting("aggregator_fan_out", _parse_fan_out)
         or DEFAULT_AGGREGATOR_FAN_OUT,
+        # A launcher does not know which of the interfaces rank 0 uses.
+        leader_port=None if interface_address else read_setting("leader_port", _parse_index),
+        leader_host=read_setting("leader_host", str),
         warmup_check=read_setting("warmup_check", _parse_boolean) is not False,
         gradient_compression=read_setting("gradient_compression", _parse_compression),
     )

@@ -68,6 +68,7 @@ class TransferStatus(Record, frozen=True):
     group: int
     snapshot_step: int
     sources: tuple[int, ...]
+    """With hundreds of transfers and of sources, these are only the first ones."""
     progress: HealProgress
     bytes_per_second: float
     eta_seconds: float | None

@@ -11,9 +11,9 @@ from epochfence.protocol.batch_counts import (
     get_max_batch_count,
     parse_batch_counts,
 )
+from epochfence.protocol.limits import MAX_JOB_GROUP_COUNT
 from epochfence.protocol.records import (
     LAST_CHECKPOINT_TIMEOUT_SECONDS,
-    MAX_GROUP_COUNT,
     BatchCounts,
     JobRecord,
     SettingValue,
@@ -110,7 +110,7 @@ class QuorumSettings:
             raise ConfigurationError("--audit-interval needs --batches-per-step; pass it too")
         integer_ranges = {
             "audit_interval": (self.audit_interval, 0, 1 << 40),
-            "groups": (self.group_count, 1, MAX_GROUP_COUNT),
+            "groups": (self.group_count, 1, MAX_JOB_GROUP_COUNT),
             "min_replicas": (self.min_replicas, 1, self.group_count),
             "batch_lookahead": (self.batch_lookahead, 2, 1024),
             "checkpoint_interval": (self.checkpoint_interval, 1, 1 << 20),

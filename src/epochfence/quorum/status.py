@@ -6,6 +6,7 @@ from typing import Literal
 
 from epochfence.protocol.batch_counts import get_batch_count
 from epochfence.protocol.inputs import LAYOUT_PREFIX
+from epochfence.protocol.limits import MAX_STATUS_SOURCE_COUNT
 from epochfence.protocol.records import HealProgress, RestorePoint
 from epochfence.protocol.schedule import (
     count_batches_before,
@@ -313,7 +314,7 @@ def _get_group_state(state: JobState, group: Group, contributors: set[int]) -> G
     return next((name for condition, name in conditions if condition), "starting")
 
 
-def _create_transfer_status(group: Group, step_seconds: float | None) -> TransferStatus:
+def _create_transfer_status(group: Group, step_seconds: float | None, transfer_count: int) -> TransferStatus:
     transfer, samples = group.heal.transfer, group.heal.rate_samples
     assert transfer is not None
     progress = group.session.heartbeat.heal_progress or HealProgress()
@@ -327,7 +328,7 @@ def _create_transfer_status(group: Group, step_seconds: float | None) -> Transfe
         transfer.epoch,
         group.id,
         transfer.snapshot.step,
-        transfer.sources,
+        transfer.sources[: MAX_STATUS_SOURCE_COUNT // transfer_count],
         progress,
         rate,
         remaining_bytes / rate if rate else None,
@@ -360,15 +361,14 @@ def create_status(state: JobState) -> Status:
     contributors = set(state.schedule.contributors if epoch else ())
     job = state.job or (epoch.job if epoch else None)
     slow_groups, group_limit = describe_stragglers(state), state.group_limit
+    learners = [group for group in state.groups if group.heal.transfer]
     return Status(
         job_id=job.full_id if job else None,
         term=state.term.counter,
         epoch=state.epoch_number,
         saved_step=_get_known_saved_step(state),
         groups=epoch.groups if epoch else (),
-        transfers=tuple(
-            _create_transfer_status(g, step_seconds) for g in state.groups if g.heal.transfer
-        ),
+        transfers=tuple(_create_transfer_status(g, step_seconds, len(learners)) for g in learners),
         stall_reason=stall[1] if stall else None,
         stall_kind=get_stall_kind(stall) if stall else None,
         is_starting=stall is not None and stall[0] == "starting",

@@ -7,7 +7,7 @@ import math
 import secrets
 import socket
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from types import MappingProxyType
 from typing import Protocol
@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from epochfence.aggregator.process import AggregatorProcess, AggregatorSettings
 from epochfence.errors import RefusedError
-from epochfence.group.dialer import Dialer, LocalHostFinder, RefusalPolicy, sleep_with_jitter
+from epochfence.group.dialer import Dialer, LocalHostFinder, RefusalPolicy, draw_delay, sleep_with_jitter
 from epochfence.group.leader import Leader, RecordStore
 from epochfence.group.links import RECONNECT_TIMEOUT_SECONDS, LeaderLink
 from epochfence.group.machine import HEARTBEAT_SECONDS
@@ -52,6 +52,8 @@ logger = logging.getLogger(__name__)
 LEADER_SILENCE_SECONDS = 2.0
 RUN_CHECK_SECONDS = 1.0
 REDIRECT_TIMEOUT_SECONDS = 3.0
+SUPPLIED_LEADER_SECONDS = 40.0
+"""A rank tries the launcher's address of its leader for up to this long before the service."""
 LEAVE_WITHOUT_LEADER_SECONDS = 5.0
 """A leaving rank waits this long for a link, so that its whole group leaves with it."""
 _SESSION_COMMANDS = frozenset((Refusal, Release, ranks.Rollback, ranks.EnterEpoch))
@@ -103,7 +105,10 @@ class MemberClient:
         finder = LocalHostFinder(settings.quorum, settings.token, settings.advertise_host)
         is_new = not (has_job or has_launcher)  # Only its `quorum` may never have been valid.
         host = finder.wait_for_host() if is_new else finder.wait_for_host(math.inf, connect_timeout)
-        self._listener = create_listener(host, settings.ports, settings.token)
+        ports: Sequence[int] = settings.ports
+        if settings.rank == 0 and settings.leader_port:
+            ports = (settings.leader_port, *ports)
+        self._listener = create_listener(host, ports, settings.token)
         self.address = Address(*self._listener.getsockname()[:2])
         name = f"group-{settings.group}-rank-{settings.rank}-{self.process_id:016x}"
         self.history = HistoryWriter.create(settings.history_directory, name)
@@ -349,7 +354,22 @@ class MemberClient:
         silence = time.monotonic() - self._leader_heard_at
         return self._link is not None and silence < LEADER_SILENCE_SECONDS
 
+    async def _join_supplied_leader(self, port: int) -> None:
+        leader = Redirect(Address(self._settings.leader_host or self.address.host, port), 0)
+        deadline = time.monotonic() + draw_delay(SUPPLIED_LEADER_SECONDS)
+        for attempt_count in itertools.count():
+            # The service releases a rank whose leader has left.
+            if self._is_released or self._requests or time.monotonic() > deadline:
+                return
+            await sleep_with_jitter(attempt_count)
+            await self._connect_leader(leader)
+            if self._redirect:
+                self._refusals.record_connection()
+                return
+
     async def _maintain_link(self) -> None:
+        if self._settings.leader_port:
+            await self._join_supplied_leader(self._settings.leader_port)
         dialer = Dialer(self._executor.credentials, self._refusals)
         attempt_count = 0
         while not self._is_released:

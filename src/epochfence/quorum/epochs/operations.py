@@ -5,7 +5,8 @@ Before its epoch, an operation exists only in this term's memory, so a new term 
 
 from msgspec.structs import replace
 
-from epochfence.protocol.records import MAX_GROUP_COUNT, JobRecord, RestorePoint
+from epochfence.protocol.limits import MAX_JOB_GROUP_COUNT, find_size_error
+from epochfence.protocol.records import JobRecord, RestorePoint
 from epochfence.protocol.schedule import MAX_BATCH_COUNT
 from epochfence.protocol.service_messages import CommandResult, Resize, RollBackJob
 from epochfence.protocol.status import LeaveCause
@@ -57,11 +58,12 @@ def _find_error(state: JobState, command: Resize | RollBackJob) -> str | None:
     if not state.run_end.is_running:
         return RUN_ENDED_REASON
     if isinstance(command, Resize):
-        if 1 <= command.min_replicas <= command.group_count <= MAX_GROUP_COUNT:
-            return find_growth_error(state, command)
+        if 1 <= command.min_replicas <= command.group_count <= MAX_JOB_GROUP_COUNT:
+            size_error = find_size_error(command.group_count, len(state.job.layouts))
+            return size_error or find_growth_error(state, command)
         return (
             f"groups={command.group_count} and min_replicas={command.min_replicas} violate "
-            f"1 <= min_replicas <= groups <= {MAX_GROUP_COUNT}"
+            f"1 <= min_replicas <= groups <= {MAX_JOB_GROUP_COUNT}"
         )
     if _find_parent_job(state, command) is None:
         return f"the service runs job {state.job.full_id}, not {command.job_id}"
