@@ -21,16 +21,16 @@ class RecordingConnection:
         self.messages = []
         self.send_message = self.messages.append
 
-    @staticmethod
-    def broadcast_messages(connections, messages):
-        for connection in connections:
-            connection.messages += messages
+
+def record_broadcast(connections, message):
+    for connection in connections:
+        connection.send_message(message)
 
 
 @pytest.fixture
 def group(monkeypatch):
     """Return the launchers' connections, and a function that reports a launcher's state."""
-    monkeypatch.setattr(rendezvous, "Connection", RecordingConnection)
+    monkeypatch.setattr(rendezvous, "broadcast_message", record_broadcast)
     server = rendezvous.RendezvousServer()
     connections = [RecordingConnection() for _ in range(LAUNCHER_COUNT)]
 

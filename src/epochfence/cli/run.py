@@ -230,8 +230,8 @@ def run_members(
     from epochfence.monitoring.access import load_tls_context
     from epochfence.monitoring.logs import LOG_FORMAT_VARIABLE, configure_logging
     from epochfence.protocol.failure_domains import parse_failure_domain
-    from epochfence.protocol.member_settings import DEFAULT_DATA_DIRECTORY, get_default_directory
     from epochfence.protocol.limits import find_size_error
+    from epochfence.protocol.member_settings import DEFAULT_DATA_DIRECTORY, get_default_directory
     from epochfence.protocol.records import MAX_GROUP_COUNT, Address, parse_address, parse_addresses
     from epochfence.transport.credentials import derive_run_id, find_run_id
     from epochfence.transport.handshake import load_token

@@ -11,7 +11,10 @@ from epochfence.errors import ConfigurationError, StorageError
 from epochfence.launcher.placement import Assignment
 from epochfence.launcher.runs import MAX_READ_RECORDS
 from epochfence.launcher.settings import LauncherSettings
-from epochfence.protocol.member_settings import DEFAULT_AGGREGATOR_FAN_OUT, MIN_SERVICE_AGGREGATOR_COUNT
+from epochfence.protocol.member_settings import (
+    DEFAULT_AGGREGATOR_FAN_OUT,
+    MIN_SERVICE_AGGREGATOR_COUNT,
+)
 from epochfence.protocol.records import Address, HardState
 
 LOOPBACK_HOST = "127.0.0.1"

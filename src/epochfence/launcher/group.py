@@ -12,7 +12,12 @@ from pathlib import Path
 
 from epochfence.errors import ConfigurationError, RefusedError
 from epochfence.group.dialer import LocalHostFinder
-from epochfence.launcher.environment import LOOPBACK_HOST, create_rank_environment, needs_leader_port, reserve_port
+from epochfence.launcher.environment import (
+    LOOPBACK_HOST,
+    create_rank_environment,
+    needs_leader_port,
+    reserve_port,
+)
 from epochfence.launcher.failure_kinds import parse_failure_kind
 from epochfence.launcher.output import STDERR, STDOUT, ExceptionRecorder, create_line_writer
 from epochfence.launcher.placement import Assignment
@@ -486,7 +491,9 @@ class GroupSupervisor:
             master = Address(host, reservation.getsockname()[1])
             status, self._leader_port = self._watcher.status, None
             if status and needs_leader_port(settings, status.group_count):
-                self._leader_port = stack.enter_context(reserve_port(settings.ports)).getsockname()[1]
+                self._leader_port = stack.enter_context(reserve_port(settings.ports)).getsockname()[
+                    1
+                ]
         if self.rendezvous is None:
             return master
         self._log_event(logging.INFO, "waiting for the group's other launchers")

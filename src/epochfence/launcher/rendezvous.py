@@ -311,10 +311,16 @@ class RendezvousClient:
         if self._connection:
             self._connection.send_message(state)
 
-    async def join_round(self, master: Address | None, leader_port: int | None = None) -> StartRound:
+    async def join_round(
+        self, master: Address | None, leader_port: int | None = None
+    ) -> StartRound:
         """Wait for the group's other launchers. The result has the address that launcher 0 gave."""
         self.round_end, self.has_stopped_sibling = None, False
-        self._report_state(replace(self._state, round_id=None, is_ready=True, master=master, leader_port=leader_port))
+        self._report_state(
+            replace(
+                self._state, round_id=None, is_ready=True, master=master, leader_port=leader_port
+            )
+        )
         return await self._starts.get()
 
     def leave_round(self) -> None:

@@ -30,8 +30,8 @@ def merge_tensor_digests(digests: dict[str, str], group_size: int) -> dict[str, 
     items = sorted(digests.items())
     bounds = (len(items) * index // range_count for index in range(range_count + 1))
     return {
-        " to ".join(dict.fromkeys((items[start][0], items[stop - 1][0]))): xxhash.xxh3_128_hexdigest(
-            repr(items[start:stop]).encode()
-        )
+        " to ".join(
+            dict.fromkeys((items[start][0], items[stop - 1][0]))
+        ): xxhash.xxh3_128_hexdigest(repr(items[start:stop]).encode())
         for start, stop in pairwise(bounds)
     }

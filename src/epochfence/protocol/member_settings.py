@@ -76,7 +76,7 @@ class MemberSettings:
     failure_domain: str = ""
     aggregator_fan_out: int = DEFAULT_AGGREGATOR_FAN_OUT
     leader_port: int | None = None
-    """The launchers of a large job reserve this port for rank 0, so that no rank must ask for it."""
+    """The launchers of a large job reserve this port for rank 0, so no rank must ask for it."""
     leader_host: str | None = None
     """It is None if the whole group is on this machine."""
 

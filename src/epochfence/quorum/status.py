@@ -314,7 +314,9 @@ def _get_group_state(state: JobState, group: Group, contributors: set[int]) -> G
     return next((name for condition, name in conditions if condition), "starting")
 
 
-def _create_transfer_status(group: Group, step_seconds: float | None, transfer_count: int) -> TransferStatus:
+def _create_transfer_status(
+    group: Group, step_seconds: float | None, transfer_count: int
+) -> TransferStatus:
     transfer, samples = group.heal.transfer, group.heal.rate_samples
     assert transfer is not None
     progress = group.session.heartbeat.heal_progress or HealProgress()

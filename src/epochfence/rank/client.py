@@ -16,7 +16,13 @@ from msgspec.structs import replace
 
 from epochfence.aggregator.process import AggregatorProcess, AggregatorSettings
 from epochfence.errors import RefusedError
-from epochfence.group.dialer import Dialer, LocalHostFinder, RefusalPolicy, draw_delay, sleep_with_jitter
+from epochfence.group.dialer import (
+    Dialer,
+    LocalHostFinder,
+    RefusalPolicy,
+    draw_delay,
+    sleep_with_jitter,
+)
 from epochfence.group.leader import Leader, RecordStore
 from epochfence.group.links import RECONNECT_TIMEOUT_SECONDS, LeaderLink
 from epochfence.group.machine import HEARTBEAT_SECONDS

@@ -91,7 +91,9 @@ def check_hello(state: JobState, hello: Hello) -> str | None:
         return f"rank={hello.rank} is outside 0..group_size-1 with group_size={hello.group_size}"
     # Until its first epoch, the job's id yields to a higher term's, and its size to the majority's.
     if state.epoch is None:
-        return None if hello.job_id else find_size_error(state.settings.group_count, hello.group_size)
+        return (
+            None if hello.job_id else find_size_error(state.settings.group_count, hello.group_size)
+        )
     reason = _check_group_size(state, hello.group_size)
     return reason or _check_job_id(state, hello.group, hello.job_id)
 
