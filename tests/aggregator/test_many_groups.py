@@ -108,8 +108,8 @@ def test_launchers_meet_through_an_aggregator_and_without_it(job):
             await asyncio.sleep(0.02)
 
     async def start_round():
-        starts = await asyncio.gather(*(each.join_round(Address("host", 1)) for each in clients))
-        assert starts[0] == starts[1]
+        starts = await asyncio.gather(*(each.join_round(Address("host", 1), 2) for each in clients))
+        assert starts[0] == starts[1] and starts[1].leader_port == 2
 
     def count_connections(port):
         try:
