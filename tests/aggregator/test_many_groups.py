@@ -31,8 +31,8 @@ def list_peer_ports(pid):
     """Return the remote port of each established connection of `pid`."""
     rows = [line.split() for line in Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:]]
     ports = {f"socket:[{row[9]}]": int(row[2][-4:], 16) for row in rows if row[3] == "01"}
-    links = map(os.readlink, Path(f"/proc/{pid}/fd").iterdir())
-    return [ports[link] for link in links if link in ports]
+    names = (path.resolve().name for path in Path(f"/proc/{pid}/fd").iterdir())
+    return [ports[name] for name in names if name in ports]
 
 
 def wait_for_aggregators(nodes, service):
@@ -111,12 +111,6 @@ def test_launchers_meet_through_an_aggregator_and_without_it(job):
         starts = await asyncio.gather(*(each.join_round(Address("host", 1), 2) for each in clients))
         assert starts[0] == starts[1] and starts[1].leader_port == 2
 
-    def count_connections(port):
-        try:
-            return list_peer_ports(os.getpid()).count(port)
-        except OSError:
-            return None
-
     async def run_launchers():
         async with asyncio.timeout(TIMEOUT_SECONDS), asyncio.TaskGroup() as group:
             tasks = []
@@ -128,7 +122,7 @@ def test_launchers_meet_through_an_aggregator_and_without_it(job):
                 tasks.append(group.create_task(connection))
             port = watchers[0].locator.aggregator.port
             await start_round()
-            await wait_until(lambda: count_connections(port) == 4)
+            await wait_until(lambda: list_peer_ports(os.getpid()).count(port) == 4)
 
             await asyncio.to_thread(cluster.wait_until, lambda status: status.standbys)
             cluster.kill(cluster.services[0])
@@ -159,7 +153,7 @@ def test_only_a_group_that_is_silent_behind_an_aggregator_at_two_reviews_is_reca
         recalled.append(address.port)
 
     async def review_sessions():
-        state = JobState(QuorumSettings(3), Term(), (), 0.0)
+        state = JobState(QuorumSettings(3, 2), Term(), (), 0.0)
         service = aggregators.ServiceAggregators(Credentials(""))
         for group in state.groups:
             hello = Hello(group.id, 0, 1, 7, Address("host", group.id))

@@ -39,9 +39,9 @@ def test_launcher_reserves_one_port_per_leader(workspace):
     wait_for_steps(launcher.wait_for_address(), 0, 1, 2)
     ports = set()
     for event in workspace.get_events("started"):
-        entries = Path(f"/proc/{event['pid']}/environ").read_text().split("\0")
+        entries = Path(f"/proc/{event.pid}/environ").read_text().split("\0")
         (port,) = (e.partition("=")[2] for e in entries if e.startswith("EPOCHFENCE_LEADER_PORT="))
-        ports.add((event["group"], int(port)))
+        ports.add((event.group, int(port)))
     assert len(ports) == len({port for _, port in ports}) == 3
     for _, port in ports:
         with socket.create_connection(("127.0.0.1", port), timeout=60) as connection:

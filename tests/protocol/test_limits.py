@@ -15,12 +15,12 @@ from epochfence.transport.framing import MAX_FRAME_BYTES, encode_frame
 
 def test_too_many_groups_are_refused():
     with pytest.raises(ConfigurationError, match=r"groups=4097 is outside 1\.\.4096"):
-        QuorumSettings(4097)
+        QuorumSettings(4097, 1)
 
 
 @pytest.mark.parametrize(("group_size", "is_refused"), [(4096, False), (4097, True)])
 def test_first_hello_of_too_many_members_is_refused(group_size, is_refused):
-    machine = QuorumMachine(QuorumSettings(64), [], 1, 0.0)
+    machine = QuorumMachine(QuorumSettings(64, 33), [], 1, 0.0)
     machine.handle_message(0, Hello(0, 0, group_size, 1, Address("host", 1)), 0.0)
     (answer,) = (effect.message for effect in machine.take_effects() if type(effect) is Send)
     assert isinstance(answer, Refusal) == is_refused
@@ -40,7 +40,7 @@ def test_merged_digests_name_the_range_with_the_changed_tensor(group_size, expec
 
 
 def test_status_with_a_transfer_per_group_fits_a_frame():
-    state = QuorumMachine(QuorumSettings(limits.MAX_JOB_GROUP_COUNT), [], 1, 0.0).state
+    state = QuorumMachine(QuorumSettings(limits.MAX_JOB_GROUP_COUNT, 1), [], 1, 0.0).state
     sources = tuple(range(len(state.groups)))
     for group in state.groups:
         group.heal.transfer = TransferRecord("id", 1, group.id, Snapshot(0, ()), sources)
