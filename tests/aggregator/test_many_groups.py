@@ -79,6 +79,8 @@ def job(tmp_path):
 def test_faults_of_aggregators_and_a_takeover_remove_only_a_dead_group(job):
     cluster, nodes, pids = job
     first = cluster.wait_until(lambda status: status.standbys)
+    paths = cluster.history_directory.glob("group-1-rank-0-*")
+    assert sum(path.read_text().count('"Welcome"') for path in paths) == 1  # A move is no session.
     os.kill(pids[0], signal.SIGKILL)
     os.kill(pids[1], signal.SIGSTOP)
     try:
@@ -154,13 +156,13 @@ def test_only_a_group_that_is_silent_behind_an_aggregator_at_two_reviews_is_reca
 
     async def review_sessions():
         state = JobState(QuorumSettings(3, 2), Term(), (), 0.0)
-        service = aggregators.ServiceAggregators(Credentials(""))
+        service = aggregators.ServiceAggregators(Credentials(""), {}, None)
         for group in state.groups:
             hello = Hello(group.id, 0, 1, 7, Address("host", group.id))
             group.session.open(group.id, hello, None, 0.0)
-            service.record_hello(aggregators.Tunnel(None, group.id) if group.id else None, hello)
+        service._tunneled |= {1, 2}
         for now, expected in ((0.4, []), (0.6, []), (0.7, [1]), (0.8, [1])):
-            service.review_sessions(state, lambda _: None, now)
+            service.review_sessions(state, now)
             await asyncio.sleep(0)
             assert recalled == expected
             state.groups[2].session.record_liveness(0.65 if now > 0.5 else 0.0)

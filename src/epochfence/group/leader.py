@@ -5,8 +5,8 @@ import itertools
 import socket
 import time
 from collections.abc import Callable, Mapping
-from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, Protocol
 
 from msgspec.structs import replace
@@ -24,9 +24,9 @@ from epochfence.group.machine import MAX_FREQUENT_GROUP_COUNT, GroupMachine
 from epochfence.group.rank_connections import RankConnections
 from epochfence.group.session import LeaderIdentity
 from epochfence.monitoring.history import HistoryWriter
-from epochfence.protocol.discovery import ServiceInfo
+from epochfence.protocol.discovery import MoveSession, ServiceInfo
 from epochfence.protocol.member_settings import MemberSettings
-from epochfence.protocol.rank_messages import Join, RankCommand, RankReply, UseAggregator
+from epochfence.protocol.rank_messages import Join, RankCommand, RankReply
 from epochfence.protocol.records import Address, HardState, ProgressRecord
 from epochfence.protocol.service_messages import (
     Directive,
@@ -52,8 +52,6 @@ VOTE_SPREAD_SECONDS_PER_GROUP = 2e-4
 MAX_VOTE_SPREAD_SECONDS = 0.8
 REDIAL_SPREAD_SECONDS_PER_GROUP = 0.005
 STORAGE_RETRY_SECONDS = 1.0
-MOVE_TIMEOUT_SECONDS = 0.3
-"""A leader dials the service if its Hello through an aggregator is unanswered for this long."""
 
 
 class RecordStore(Protocol):
@@ -79,6 +77,9 @@ class _ServiceLink:
     """This is the service's address, even if the connection ends at an aggregator."""
     is_aggregated: bool = False
     connection: Connection[FromServiceWire] = field(init=False)
+    previous: Connection[FromServiceWire] | None = None
+    """During a move, this is the direct connection. Its messages precede `early_messages`."""
+    early_messages: list[FromServiceWire] = field(default_factory=list)
     session: int | None = None
     """It is None between two votes."""
     is_voting: bool = False
@@ -257,18 +258,32 @@ class Leader:
             if link.is_aggregated:
                 link.connection.close()
 
-    async def _move_session(self, previous: _ServiceLink, aggregator: Address) -> None:
-        with suppress(OSError, RefusedError):
-            connected = await connect_async(aggregator, Channel.SERVICE, self._credentials)
-            link = await self._create_link(connected, previous.address, is_aggregated=True)
-            session, now = self._context.session, time.monotonic()
-            if session is None or session != previous.session or self._machine.is_released:
-                link.connection.close()
-                return
-            self._reconnect_at = max(self._reconnect_at, now + MOVE_TIMEOUT_SECONDS)
-            self._machine.handle_session_closed(session, now)
-            await self._open_session(link)
-            previous.connection.close()  # An earlier close would make the service probe this port.
+    def _handle_move(self, link: _ServiceLink, move: MoveSession) -> None:
+        if move.is_offer:
+            if not link.is_aggregated and (self._move_task is None or self._move_task.done()):
+                self._move_task = asyncio.create_task(self._move_session(link, move))
+        elif previous := link.previous:
+            link.previous = None
+            previous.close()
+            link.connection.on_message = partial(self._handle_message, link)
+            for message in link.early_messages:
+                self._handle_message(link, message)
+            link.early_messages.clear()
+
+    async def _move_session(self, link: _ServiceLink, offer: MoveSession) -> None:
+        try:
+            connected = await connect_async(offer.aggregator, Channel.SERVICE, self._credentials)
+        except (OSError, RefusedError):
+            return
+        tunnel = self._create_connection(link)
+        tunnel.on_message = link.early_messages.append
+        await tunnel.attach_socket(connected)
+        if not (tunnel.is_open and link.connection.is_open):
+            tunnel.close()
+            return
+        link.previous, link.connection, link.is_aggregated = link.connection, tunnel, True
+        for connection in (link.previous, tunnel):
+            connection.send_message(replace(offer, is_offer=False))
 
     # The service.
 
@@ -337,50 +352,58 @@ class Leader:
         await event.wait()
         timer.cancel()
 
-    async def _create_link(
-        self, connected: socket.socket, address: Address, *, is_aggregated: bool = False
-    ) -> _ServiceLink:
-        machine, link = self._machine, _ServiceLink(address, is_aggregated)
+    def _handle_message(self, link: _ServiceLink, message: Any) -> None:
+        if (session := link.session) is None:
+            link.connection.close()
+            return
+        if type(message) is MoveSession:
+            self._handle_move(link, message)
+            return
+        link.answered.set()
+        link.is_voting = type(message) is RequestVote
+        if type(message) in PACKED_TYPES:
+            message = unpack_message(message)
+        if type(message) is Directive:
+            self._execute_effects()  # No command of an earlier attempt may follow it.
+        if isinstance(message, ServiceInfo | RequestVote):
+            self._addresses_changed.set()
+        elif self._history and not isinstance(message, Ping):
+            self._history.write_event("received", message)
+        if isinstance(message, Refusal):
+            failure = f"{link.address} refuses this group: {message.reason}"
+            self._machine.service.connection_failure = failure
+        self._machine.handle_service_message(session, message, time.monotonic())
 
-        def handle_message(message: Any) -> None:
-            if (session := link.session) is None:
-                link.connection.close()
-                return
-            if type(message) is UseAggregator:
-                if self._move_task is None or self._move_task.done():
-                    self._move_task = asyncio.create_task(self._move_session(link, message.address))
-                return
-            link.answered.set()
-            link.is_voting = type(message) is RequestVote and not is_aggregated
-            if type(message) in PACKED_TYPES:
-                message = unpack_message(message)
-            if type(message) is Directive:
-                self._execute_effects()  # No command of an earlier attempt may follow it.
-            if isinstance(message, ServiceInfo | RequestVote):
-                self._addresses_changed.set()
-            elif self._history and not isinstance(message, Ping):
-                self._history.write_event("received", message)
-            if isinstance(message, Refusal):
-                machine.service.connection_failure = (
-                    f"{address} refuses this group: {message.reason}"
-                )
-            machine.handle_service_message(session, message, time.monotonic())
-
-        def handle_close() -> None:
-            link.answered.set()
-            if self._idle_links.get(address) is link:
-                del self._idle_links[address]
-            if (session := link.session) is None:
-                return
+    def _end_link(self, link: _ServiceLink) -> None:
+        link.answered.set()
+        for connection in filter(None, (link.connection, link.previous)):
+            connection.close()
+        if self._idle_links.get(link.address) is link:
+            del self._idle_links[link.address]
+        session, link.session = link.session, None
+        if session is not None:
             del self._sessions[session]
-            machine.handle_session_closed(session, time.monotonic())
-            if machine.context.session is None:
+            self._machine.handle_session_closed(session, time.monotonic())
+            if self._context.session is None:
                 self._wake_dialers()
 
+    def _create_connection(self, link: _ServiceLink) -> Connection[FromServiceWire]:
+        def handle_close() -> None:
+            if connection in (link.connection, link.previous):
+                self._end_link(link)
+
         # The commands that follow from one read reach each rank in one write.
-        link.connection = Connection(
-            FromServiceWire, handle_message, handle_close, self._execute_effects
+        connection: Connection[FromServiceWire] = Connection(
+            FromServiceWire,
+            partial(self._handle_message, link),
+            handle_close,
+            self._execute_effects,
         )
+        return connection
+
+    async def _create_link(self, connected: socket.socket, address: Address) -> _ServiceLink:
+        link = _ServiceLink(address)
+        link.connection = self._create_connection(link)
         await link.connection.attach_socket(connected)
         return link
 

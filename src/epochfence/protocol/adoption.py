@@ -1,5 +1,6 @@
 """Decides from the groups' last acknowledgements whether a step may have been saved."""
 
+from bisect import bisect_left
 from collections.abc import Iterable
 
 from msgspec.structs import replace
@@ -114,7 +115,10 @@ def refute_claims(
         claim_order = (claim.epoch, step, claim.attempt)
         is_live = live_attempt is not None and live_attempt[0] == claim.epoch
         is_unverified = may_be_old or claim.epoch < member_epoch
-        if group not in claim.groups or claim.epoch < max(first_epoch, last_order[0]):
+        index = bisect_left(claim.groups, group)  # Like an epoch's groups, they ascend.
+        if claim.groups[index : index + 1] != (group,) or claim.epoch < max(
+            first_epoch, last_order[0]
+        ):
             claims.append(claim)
         elif last_order >= claim_order:
             assert acknowledgement is not None

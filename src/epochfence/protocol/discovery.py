@@ -47,6 +47,18 @@ class ServiceInfo(Message, frozen=True):
         return (self.is_working, self.is_active, self.term)
 
 
+class MoveSession(Message, frozen=True):
+    """Moves a leader's session to an aggregator, without losing or reordering a message.
+
+    The service offers the move. The leader repeats the offer as its last direct message and as its
+    first one in the tunnel, and the service then repeats it as its own last direct message.
+    """
+
+    move_id: int
+    aggregator: Address
+    is_offer: bool = False
+
+
 class ServiceAddresses:
     """The configured addresses, and those that services have named most recently."""
 

@@ -289,7 +289,7 @@ class RecordRefusal(Message, frozen=True):
 
 
 class UseAggregator(Message, frozen=True):
-    """The rank moves its link, or the leader its session, unless it cannot connect to `address`."""
+    """The rank moves its link to this aggregator, unless it cannot connect to it."""
 
     address: Address
 

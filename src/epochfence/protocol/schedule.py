@@ -159,6 +159,8 @@ def get_batch_lists(schedule: Schedule, step: int) -> BatchLists:
         return {group: (each,) if isinstance(each, int) else each for group, each in row.items()}
     offset, groups = _get_pool_offset(schedule, step), schedule.contributors
     if not schedule.batch_counts:
+        if offset >= len(schedule.returned) and not schedule.skipped:
+            return dict(zip(groups, zip(count(_get_pool_entry(schedule, offset))), strict=False))
         return {g: (_get_pool_entry(schedule, offset + i),) for i, g in enumerate(groups)}
     return {
         group: _list_pool_entries(schedule, offset + start, offset + stop)

@@ -1,17 +1,19 @@
 """Moves the sessions of a job with many groups to aggregators, and recalls the silent ones.
 
-A move or a recall is a reconnection, so the state machine knows nothing of aggregators.
+A move keeps the session, and a recall ends it, so the state machine knows nothing of aggregators.
 """
 
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Coroutine
-from dataclasses import dataclass
+import secrets
+from collections import defaultdict
+from collections.abc import Callable, Coroutine, Mapping
+from dataclasses import dataclass, field
 from typing import Any
 
 from epochfence.aggregator.uplink import ChildLink, Tunnel, Uplink, recall_child
-from epochfence.protocol.rank_messages import UseAggregator
+from epochfence.protocol.discovery import MoveSession
 from epochfence.protocol.records import Address
 from epochfence.protocol.service_messages import Hello
 from epochfence.quorum.state import Group, JobState
@@ -22,28 +24,48 @@ REVIEW_SECONDS = 0.1
 RECALL_SILENCE_SECONDS = 0.5
 """A group is recalled at the second review after this silence, or after half of its timeout."""
 MAX_RECALL_COUNT = 256
-MAX_MOVE_COUNT = 64
-"""This many groups are moved per review, since each one reports again."""
+MAX_MOVE_COUNT = 256
 MOVE_SECONDS, MAX_MOVE_SECONDS = 2.0, 60.0
 """The backoff between two moves of one group."""
 
 
 @dataclass(slots=True)
-class _Move:
+class _Backoff:
     retry_at: float = -math.inf
-    backoff_seconds: float = MOVE_SECONDS
+    seconds: float = MOVE_SECONDS
+
+
+@dataclass(slots=True)
+class _Move:
+    id: int
+    group: int
+    connection_id: int
+    tunnel: Tunnel[Any] | None = None
+    has_direct_link_ended: bool = False
+    early_messages: list[Any] = field(default_factory=list)
+    """These have arrived in `tunnel` before the last direct message."""
 
 
 class ServiceAggregators:
-    def __init__(self, credentials: Credentials) -> None:
-        self._credentials = credentials
+    def __init__(
+        self,
+        credentials: Credentials,
+        connections: Mapping[int, ChildLink[Any]],
+        attach_tunnel: Callable[[int, Tunnel[Any]], None],
+    ) -> None:
+        """`attach_tunnel` replaces an entry of the server's `connections`."""
+        self._credentials, self._connections = credentials, connections
+        self._attach_tunnel = attach_tunnel
         self.uplinks: set[Uplink[Any]] = set()
         self._addresses: dict[int, tuple[Uplink[Any], Address]] = {}
         """By group, its aggregator. The host's own session stays direct."""
         self._hosts: set[int] = set()
         self._tunneled: set[int] = set()
         """A group stays here after its tunnel has closed, which it may not have noticed."""
+        self._backoffs = defaultdict[int, _Backoff](_Backoff)
         self._moves: dict[int, _Move] = {}
+        """These are the offered moves, by connection."""
+        self._moves_by_id: dict[int, _Move] = {}
         self._silent: set[int] = set()
         self._recalled: set[int] = set()
         self.tasks: set[asyncio.Task[None]] = set()
@@ -82,17 +104,12 @@ class ServiceAggregators:
             self._addresses |= dict.fromkeys(groups, (uplink, registration.address))
             self._hosts = (self._hosts - set(groups)) | {host.group}
 
-    def record_hello(self, link: ChildLink[Any], hello: Hello) -> None:
-        if hello.rank or hello.is_voter or hello.is_probe:
-            return
-        if type(link) is Tunnel:
-            self._tunneled.add(hello.group)
-        else:
+    def record_hello(self, hello: Hello) -> None:
+        """Every session starts on a direct connection."""
+        if not (hello.rank or hello.is_voter or hello.is_probe):
             self._tunneled.discard(hello.group)
 
-    def review_sessions(
-        self, state: JobState | None, find_link: Callable[[int], ChildLink[Any] | None], now: float
-    ) -> None:
+    def review_sessions(self, state: JobState | None, now: float) -> None:
         """Call this every REVIEW_SECONDS, with a read of all sockets between two calls."""
         if state is None:
             self._tunneled.clear()
@@ -100,25 +117,50 @@ class ServiceAggregators:
                 uplink.close()
             return
         self._recall_silent_groups(state, now)
-        # A reconnection would delay an epoch change, and end the group's part of a checkpoint.
-        if state.history.commit_times and not (state.change.causes or state.checkpoints.write):
-            self._move_groups(state, find_link, now)
+        if state.history.commit_times and not state.change.causes:
+            self._offer_moves(state, now)
 
-    def _move_groups(
-        self, state: JobState, find_link: Callable[[int], ChildLink[Any] | None], now: float
-    ) -> None:
-        move_count = 0
+    def _offer_moves(self, state: JobState, now: float) -> None:
+        offer_count = 0
         for group_id in self._addresses.keys() - self._tunneled - self._hosts:
-            group, move = state.groups[group_id], self._moves.setdefault(group_id, _Move())
-            connection = group.session.connection
-            if now < move.retry_at or connection is None or not group.is_member:
+            session, backoff = state.groups[group_id].session, self._backoffs[group_id]
+            if now < backoff.retry_at or session.connection is None or session.report is None:
                 continue
-            if (link := find_link(connection)) and not group.departure.has_started:
-                link.send_message(UseAggregator(self._addresses[group_id][1]))
-                move.retry_at = now + move.backoff_seconds
-                move.backoff_seconds = min(2 * move.backoff_seconds, MAX_MOVE_SECONDS)
-                if (move_count := move_count + 1) == MAX_MOVE_COUNT:
+            if link := self._connections.get(session.connection):
+                if (move := self._moves.get(session.connection)) is None:
+                    move = _Move(secrets.randbits(62), group_id, session.connection)
+                    self._moves[move.connection_id] = self._moves_by_id[move.id] = move
+                link.send_message(MoveSession(move.id, self._addresses[group_id][1], is_offer=True))
+                backoff.retry_at = now + backoff.seconds
+                backoff.seconds = min(2 * backoff.seconds, MAX_MOVE_SECONDS)
+                if (offer_count := offer_count + 1) == MAX_MOVE_COUNT:
                     return
+
+    def handle_move(self, link: ChildLink[Any], message: MoveSession) -> None:
+        """Handle a leader's last direct message, or its first one in a tunnel."""
+        if (move := self._moves_by_id.get(message.move_id)) is None:
+            link.close()
+            return
+        if isinstance(link, Tunnel):
+            move.tunnel, link.on_message = link, move.early_messages.append
+        else:
+            move.has_direct_link_ended = True
+            self._tunneled.add(move.group)
+        if (tunnel := move.tunnel) and move.has_direct_link_ended:
+            self.forget_connection(move.connection_id)
+            direct = self._connections[move.connection_id]
+            direct.send_message(message)
+            self._attach_tunnel(move.connection_id, tunnel)
+            direct.close()
+            is_closed = not tunnel.is_open
+            for early_message in move.early_messages:
+                tunnel.on_message(early_message)
+            if is_closed:
+                tunnel.on_close()
+
+    def forget_connection(self, connection_id: int) -> None:
+        if move := self._moves.pop(connection_id, None):
+            del self._moves_by_id[move.id]
 
     def _recall_silent_groups(self, state: JobState, now: float) -> None:
         limit = now - min(RECALL_SILENCE_SECONDS, state.settings.heartbeat_timeout / 2)

@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from epochfence.aggregator.uplink import ChildLink, Tunnel, Uplink, queue_broadcast
 from epochfence.errors import EpochfenceError, ProtocolError, RefusedError
 from epochfence.monitoring.history import HistoryWriter
+from epochfence.protocol.discovery import MoveSession
 from epochfence.protocol.incidents import GetIncidents
 from epochfence.protocol.records import NO_STEP, Address
 from epochfence.protocol.script_positions import ReportScriptPosition
@@ -119,7 +120,7 @@ class QuorumServer:
         """Handlers of further channels on the service's port."""
         self.tunnel_handlers: dict[type, Callable[[Tunnel[Any]], None]] = {}
         """These are the same for aggregators' tunnels, by the type of the first message."""
-        self._aggregators = ServiceAggregators(self._token)
+        self._aggregators = ServiceAggregators(self._token, self._connections, self._attach_tunnel)
         self._unflushed_uplinks: set[Uplink[Any]] = set()
         self._subscriptions = Subscriptions(self._aggregators.find_address)
         self._positions = ScriptPositions()
@@ -237,30 +238,37 @@ class QuorumServer:
         if channel != Channel.SERVICE:
             raise ProtocolError(f"channel {channel} is not served by the quorum service")
         connection_id = next(self._connection_ids)
-        self._connections[connection_id] = connection = Connection(
+        connection: Connection[Any] = Connection(
             ToServiceWire,
             partial(self._handle_message, connection_id),
-            partial(self._handle_close, connection_id),
+            lambda: self._handle_close(connection_id, connection),
             self._execute_due_effects,
         )
+        self._connections[connection_id] = connection
         await connection.attach_client(client)
+
+    def _attach_tunnel(self, connection_id: int, tunnel: Tunnel[Any]) -> None:
+        self._connections[connection_id] = tunnel
+        tunnel.on_message = partial(self._handle_message, connection_id)
+        tunnel.on_close = partial(self._handle_close, connection_id, tunnel)
 
     async def _attach_aggregator(self, client: socket.socket) -> None:
         def open_tunnel(tunnel: Tunnel[Any], message: Any) -> None:
+            if type(message) is MoveSession:
+                self._aggregators.handle_move(tunnel, message)
+                return
             if handler := self.tunnel_handlers.get(type(message)):
                 handler(tunnel)
             else:
-                self._connections[connection_id := next(self._connection_ids)] = tunnel
-                tunnel.on_message = partial(self._handle_message, connection_id)
-                tunnel.on_close = partial(self._handle_close, connection_id)
+                self._attach_tunnel(next(self._connection_ids), tunnel)
             tunnel.on_message(message)
 
-        def attach_tunnel(tunnel: Tunnel[Any]) -> None:
+        def accept_tunnel(tunnel: Tunnel[Any]) -> None:
             tunnel.on_message, tunnel.on_close = partial(open_tunnel, tunnel), lambda: None
 
         uplink: Uplink[Any] = Uplink(
             reduce(operator.or_, self.tunnel_handlers, ToServiceWire),
-            attach_tunnel,
+            accept_tunnel,
             lambda uplink: self._aggregators.update_uplink(uplink, self._machine.state),
             self._execute_due_effects,
         )
@@ -271,8 +279,7 @@ class QuorumServer:
             return
         self._loop.call_later(REVIEW_SECONDS, self._review_aggregators)
         if self._aggregators.is_used:
-            state, now = self._machine.state, time.monotonic()
-            self._aggregators.review_sessions(state, self._connections.get, now)
+            self._aggregators.review_sessions(self._machine.state, time.monotonic())
 
     def _handle_message(self, connection_id: int, message: Any) -> None:
         if type(message) in STEP_MESSAGE_TYPES:  # Their effects follow the end of the read.
@@ -284,6 +291,9 @@ class QuorumServer:
         if type(message) in _QUERY_TYPES:
             link.send_message(self._answer_query(connection_id, message))
             return
+        if type(message) is MoveSession:
+            self._aggregators.handle_move(link, message)
+            return
         if type(message) is RankRefused:
             self.report_refusal(message.host, message.reason, message.group)
             return
@@ -291,7 +301,7 @@ class QuorumServer:
             if isinstance(link, Connection) and self._relay.adopt_connection(link, message):
                 return
         elif type(message) is Hello:
-            self._aggregators.record_hello(link, message)
+            self._aggregators.record_hello(message)
         if self._history and type(message) in (Drain, Resize, RollBackJob):
             self._history.write_event("received", message)
         self._machine.handle_message(connection_id, message, time.monotonic())
@@ -301,8 +311,11 @@ class QuorumServer:
         if self._machine.has_work_before(self._timer_at):
             self._execute_effects()
 
-    def _handle_close(self, connection_id: int) -> None:
+    def _handle_close(self, connection_id: int, link: ChildLink[Any]) -> None:
+        if self._connections.get(connection_id) is not link:  # Its session has moved.
+            return
         del self._connections[connection_id]
+        self._aggregators.forget_connection(connection_id)
         self._subscriptions.remove_subscription(connection_id)
         self._positions.remove_report(connection_id)
         self._machine.handle_disconnect(connection_id, time.monotonic())

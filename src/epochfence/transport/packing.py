@@ -13,7 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from epochfence.errors import ProtocolError
-from epochfence.protocol.rank_messages import UseAggregator
+from epochfence.protocol.discovery import MoveSession
 from epochfence.protocol.records import (
     Address,
     EpochRecord,
@@ -48,8 +48,8 @@ class PackedReport(Message, frozen=True):
     """The report's records that list all groups. The service decodes equal ones only once."""
 
 
-ToServiceWire = ToService | PackedReport
-FromServiceWire = FromService | PackedDirective | UseAggregator
+ToServiceWire = ToService | PackedReport | MoveSession
+FromServiceWire = FromService | PackedDirective | MoveSession
 PACKED_TYPES = frozenset({PackedProposal, PackedDirective})
 _Records = tuple[
     EpochRecord | None, tuple[EpochRecord, ...], ScheduleRevision | None, RestorePoints

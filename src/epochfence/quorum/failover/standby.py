@@ -29,7 +29,7 @@ from epochfence.quorum.store.witness import can_replace_quorum
 
 VOTE_LIFETIME_SECONDS = 2.0
 """Twice the longest interval between two votes of a group."""
-REHEARSAL_SECONDS_PER_GROUP = 1.5e-4
+REHEARSAL_SECONDS_PER_GROUP = 3e-4
 NO_VOTES_REASON = "no group asks for a takeover"
 MANUAL_COMMAND = "epochfence recover --take-over"
 UNKNOWN_SETTINGS_REASON = (
@@ -119,7 +119,7 @@ class Election:
         self._requests: dict[int, tuple[Hello, EpochRecord | None]] = {}
         self._leaders: dict[int, tuple[Hello, float]] = {}
         self._votes: dict[int, _Vote] = {}
-        self._rehearsed_at = -math.inf
+        self._rehearse_at = -math.inf
         self._viable_since: float | None = None
         self.saved_position = get_saved_position(JobState(self.options, Term(), log, 0.0))
         self._peer_position: SavedPosition | None = None
@@ -248,9 +248,10 @@ class Election:
 
     def review_votes(self, now: float, delay: float) -> bool:
         """Return whether the votes suffice, and did again when they were repeated after `delay`."""
-        if now - self._rehearsed_at < REHEARSAL_SECONDS_PER_GROUP * len(self._votes):
+        if now < self._rehearse_at:
             return False
-        self._rehearsed_at, oldest = now, now - VOTE_LIFETIME_SECONDS
+        self._rehearse_at = now + REHEARSAL_SECONDS_PER_GROUP * len(self._votes)
+        oldest = now - VOTE_LIFETIME_SECONDS
         self._votes = {g: vote for g, vote in self._votes.items() if vote.received_at >= oldest}
         votes = list(self._votes.values())
         if not votes:
@@ -262,4 +263,6 @@ class Election:
         if self._viable_since is None:
             self.reason, self._viable_since = "enough groups ask for a takeover", now
         repeated = [vote for vote in votes if vote.received_at >= self._viable_since + delay]
+        if len(repeated) == len(votes):
+            return True
         return bool(repeated) and self._rehearse_recovery(repeated, now) is None

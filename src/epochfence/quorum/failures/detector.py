@@ -79,7 +79,8 @@ def _count_replacements(state: JobState) -> int:
 def _remove_silent_groups(state: JobState, members: list[Group], is_any_waiting: bool) -> None:
     _extend_grace_period(state, members)
     timeout = state.settings.heartbeat_timeout * state.suspicion.timeout_factor
-    suspects = [group for group in members if state.get_silence(group) > timeout / 2]
+    now = state.now
+    suspects = [group for group in members if now - group.session.heard_at > timeout / 2]
     if not suspects:  # The tick of a large job would delay the first suspicion.
         state.has_reached(min(group.session.heard_at for group in members) + timeout / 2)
     state.suspicion.record_suspects({group.id for group in suspects}, state.now)
@@ -138,7 +139,9 @@ def _remove_unreachable_groups(state: JobState, members: list[Group], waiting: s
 
 def detect_failures(state: JobState) -> None:
     members = state.get_members()
-    waiting = {group.id for group in members if state.is_waiting_for_commit(group)}
+    step = state.saved_step + 1
+    candidates = (group for group in members if group.session.heartbeat.waiting_step == step)
+    waiting = {group.id for group in candidates if state.is_waiting_for_commit(group)}
     if members:
         barrier_age = state.now - state.suspicion.barrier_blocked_at
         is_barrier_blocked = barrier_age <= state.settings.heartbeat_timeout

@@ -3,7 +3,8 @@
 from collections import Counter
 from dataclasses import dataclass, field
 
-from epochfence.protocol.records import StepValue
+from epochfence.protocol.records import BatchLists, Schedule, StepValue
+from epochfence.protocol.schedule import get_batch_lists
 from epochfence.protocol.status import StallKind
 from epochfence.quorum.state.audit import AuditRound
 from epochfence.quorum.state.epoch_change import Debounce
@@ -41,6 +42,14 @@ class Attempt:
         self.stall: tuple[StallKind, str] | None = None
         self.is_adopted_step_irreproducible = False
         self.tensor_digests: dict[int, dict[str, str]] = {}
+        self._batch_lists: tuple[Schedule, int, BatchLists] | None = None
+
+    def get_batch_lists(self, schedule: Schedule, step: int) -> BatchLists:
+        """Compute them once for all acknowledgements of `step`."""
+        cached = self._batch_lists
+        if cached is None or cached[0] is not schedule or cached[1] != step:
+            cached = self._batch_lists = (schedule, step, get_batch_lists(schedule, step))
+        return cached[2]
 
     def start_attempt(self, number: int) -> None:
         self.number, self.tally, self.retry_at = number, Tally(), None

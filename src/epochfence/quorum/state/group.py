@@ -122,7 +122,10 @@ class Session:
         self.apply_seconds = apply_seconds
         self.acknowledged_busy_seconds = max(self.ended_busy_seconds, apply_seconds)
         self.longest_busy_seconds = self.ended_busy_seconds = 0.0
-        if self.get_busy_seconds() > 1:  # Heartbeats are sparse while steps are saved.
+        # Heartbeats are sparse while steps are saved. The sum is a cheap upper bound.
+        heartbeat = self.heartbeat
+        max_seconds = heartbeat.busy_seconds + self._gil_seconds + self._watched_seconds
+        if max_seconds > 1 and self.get_busy_seconds() > 1:
             self._mark_idle()
 
     def _mark_idle(self) -> None:

@@ -238,7 +238,9 @@ class JobState:
     @property
     def attempt_order(self) -> tuple[int, int, int]:
         """The epoch, step and number of the current attempt."""
-        return (self.epoch_number, self.saved_step + 1, self.attempt.number)
+        epoch, commit = self.history.epoch, self.history.commit
+        step = commit.value.step + 1 if commit else NO_STEP + 1
+        return (epoch.number if epoch else 0, step, self.attempt.number)
 
     @property
     def is_adopted_step_claimed(self) -> bool:
@@ -300,7 +302,8 @@ class JobState:
         return self.now - group.session.heard_at
 
     def is_responsive(self, group: Group) -> bool:
-        return group.has_reported and self.get_silence(group) <= self.settings.heartbeat_timeout
+        session, timeout = group.session, self.settings.heartbeat_timeout
+        return session.report is not None and self.now - session.heard_at <= timeout
 
     def is_at_head(self, group: Group) -> bool:
         """Return whether a group outside the epoch holds the head on every rank."""

@@ -8,7 +8,6 @@ from epochfence.protocol.records import CommitRecord, StepValue
 from epochfence.protocol.schedule import (
     compute_list_digest,
     count_batches,
-    get_batch_list,
     get_max_list_length,
     list_contributors,
 )
@@ -50,7 +49,7 @@ def handle_acknowledge(state: JobState, group: Group, message: Acknowledge) -> N
     group.session.record_acknowledgement(message.apply_seconds, state.now)
     acknowledgement = message.acknowledgement
     step = acknowledgement.value.step
-    indexes = get_batch_list(schedule, step, group.id)
+    indexes = state.attempt.get_batch_lists(schedule, step).get(group.id, ())
     expected = (indexes[0] if indexes else None, compute_list_digest(indexes))
     if (acknowledgement.batch_index, acknowledgement.list_digest) != expected:
         listed = ", ".join(map(str, indexes)) or None
@@ -171,8 +170,9 @@ def _suspend_slow_disks(state: JobState, members: list[Group]) -> None:
         if slow
         else 0
     )
+    limit = max(limit, SLOW_SYNC_SECONDS)
     for group in members:
-        is_slow = group.steps.sync_seconds > max(limit, SLOW_SYNC_SECONDS)
+        is_slow = group.steps.sync_seconds > limit
         if group.disk.count_slow_syncs(is_slow) == SLOW_SYNC_STEPS:
             suspend_storage(state, group, f"a sync takes {group.steps.sync_seconds:.2f} s")
 
