@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from epochfence.launcher.rendezvous import RendezvousClient
 from epochfence.launcher.watcher import StatusWatcher
@@ -180,3 +181,38 @@ def test_default_fan_out_gives_each_group_at_most_one_aggregator(group_count, ho
     assert sum(map(bool, blocks)) == host_count
     expected = [group for group in range(group_count) if group % 64] if host_count else []
     assert [group for block in blocks for group in block] == expected
+
+
+class RecordingLink:
+    """It stands in for a direct connection, and for the uplink of a tunnel."""
+
+    def __init__(self):
+        self.messages, self.tunnels = [], {}
+        self.send_message = self.messages.append
+
+    def close(self):
+        self.messages.append("closed")
+
+
+@pytest.mark.parametrize("is_tunnel_closed", [False, True])
+def test_messages_in_a_tunnel_wait_for_the_last_direct_one(is_tunnel_closed):
+    direct, uplink, received = RecordingLink(), RecordingLink(), []
+
+    def attach_tunnel(connection_id, tunnel):
+        tunnel.on_message, tunnel.on_close = received.append, lambda: received.append("closed")
+
+    state = JobState(QuorumSettings(2, 2), Term(), (), 0.0)
+    state.history.commit_times.append(0.0)
+    state.groups[1].session.connection, state.groups[1].session.report = 5, object()
+    service = aggregators.ServiceAggregators(Credentials(""), {5: direct}, attach_tunnel)
+    service._addresses[1] = (uplink, Address("host", 1))
+    service.review_sessions(state, 0.0)
+    move = replace(direct.messages.pop(), is_offer=False)
+    tunnel = aggregators.Tunnel(uplink, 0)
+    uplink.tunnels = {} if is_tunnel_closed else {0: tunnel}
+    service.handle_move(tunnel, move)
+    tunnel.on_message("early")
+    assert received == direct.messages == []
+    service.handle_move(direct, move)
+    assert received == ["early", *["closed"] * is_tunnel_closed]
+    assert direct.messages == [move, "closed"]
