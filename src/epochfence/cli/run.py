@@ -230,9 +230,9 @@ def run_members(
     from epochfence.monitoring.access import load_tls_context
     from epochfence.monitoring.logs import LOG_FORMAT_VARIABLE, configure_logging
     from epochfence.protocol.failure_domains import parse_failure_domain
-    from epochfence.protocol.limits import find_size_error
+    from epochfence.protocol.limits import MAX_JOB_GROUP_COUNT, find_size_error
     from epochfence.protocol.member_settings import DEFAULT_DATA_DIRECTORY, get_default_directory
-    from epochfence.protocol.records import MAX_GROUP_COUNT, Address, parse_address, parse_addresses
+    from epochfence.protocol.records import Address, parse_address, parse_addresses
     from epochfence.transport.credentials import derive_run_id, find_run_id
     from epochfence.transport.handshake import load_token
     from epochfence.transport.interfaces import parse_interfaces
@@ -290,7 +290,7 @@ def run_members(
         position = dataclasses.replace(position, local_index=None)
     has_service = quorum is None or listen is not None
     # The count of an existing service is not known yet, so any count must pass the checks.
-    group_count = groups or (1 if has_service else MAX_GROUP_COUNT)
+    group_count = groups or (1 if has_service else MAX_JOB_GROUP_COUNT)
     service_options = format_job_options(group_count, job_options)
     if not has_service and (service_options or http or certificate_file or key_file):
         raise ConfigurationError(
