@@ -28,7 +28,6 @@ from epochfence.transport.handshake import RESPONSE, Channel, get_requested_chan
 from epochfence.transport.sockets import LISTEN_BACKLOG, enable_keepalive, raise_file_limit
 
 REPORT_SECONDS = 0.25
-START_SPREAD_SECONDS = 2.0
 PACKET_HEADER_BYTES = 66
 """Ethernet, IPv4, and TCP with timestamps."""
 CLOSING_PACKET_COUNT = 2
@@ -80,9 +79,14 @@ class CountingRelay:
 
 
 async def run_launcher(
-    watcher: StatusWatcher, group: int, rank: int, group_size: int, started: list[StatusWatcher]
+    watcher: StatusWatcher,
+    group: int,
+    rank: int,
+    options: argparse.Namespace,
+    started: list[StatusWatcher],
 ) -> None:
-    await asyncio.sleep(random.uniform(0, START_SPREAD_SECONDS))
+    group_size = options.group_size
+    await asyncio.sleep(random.uniform(0, options.start_seconds))
     watcher.watch_groups([group])
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(watcher.watch_status())
@@ -111,7 +115,7 @@ async def run_launchers(options: argparse.Namespace) -> None:
         for group in options.groups:
             for rank in range(options.group_size):
                 watcher = StatusWatcher(quorum, Credentials(load_token()))
-                tasks.create_task(run_launcher(watcher, group, rank, options.group_size, started))
+                tasks.create_task(run_launcher(watcher, group, rank, options, started))
         while True:
             await asyncio.sleep(REPORT_SECONDS)
             if len(started) == len(options.groups) * options.group_size:
@@ -124,6 +128,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--groups", type=parse_group_range, required=True, metavar="FIRST-LAST")
     parser.add_argument("--group-size", type=int, default=1)
+    parser.add_argument("--start-seconds", type=float, default=2.0, help="the spread of the starts")
     parser.add_argument("--count-traffic", action="store_true", help="connect through a relay")
     arguments = parser.parse_args()
     raise_file_limit()

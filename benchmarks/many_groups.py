@@ -66,9 +66,11 @@ class Job:
             ports = f"{FIRST_MEMBER_PORT + groups[0]}-{LAST_MEMBER_PORT}"
             node.environment |= {"EPOCHFENCE_PORT_RANGE": ports}
             node.environment |= {"STAND_IN_GROUP_SIZE": str(group_size)}
-        size = f"--group-size={max(1, group_size // RANKS_PER_MACHINE)}"
+        machine_count = max(1, group_size // RANKS_PER_MACHINE)
+        start_seconds = cluster.group_count * machine_count / options.launcher_rate
+        sizes = [f"--group-size={machine_count}", f"--start-seconds={start_seconds}"]
         for groups in split_groups(cluster.group_count, LAUNCHER_PROCESS_COUNT):
-            command = create_command("lightweight_launchers.py", groups, size)
+            command = create_command("lightweight_launchers.py", groups, *sizes)
             node = cluster.create_member(groups[0], 0, suffix="-launchers", command=command)
             self.launchers += [node] if options.launchers else []
 
@@ -180,6 +182,7 @@ def run_benchmark():
     parser.add_argument("--compute-seconds", type=float, default=0.0)
     parser.add_argument("--processes", type=int, default=len(cores), help="of leaders")
     parser.add_argument("--half-core", action="store_true", help="in the restart and the takeover")
+    parser.add_argument("--launcher-rate", type=float, default=800.0, help="starts per second")
     parser.add_argument("--launchers", action=argparse.BooleanOptionalAction, default=True)
     options = parser.parse_args()
     if len(cores) < 3:

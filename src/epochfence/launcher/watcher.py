@@ -162,9 +162,11 @@ class StatusWatcher:
                 await self._request_status()
 
     async def _request_status(self) -> LauncherStatus | None:
-        requested_at = time.monotonic()
+        requested_at, backoff = time.monotonic(), self.locator.backoff
+        # When thousands of launchers start, a short timeout would waste each completed handshake.
+        timeout = REQUEST_TIMEOUT_SECONDS + (0.0 if self.status else backoff.get_delay_limit())
         try:
-            answer = await self.send_command(Subscribe(self._groups), REQUEST_TIMEOUT_SECONDS)
+            answer = await self.send_command(Subscribe(self._groups), timeout)
         except RefusedError as error:
             if self.status is None:
                 has_stored_job = self.credentials.find_job_id() is not None
@@ -178,6 +180,8 @@ class StatusWatcher:
             self._refusal = str(error)
             return None
         if not isinstance(answer, LauncherStatus):
+            if self.status is None and (seconds := time.monotonic() - requested_at) >= timeout:
+                backoff.record_attempt(seconds, is_successful=False)
             return None
         self._record_status(answer, requested_at)
         return answer
