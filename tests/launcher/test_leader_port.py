@@ -4,9 +4,10 @@ import socket
 import sys
 from pathlib import Path
 
+from launcher.commands import create_program_command, wait_for_steps
+
 from epochfence.launcher.environment import reserve_port
 from epochfence.testing.cluster import Cluster
-from launcher.commands import create_program_command, wait_for_steps
 
 COMMAND = [sys.executable, "-m", "epochfence.testing.lightweight", "--groups=0"]
 
