@@ -5,13 +5,11 @@ A move keeps the session, and a recall ends it, so the state machine knows nothi
 
 import asyncio
 import logging
-import math
-import secrets
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Mapping
-from dataclasses import dataclass, field
 from typing import Any
 
+from epochfence.aggregator.moves import Move, MoveBackoff
 from epochfence.aggregator.uplink import ChildLink, Tunnel, Uplink, recall_child
 from epochfence.protocol.discovery import MoveSession
 from epochfence.protocol.records import Address
@@ -25,25 +23,6 @@ RECALL_SILENCE_SECONDS = 0.5
 """A group is recalled at the second review after this silence, or after half of its timeout."""
 MAX_RECALL_COUNT = 256
 MAX_MOVE_COUNT = 256
-MOVE_SECONDS, MAX_MOVE_SECONDS = 2.0, 60.0
-"""The backoff between two moves of one group."""
-
-
-@dataclass(slots=True)
-class _Backoff:
-    retry_at: float = -math.inf
-    seconds: float = MOVE_SECONDS
-
-
-@dataclass(slots=True)
-class _Move:
-    id: int
-    group: int
-    connection_id: int
-    tunnel: Tunnel[Any] | None = None
-    has_direct_link_ended: bool = False
-    early_messages: list[Any] = field(default_factory=list)
-    """These have arrived in `tunnel` before the last direct message."""
 
 
 class ServiceAggregators:
@@ -62,10 +41,10 @@ class ServiceAggregators:
         self._hosts: set[int] = set()
         self._tunneled: set[int] = set()
         """A group stays here after its tunnel has closed, which it may not have noticed."""
-        self._backoffs = defaultdict[int, _Backoff](_Backoff)
-        self._moves: dict[int, _Move] = {}
+        self._backoffs = defaultdict[int, MoveBackoff](MoveBackoff)
+        self._moves: dict[int, Move] = {}
         """These are the offered moves, by connection."""
-        self._moves_by_id: dict[int, _Move] = {}
+        self._moves_by_id: dict[int, Move] = {}
         self._silent: set[int] = set()
         self._recalled: set[int] = set()
         self.tasks: set[asyncio.Task[None]] = set()
@@ -128,11 +107,10 @@ class ServiceAggregators:
                 continue
             if link := self._connections.get(session.connection):
                 if (move := self._moves.get(session.connection)) is None:
-                    move = _Move(secrets.randbits(62), group_id, session.connection)
+                    move = Move(group_id, session.connection)
                     self._moves[move.connection_id] = self._moves_by_id[move.id] = move
                 link.send_message(MoveSession(move.id, self._addresses[group_id][1], is_offer=True))
-                backoff.retry_at = now + backoff.seconds
-                backoff.seconds = min(2 * backoff.seconds, MAX_MOVE_SECONDS)
+                backoff.record_move(now)
                 if (offer_count := offer_count + 1) == MAX_MOVE_COUNT:
                     return
 
@@ -141,11 +119,9 @@ class ServiceAggregators:
         if (move := self._moves_by_id.get(message.move_id)) is None:
             link.close()
             return
-        if isinstance(link, Tunnel):
-            move.tunnel, link.on_message = link, move.early_messages.append
-        else:
-            move.has_direct_link_ended = True
-            self._tunneled.add(move.group)
+        move.record_marker(link)
+        if move.has_direct_link_ended:
+            self._tunneled.add(move.child)
         if (tunnel := move.tunnel) and move.has_direct_link_ended:
             self.forget_connection(move.connection_id)
             direct = self._connections[move.connection_id]
