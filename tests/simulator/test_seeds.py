@@ -1,7 +1,7 @@
 import pytest
 
 from epochfence.testing.simulator import simulate_seed
-from epochfence.testing.simulator.job import AUDITED_SEEDS, FIRST_STORE_SEED
+from epochfence.testing.simulator.job import AUDITED_SEEDS, FIRST_STORE_SEED, MANY_GROUP_SEEDS
 
 QUICK_SEED_COUNT = 400
 BATCH_SIZE = 50
@@ -15,6 +15,12 @@ def test_quick_seeds_keep_every_promise(first_seed):
     assert sum(result.fault_count for result in results) > 10 * BATCH_SIZE
     assert sum(result.epoch_count for result in results) > 2 * BATCH_SIZE
     assert sum(result.is_unrecoverable for result in results) < BATCH_SIZE / 10
+
+
+@pytest.mark.parametrize("offset", [0, 8])
+def test_seeds_with_many_groups_keep_every_promise(offset):
+    results = map(simulate_seed, MANY_GROUP_SEEDS[offset : offset + 8])
+    assert {result.seed: result.failure for result in results if result.failure} == {}
 
 
 def test_a_seed_reproduces_its_trace():

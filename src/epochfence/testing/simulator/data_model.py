@@ -15,9 +15,9 @@ from epochfence.protocol.records import (
 )
 
 WITHDRAWN_STATE = "withdrawn"
-MAX_GROUP_COUNT = 7
+MAX_DATA_COUNT = 6
 CHUNK_COUNT = 420
-"""Divisible by every holder count up to MAX_GROUP_COUNT."""
+"""Divisible by each row length up to MAX_DATA_COUNT."""
 ALL_CHUNKS = (1 << CHUNK_COUNT) - 1
 PARITY_COUNT = 2
 
@@ -45,7 +45,7 @@ def _get_stripe_mask(stripe: Stripe) -> int:
 def _is_decodable(mask: int) -> bool:
     """A row that lacks at most PARITY_COUNT symbols gives all its chunks."""
     previous = mask
-    for data_count in range(2, MAX_GROUP_COUNT - PARITY_COUNT + 1):
+    for data_count in range(2, MAX_DATA_COUNT + 1):
         offsets, all_rows = _list_column_offsets(data_count), (1 << CHUNK_COUNT // data_count) - 1
         once = twice = thrice = 0
         for lacking in (~(mask >> offset) & all_rows for offset in offsets):

@@ -25,6 +25,8 @@ AUDITED_SEEDS = range(4 * 10**10, 41 * 10**9)
 """Their jobs have a fixed global batch, and most are reproducible or audited."""
 AGGREGATOR_SEEDS = range(42 * 10**9, 43 * 10**9)
 """Their groups are larger, and have an aggregator that crashes and pauses."""
+MANY_GROUP_SEEDS = range(47 * 10**9, 48 * 10**9)
+"""Their jobs have 8 to 15 groups and large updates, which covers every row of the erasure code."""
 FIRST_STORE_SEED = 5 * 10**10
 """From this seed on, a job has a store. Half of these seeds copy disks at the block level."""
 
@@ -38,7 +40,10 @@ def _select_batch_counts(seed: int, count: int) -> str:
 class Job:
     def __init__(self, world: World) -> None:
         self.world, random = world, world.random
-        group_count = random.choice((1, 2, 3, 3, 3, 4, 4, 5, 5, 6, 7))
+        group_counts = (1, 2, 3, 3, 3, 4, 4, 5, 5, 6, 7)
+        if has_many_groups := world.seed in MANY_GROUP_SEEDS:
+            group_counts = (8, 8, 8, 8, 9, 10, 11, 12, 13, 14, 15)
+        group_count, self.max_group_count = random.choice(group_counts), max(group_counts)
         is_majority = random.random() < 0.4
         self.settings = QuorumSettings(
             group_count,
@@ -80,8 +85,9 @@ class Job:
         self.copy_speed = random.choice((1, 2, 10))
         self.update_seconds = random.choice((0.0, 0.0, 0.2, 0.6))
         """The time to send one update, in an all-reduce or a download."""
-        self.has_large_updates = world.seed % 7 < 4
-        """Their all-reduce starts before the previous commit, and is repaired after a crash."""
+        self.has_large_updates = world.seed % 7 < 4 or has_many_groups
+        """Their all-reduce starts before the previous commit, and is repaired after a crash.
+        They are stored with the erasure code."""
         self.partial_submission_count = random.choice((0, 0, 1, 2))
         """The calls of `submit_partial_gradients` in one computation."""
         self.final_step = random.choice((ENDLESS_STEP,) * 4 + (random.randint(1, 40),))

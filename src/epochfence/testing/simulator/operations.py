@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from epochfence.protocol.records import STRIPE_COPY_COUNT
 from epochfence.protocol.service_messages import CommandResult, Resize, RollBackJob
 from epochfence.quorum.settings import QuorumSettings, get_majority
-from epochfence.testing.simulator.data_model import MAX_GROUP_COUNT, Disk
+from epochfence.testing.simulator.data_model import Disk
 from epochfence.testing.simulator.world import Endpoint, Process, connect_processes
 
 if TYPE_CHECKING:
@@ -97,7 +97,7 @@ class Operations:
             client.kill()
 
     def choose_resize(self) -> Resize:
-        group_count = self._random.randint(1, MAX_GROUP_COUNT)
+        group_count = self._random.randint(1, self._job.max_group_count)
         minimums = (get_majority(group_count), self._random.randint(1, group_count))
         return Resize(group_count, self._random.choice(minimums))
 
