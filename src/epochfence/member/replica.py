@@ -493,6 +493,7 @@ class Replica:
             command.consumed_batch_count,
             batch_indexes,
             command.fixed_batch_count or command.contributor_count,
+            bool(command.fixed_batch_count),
         )
 
     def set_gradient_weight(self, weight: SupportsFloat) -> None:

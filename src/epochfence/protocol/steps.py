@@ -20,6 +20,8 @@ class Step:
     """With `accumulate=True`, the batches to compute. Otherwise it has only `batch_index`."""
     batch_count: int = 0
     """The batches of all groups in this step."""
+    is_batch_fixed: bool = False
+    """`--batches-per-step` sets `batch_count`, which thus does not shrink while a group is down."""
 
 
 @dataclass(frozen=True, slots=True)
