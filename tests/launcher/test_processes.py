@@ -50,7 +50,8 @@ for _ in range(20):
     os.write(1, b"\\n")
 os.write(2, b"unterminated")
 """
-    launcher = workspace.run_command("run", "--groups=3", "--", sys.executable, "-c", script)
+    options = ("--groups=3", "--allow-no-replica")
+    launcher = workspace.run_command("run", *options, "--", sys.executable, "-c", script)
     assert sorted(launcher.stdout.splitlines()) == sorted([d * 100_000 for d in "012"] * 20)
     assert "[group 2 rank 0] unterminated\n" in launcher.stderr
 

@@ -161,6 +161,12 @@ def run_members(
     max_restarts: Annotated[
         int | None, typer.Option(min=0, help="The most restarts of one group. Default: no limit.")
     ] = None,
+    allow_no_replica: Annotated[
+        bool,
+        typer.Option(
+            "--allow-no-replica", help="Accept a program that exits without opening a Replica."
+        ),
+    ] = False,
     silence_timeout: Annotated[
         float, typer.Option(metavar="SECONDS", help="Silence after which a group is restarted.")
     ] = LauncherSettings.silence_timeout,
@@ -387,6 +393,7 @@ def run_members(
         export_directory=export_directory,
         restart_scope=restart_scope,
         max_restarts=max_restarts,
+        allows_no_replica=allow_no_replica,
         silence_timeout=silence_timeout,
         connect_timeout=connect_timeout,
         drain_timeout=drain_timeout,

@@ -56,6 +56,8 @@ OWN_DRAIN_SECONDS = 0.5
 INCOMPLETE_GROUP_SECONDS = 3.0
 """Ranks that wait for a drained rank get SIGTERM after this time, which exceeds their own drain."""
 UNCAUGHT_EXCEPTION_EXIT_CODE = 1
+NO_REPLICA_WARNING_SECONDS = 60.0
+"""A first start may take any time, so only its exit without a Replica is an error."""
 
 
 class Outcome(Enum):
@@ -116,6 +118,8 @@ class GroupSupervisor:
         """Its ranks have exited, and their output or the job's status is still awaited."""
         self.has_raised = False
         """The last failure was an exception."""
+        self._needs_replica = not settings.allows_no_replica
+        """No start of its program has opened a Replica yet, and one must."""
 
     def close(self) -> None:
         for file in self._program_files.values():
@@ -300,6 +304,7 @@ class GroupSupervisor:
             started_at = time.monotonic()
             cause = await self._run_ranks() or await self._find_eviction()
             await self._record_repetition()
+            self._record_opening()
             if await self._is_evicted_from_pool_group():
                 await self._record_failure_position()
                 self.is_outcome_pending = False
@@ -310,6 +315,7 @@ class GroupSupervisor:
                 continue
             if cause is None:
                 await self._report_success()
+                self._check_replica_use()
                 return Outcome.SUCCEEDED
             if self._is_stopping:
                 break
@@ -327,6 +333,36 @@ class GroupSupervisor:
             self._log_event(logging.WARNING, f"{cause}; restarting in {backoff:g} s")
             await asyncio.sleep(backoff)
         return Outcome.STOPPED
+
+    def _record_opening(self) -> None:
+        if self._needs_replica:
+            programs = self._read_programs()
+            has_opened = any(each.is_open or each.closed_replica_count for each in programs)
+            self._needs_replica = not (has_opened or self.has_opened_replica)
+
+    def _lacks_replica(self) -> bool:
+        """Return whether its program has never opened a Replica, in a job of several groups."""
+        self._record_opening()
+        status = self._watcher.status
+        is_needed = not (self._is_stopping or self._watcher.is_job_finished)
+        return self._needs_replica and is_needed and status is not None and status.group_count > 1
+
+    def _check_replica_use(self) -> None:
+        if self._lacks_replica():
+            raise ConfigurationError(
+                f"the program of group {self.group} exited with code 0 without opening a Replica, "
+                "so anything that it trained is a separate model, which no other group shares; "
+                "port it to a Replica or a framework class of epochfence, or pass "
+                "--allow-no-replica if it trains nothing"
+            )
+
+    def _warn_without_replica(self, seconds: float) -> None:
+        if self._lacks_replica():
+            self._log_event(
+                logging.WARNING,
+                f"its program has opened no Replica in {seconds:.0f} s; until it does, it shares "
+                "no model with the other groups, and its exit will fail the job",
+            )
 
     async def _record_repetition(self) -> None:
         run, count = self._watcher.run, self.count_left_runs()
@@ -548,7 +584,7 @@ class GroupSupervisor:
 
     async def _wait_for_failure(self) -> str | None:
         watcher, started_at = self._watcher, time.monotonic()
-        complete_at = started_at
+        complete_at, warn_at = started_at, started_at + NO_REPLICA_WARNING_SECONDS
         self._starts.record_start(started_at)
         while True:
             running = [p.exited for p in self._processes.values() if not p.exited.done()]
@@ -580,6 +616,9 @@ class GroupSupervisor:
                     return f"rank {hung_rank} was still in a step --silence-timeout after its drain"
             if fault := await self._find_start_hang():
                 return fault
+            if time.monotonic() > warn_at:
+                warn_at += 10 * NO_REPLICA_WARNING_SECONDS
+                self._warn_without_replica(time.monotonic() - started_at)
             has_exited_rank = len(running) < len(self._processes)
             if not has_exited_rank or watcher.get_group_state(self.group) != "starting":
                 complete_at = time.monotonic()

@@ -72,6 +72,8 @@ class LauncherSettings:
     standby: ServiceSettings | None = None
     """Its host is empty for this machine's address, and its port is 0 for a free one."""
     max_restarts: int | None = None
+    allows_no_replica: bool = False
+    """The programs of several groups may succeed without opening a Replica."""
     silence_timeout: float = 30.0
     drain_timeout: float = 10.0
     export_interval: float = 600.0
