@@ -42,5 +42,5 @@ def test_a_public_class_name_has_one_meaning():
             if is_public and "testing" not in path.relative_to(SOURCE_DIRECTORY).parts:
                 modules[node.name].append(path.name)
     del modules["Replica"]  # The PyTorch adapter has the core's interface.
-    modules["Trainer"].pop()  # The drop-in class keeps the name that transformers gives it.
+    del modules["Trainer"][:2]  # The drop-in classes for transformers and torchtitan keep it.
     assert {name: paths for name, paths in modules.items() if len(paths) > 1} == {}

@@ -1,0 +1,72 @@
+"""Prints the result of each argument's configuration, in one process since imports take seconds."""
+
+import json
+import os
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).parents[2] / "examples"))
+
+import torchtitan_on_cpu  # noqa: F401
+
+# isort: split
+import torch
+import torchtitan.train
+from torchtitan.components.lr_scheduler import LRSchedulersContainer
+from torchtitan.config import ConfigManager
+from torchtitan.models.llama3 import llama3_args
+
+from epochfence import ConfigurationError
+from epochfence.torchtitan import Trainer
+
+
+class CustomStepTrainer(Trainer):
+    def train_step(self, data_iterator):
+        raise AssertionError
+
+
+class CustomSchedulers(LRSchedulersContainer):
+    def step(self):
+        raise AssertionError
+
+
+class CustomScheduleTrainer(Trainer):
+    def train(self):
+        self.lr_schedulers = CustomSchedulers(self.optimizers, lambda _: 1.0)
+        super().train()
+
+
+TRAINER_CLASSES = {c.__name__: c for c in (Trainer, CustomStepTrainer, CustomScheduleTrainer)}
+
+
+def create_trainer(trainer_class, *arguments):
+    """Selective checkpointing counts layers across models, and would wrap every other model's."""
+    arguments = [sys.argv[1], "--activation_checkpoint.mode=none", *arguments]
+    return trainer_class(ConfigManager().parse_args(arguments))
+
+
+def save_checkpoint():
+    """Return the weights of step 1 of torchtitan's Trainer."""
+    options = ("--checkpoint.enable", "--checkpoint.no_last_save_model_only", "--training.steps=1")
+    trainer = create_trainer(torchtitan.train.Trainer, *options, "--checkpoint.folder=stored")
+    trainer.train()
+    return trainer.model_parts[0].state_dict()
+
+
+os.environ.update(RANK="0", LOCAL_RANK="0", GLOO_SOCKET_IFNAME="lo")
+store = torch.distributed.HashStore()
+torch.distributed.init_process_group("gloo", store=store, rank=0, world_size=1)
+vars(llama3_args["debugmodel"]).update(dim=32, n_heads=4, n_layers=1, multiple_of=32)
+stored_weights, results = save_checkpoint(), {}
+for configuration in sys.argv[2:]:
+    class_name, *arguments = configuration.split()
+    try:
+        trainer = create_trainer(TRAINER_CLASSES[class_name], *arguments)
+        trainer.train()
+    except ConfigurationError as error:
+        results[configuration] = str(error)
+    else:
+        weights = trainer.model_parts[0].state_dict()
+        has_stored_weights = all(map(torch.equal, weights.values(), stored_weights.values()))
+        results[configuration] = f"{trainer.step=}, {has_stored_weights=}"
+Path("results.json").write_text(json.dumps(results))
