@@ -39,6 +39,8 @@ class Workload:
     gradient_mib: int = 16
     compute_seconds: float = 0.2
     gradient_compression: str | None = None
+    has_equal_gradients: bool = False
+    """Otherwise they depend on the group, for which the warm-up check asks a member to compute."""
 
 
 def create_state(workload: Workload) -> dict[str, Vector]:
@@ -69,7 +71,7 @@ def apply_update(state: dict[str, Vector], gradients: dict[str, Vector], step: i
 
 class GradientSource:
     def __init__(self, workload: Workload, group: int) -> None:
-        generator = np.random.default_rng(1 + group)
+        generator = np.random.default_rng(1 if workload.has_equal_gradients else 1 + group)
         self._base = generator.standard_normal(workload.gradient_mib * MIB // 4, np.float32)
         self._compute_seconds = workload.compute_seconds
         self.gradient = np.empty_like(self._base)

@@ -62,6 +62,9 @@ def parse_arguments() -> argparse.Namespace:
         help="an option of `epochfence serve`; repeatable",
     )
     parser.add_argument("--data-dir", type=Path, help="default: the temporary directory")
+    parser.add_argument(
+        "--equal-gradients", action="store_true", help="as if they depended only on the batch"
+    )
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     if not 0 < 3 * arguments.gradient_mib <= arguments.state_mib:
@@ -94,6 +97,7 @@ def main() -> None:
             arguments.gradient_mib,
             arguments.compute_seconds,
             arguments.gradient_compression,
+            arguments.equal_gradients,
         ),
         arguments.groups,
         arguments.min_replicas,
